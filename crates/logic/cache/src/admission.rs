@@ -1,8 +1,9 @@
-//! Which newcomers may evict which runs.
+//! The admission policy, which decides whether new slots may evict a run.
 //!
-//! Free room is given to anyone. After that, newcomers that the [probes](crate::probes) favour evict the coldest
-//! runs. Otherwise a miss must be more than twice as hot as a victim that has been read, and slots that nobody has read may only
-//! replace others like them. That is what keeps a working set larger than flash from churning.
+//! Any new slots may take free room. After that, those that the [probes](crate::probes) favour evict the
+//! coldest runs. Otherwise a miss must be more than twice as hot as a victim that has been read, and slots
+//! that nobody has read may only replace others like them. That is what keeps a working set larger than flash
+//! from thrashing.
 
 use weir_core::Heat;
 
@@ -22,7 +23,7 @@ pub enum Newcomer {
     Missed(Heat),
     /// They were being read before they were rewritten or moved, and their old version gives up its room.
     Carried(Heat),
-    /// They were being read on a node that is out of reach.
+    /// They were being read on a node that is unreachable.
     TakenOver(Heat),
     Written,
     Prefetched,
@@ -31,7 +32,7 @@ pub enum Newcomer {
 }
 
 impl Newcomer {
-    /// What newly written slots are, if they have any claim to flash.
+    /// Returns the reason to admit newly written slots with this heat, or None if they are cold.
     pub fn written_with(heat: Heat) -> Option<Self> {
         match heat {
             Heat::COLD => None,
@@ -59,7 +60,7 @@ impl Newcomer {
         }
     }
 
-    /// Whether its admission depends on the probes, which must then watch it.
+    /// Whether admission depends on the probes, which must then watch these slots.
     pub fn is_probed(self) -> bool {
         matches!(self, Self::Missed(_) | Self::Written | Self::Prefetched)
     }
@@ -73,12 +74,12 @@ pub struct Rules<'a> {
 }
 
 impl Rules<'_> {
-    /// The run with the lowest is evicted first.
+    /// Returns a run's level. The run with the lowest is evicted first.
     pub fn level_of(self, run: &Run) -> Level {
         run.priority.level(self.now) + if self.is_unwanted(run.origin) { OUT_OF_FAVOUR } else { 0 }
     }
 
-    /// Whether the newcomer must leave some free room for better ones.
+    /// Whether these slots must leave some free room for better ones.
     pub fn leaves_room(self, newcomer: Newcomer) -> bool {
         matches!(newcomer, Newcomer::Bulk) || self.is_unwanted(newcomer.origin())
     }

@@ -24,12 +24,13 @@ const SLOTS_PER_SPARE_RUN: u32 = 128;
 const MIN_INDEX_RUNS: u32 = 1 << 22;
 /// Large writes, and unread slots that are out of favour, leave this share of the cache free for better ones.
 const SLOTS_PER_RESERVED_SLOT: u32 = 32;
-/// The half-life of a read, in multiples of the cache's size. While newcomers are favoured, how lately a run was read
-/// is what predicts its future. Otherwise it is how often, and that takes a long memory.
+/// The half-life of a read, in multiples of the cache's size. While new slots are favoured, how recently a
+/// run was read predicts its future. Otherwise how often does, and that takes a long memory.
 const SHORT_HALF_LIFE: f64 = 1.0 / 3.0;
 const LONG_HALF_LIFE: f64 = 4.0;
-/// Writes that come while nobody reads show nothing about their own worth. They may replace what was read once or
-/// twice, but then time stands still, so that they never replace what was read often.
+/// The clock stops after this many ticks without a read, because writes that come while nobody reads show
+/// nothing about their own worth. So they may replace what was read once or twice, but never what was read
+/// often.
 const MAX_TICKS_WITHOUT_READS: u32 = 3 * TICKS_PER_HALF_LIFE as u32;
 
 /// Runs that have room but are not written yet. Each must be passed to [`Cache::filled`].
@@ -75,12 +76,12 @@ impl Cache {
         self.slots - self.index.free_slots()
     }
 
-    /// Whether nothing is kept at an address, so that a write may spoil it.
+    /// Whether nothing is kept at an address, so that a write may overwrite it.
     pub fn is_free(&self, address: u32) -> bool {
         address >= self.slots || self.index.is_free(address)
     }
 
-    /// The runs that have any of `slots`, in order.
+    /// Returns the runs that have any of `slots`, in order.
     pub fn find(&self, piece: PieceId, slots: Range<u32>) -> Runs {
         self.index.overlapping(piece, slots)
     }
@@ -93,7 +94,7 @@ impl Cache {
         self.raise(piece, slots, promotion)
     }
 
-    /// The same for slots that no client is reading just now, but that have turned out to be hot.
+    /// Like [`Cache::read`], but for slots that no client is reading now and that have turned out to be hot.
     pub fn raise(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
         let (now, mut found) = (self.clock.now, Runs::new());
         self.index.update(piece, promotion.granules_of(&slots), |run| {
@@ -150,7 +151,8 @@ impl Cache {
         reserved
     }
 
-    /// What is left of a reserved run. The rest has been forgotten since, and its room may have gone to another.
+    /// Returns what is left of a reserved run. The rest has been invalidated since, and its room may have
+    /// gone to another.
     pub fn still_reserved(&self, reserved: Run) -> Runs {
         let mut left = self.find(reserved.piece, reserved.indices());
         left.iter_mut().for_each(|run| *run = run.within(reserved.indices()));
@@ -231,7 +233,7 @@ impl Cache {
         reserved
     }
 
-    /// Stops at the first run for which there is no room.
+    /// Reserves room for the `missing` slots, and stops at the first run for which there is none.
     fn reserve(&mut self, piece: PieceId, missing: &[Range<u32>], newcomer: Newcomer) -> Reserved {
         let (origin, priority) = (newcomer.origin(), Priority::new(newcomer.level(), self.clock.now));
         let mut reserved = Reserved::new();
@@ -274,7 +276,7 @@ impl Cache {
         let rules = Rules { probes: &self.probes, now: self.clock.now };
         let spared = if rules.leaves_room(newcomer) { self.slots / SLOTS_PER_RESERVED_SLOT } else { 0 };
         let mut evicted = 0;
-        // Room that the newcomer has made for itself need not be spared.
+        // Room that these slots have made by eviction need not be left free.
         while self.index.room() < slots + if evicted < slots { spared } else { 0 } {
             let victim = self.victims.next(&self.index, |run| rules.level_of(run));
             let Some(victim) = victim.filter(|victim| rules.may_evict(newcomer, victim)) else {

@@ -1,9 +1,9 @@
-//! How much a run deserves to stay: its reads, each worth less as it gets older.
+//! How much a run deserves to stay, which is its reads, each worth less as it gets older.
 //!
-//! Time here is not the clock's. It passes as slots are offered to the cache, so the same rules suit every size of
-//! flash and every rate of requests. A run's reads lose half their worth in a half-life. Its priority is the moment
-//! at which they will be worth one read, so it needs no updating as time passes, and with single reads the order is
-//! that of LRU. (This is Lee et al.'s LRFU, kept as a logarithm.)
+//! Time here is logical. It passes as slots are offered to the cache, so the same rules suit every size of
+//! flash and every rate of requests. A run's reads lose half their worth in a half-life. Its priority is the
+//! moment at which they will be worth one read, so it needs no updating as time passes, and with single reads
+//! the order is that of LRU. (This is Lee et al.'s LRFU, kept as a logarithm.)
 
 use weir_core::{Heat, Promotion};
 
@@ -11,7 +11,7 @@ use weir_core::{Heat, Promotion};
 pub type Tick = u32;
 
 pub const TICKS_PER_HALF_LIFE: i32 = 64;
-/// Sixteen reads are worth as much as any more, so that data which is no longer hot does not linger.
+/// Reads beyond this many add nothing, so that data which is no longer hot does not linger.
 pub const MAX_READS: u8 = 16;
 const MAX_LEVEL: Level = MAX_READS.ilog2() as Level * TICKS_PER_HALF_LIFE;
 
@@ -44,7 +44,7 @@ pub fn reads_at(level: Level) -> f32 {
     (level as f32 / TICKS_PER_HALF_LIFE as f32).exp2()
 }
 
-/// Anything less than one read counts as one.
+/// Returns the level of this many reads. Anything less than one counts as one.
 pub fn level_of(reads: f32) -> Level {
     (reads.max(1.0).log2() * TICKS_PER_HALF_LIFE as f32).round() as Level
 }
@@ -76,7 +76,8 @@ impl Clock {
         Self { now: 0, cache_slots: cache_slots.max(1), fraction: 0.0 }
     }
 
-    /// A half-life passes while `half_life` times the size of the cache is offered. Returns the ticks that passed.
+    /// Advances the clock, and returns the ticks that passed. A half-life passes while `half_life` times the
+    /// size of the cache is offered.
     pub fn advance(&mut self, offered_slots: u32, half_life: f64) -> u32 {
         let half_lives = f64::from(offered_slots) / (half_life * f64::from(self.cache_slots));
         let ticks = self.fraction + half_lives * f64::from(TICKS_PER_HALF_LIFE);

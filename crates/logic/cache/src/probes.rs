@@ -14,19 +14,20 @@ use weir_core::PieceId;
 use crate::priority::TICKS_PER_HALF_LIFE;
 use crate::run::{Key, Origin};
 
-/// This many of each kind are watched at most. A new probe ends the oldest.
+/// The most slots of each kind that are watched. A new probe ends the oldest.
 const PROBES: u32 = 1024;
 /// Each tick keeps this share of the evidence, which halves it while as many slots are offered as the cache holds.
 const KEPT_PER_TICK: f32 = 0.99;
 /// Newcomers must be read this much more often than victims to be worth the writes to flash.
 const WORTHWHILE: f32 = 1.25;
-/// Misses are not worth admitting if hardly any is read again, even if no victim is either, as in a long loop.
-/// So they are compared with this many victims' hits more than there were.
+/// Misses are not worth admitting if hardly any is read again, even if no victim is either, as in a long
+/// loop. So the victims are credited with this many extra hits when they are compared with misses.
 const PRESUMED_VICTIM_HITS: f32 = 16.0;
 /// Misses and victims are watched while this share of the cache's size is offered. It is the same for both, since
 /// a slot that has gone unread for longer is less likely to be read at all.
 const WATCHED_SHARE: f32 = 1.0 / 3.0;
-/// There is a tick each time that the cache's size, over [`TICKS_PER_HALF_LIFE`], has been offered.
+/// How many victims begin to be watched at each tick. There is a tick each time that the cache's size,
+/// divided by [`TICKS_PER_HALF_LIFE`], has been offered.
 pub const VICTIM_PROBES_PER_TICK: u32 = (PROBES as f32 / WATCHED_SHARE) as u32 / TICKS_PER_HALF_LIFE as u32;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -107,12 +108,13 @@ impl Probes {
         self.end(piece, slots, 1.0);
     }
 
-    /// The slots are dead or have moved, so nothing more can be learned from them.
+    /// Stops watching slots that are dead or have moved, since nothing more can be learned from them.
     pub fn forget(&mut self, piece: PieceId, slots: Range<u32>) {
         self.end(piece, slots, 0.0);
     }
 
-    /// Weighs the evidence, and lets it fade. A verdict changes only when chance is unlikely to explain the counts.
+    /// Decides which origins are favoured, and ages the counts. A decision changes only when chance is
+    /// unlikely to explain them.
     pub fn tick(&mut self) {
         self.victims.expose(self.reads);
         for ((group, is_favoured), origin) in
@@ -161,7 +163,8 @@ impl Probes {
         }
     }
 
-    /// Its exposure is brought up to date, since the caller is about to change how many it watches.
+    /// Returns a group with its exposure brought up to date, since the caller is about to change how many
+    /// slots it watches.
     fn group(&mut self, kind: Kind) -> &mut Group {
         let group = match kind {
             Kind::Newcomer(origin) => &mut self.newcomers[origin as usize],

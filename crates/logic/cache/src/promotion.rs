@@ -9,13 +9,13 @@ pub type Ranges = SmallVec<[Range<u32>; 4]>;
 
 /// The slots that a read would bring to flash, in order.
 pub struct Wanted {
-    /// Those that are read, and the rest of their granules.
+    /// The slots that are read, and the rest of their granules.
     pub(crate) granules: Ranges,
     pub(crate) prefetched: Ranges,
 }
 
 impl Wanted {
-    /// Leaves out any neighbours that are not among the `available` slots.
+    /// Lists the slots of a read and its neighbours, leaving out any that are not `available`.
     pub fn new(read: &Range<u32>, promotion: &Promotion, available: &Range<u32>) -> Self {
         let before = (0..u32::BITS).rev().filter(|bit| promotion.before >> bit & 1 == 1);
         let after =

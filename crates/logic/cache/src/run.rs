@@ -20,7 +20,7 @@ pub type Key = (PieceId, u32);
 /// Why a run is on flash.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Origin {
-    /// It has been read. The others become this at their first read.
+    /// The run has been read. Runs of the other origins become this at their first read.
     Read,
     Written,
     Prefetched,
@@ -33,12 +33,12 @@ impl Origin {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Run {
     pub piece: PieceId,
-    /// The index in the piece of its first slot.
+    /// The index in the piece of the run's first slot.
     pub first: u32,
     /// Where that slot is in the cache, counted in slots.
     pub address: u32,
     pub slots: u32,
-    /// Its room is reserved, but has not been written yet.
+    /// Whether the run's room is reserved but has not been written yet.
     pub is_filling: bool,
     pub(crate) origin: Origin,
     pub(crate) priority: Priority,
@@ -53,7 +53,7 @@ impl Run {
         self.first..self.end()
     }
 
-    /// The part of it that has any of `slots`, which may be empty.
+    /// Returns the part of the run that has any of `slots`, which may be empty.
     pub fn within(&self, slots: Range<u32>) -> Run {
         let first = slots.start.clamp(self.first, self.end());
         let end = slots.end.clamp(first, self.end());

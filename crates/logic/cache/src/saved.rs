@@ -21,7 +21,7 @@ pub const SAVED_PAGE_BYTES: usize = 4096;
 const HEADER_BYTES: usize = 12;
 const GROUP_HEADER_BYTES: usize = 14;
 const RUN_BYTES: usize = size_of::<u64>();
-/// The only flag. A later format will use others, and its pages are then ignored.
+/// This is the only flag. A later format will use others, and its pages are then ignored.
 const LAST_PAGE: u32 = 1;
 
 /// How far the saving or the restoring of an index has come. It begins at the default.

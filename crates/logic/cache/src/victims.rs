@@ -1,4 +1,5 @@
-//! Finds the runs to evict. The index has no memory for an order, so the coldest of a random sample stand in for it.
+//! Finds the runs to evict. The index has no memory for an order, so it evicts the coldest of a random
+//! sample.
 
 use std::collections::VecDeque;
 
@@ -16,7 +17,8 @@ const MAX_DEMOTED: usize = 8192;
 
 pub struct Victims {
     rng: SmallRng,
-    /// The next is last. Each counts only if it is still in the index and unchanged.
+    /// The coldest runs of the last sample, with the next victim last. Each counts only if it is still in the
+    /// index and unchanged.
     coldest: Vec<Run>,
     /// Runs whose data has moved elsewhere, which go before all others on the same condition.
     demoted: VecDeque<Run>,
@@ -27,7 +29,8 @@ impl Victims {
         Self { rng, coldest: Vec::new(), demoted: VecDeque::new() }
     }
 
-    /// The run to evict next. It stays the next until it is evicted, read, or [forgotten](Self::forget_sample).
+    /// Returns the run to evict next. It stays the next until it is evicted, read, or
+    /// [forgotten](Self::forget_sample).
     pub fn next(&mut self, index: &Index, level_of: impl Fn(&Run) -> Level) -> Option<Run> {
         let is_unchanged = |run: &Run| index.overlapping(run.piece, run.indices())[..] == [*run];
         while let Some(&run) = self.demoted.front() {
@@ -62,7 +65,8 @@ impl Victims {
         self.demoted.push_back(run);
     }
 
-    /// A slot of the coldest run in a small sample, among those for which `level_of` has an answer.
+    /// Returns a typical victim: a slot of the coldest run in a small sample, among those for which
+    /// `level_of` has an answer.
     pub fn typical(&mut self, index: &Index, level_of: impl Fn(&Run) -> Option<Level>) -> Option<Key> {
         let sample = index.draw::<{ SAMPLE / VICTIMS_PER_SAMPLE }>(&mut self.rng)?;
         let (_, run) =

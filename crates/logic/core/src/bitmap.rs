@@ -48,7 +48,7 @@ impl SlotBitmapBuilder {
         Self { original_slots, words: vec![0; original_slots.div_ceil(WORD_BITS) as usize].into() }
     }
 
-    /// Returns false, and changes nothing, if the extent never had that slot.
+    /// Adds a slot. Returns false, and changes nothing, if the extent never had that slot.
     #[must_use]
     pub fn insert(&mut self, slot: u32) -> bool {
         let is_within = slot < self.original_slots;
@@ -73,7 +73,7 @@ fn ones_in(words: &[u64]) -> u32 {
 }
 
 impl SlotBitmap {
-    /// Leaves out any of the `slots` that the extent never had.
+    /// Makes a bitmap of `slots`, leaving out any that the extent never had.
     pub fn of(original_slots: u32, slots: impl IntoIterator<Item = u32>) -> Self {
         let mut builder = SlotBitmapBuilder::new(original_slots);
         slots.into_iter().for_each(|slot| _ = builder.insert(slot));
@@ -106,12 +106,12 @@ impl SlotBitmap {
         self.words.get((slot / WORD_BITS) as usize).is_some_and(|word| word >> (slot % WORD_BITS) & 1 == 1)
     }
 
-    /// Where a slot lies in the squeezed extent. None if it was left out.
+    /// Returns where a slot lies in the squeezed extent, or None if it was left out.
     pub fn place_of(&self, slot: u32) -> Option<u32> {
         self.contains(slot).then(|| self.place_from(slot))
     }
 
-    /// Where those of the `slots` lie that were not left out. They are side by side.
+    /// Returns where those of the `slots` lie that were not left out. They are consecutive.
     pub fn places_of(&self, slots: Range<u32>) -> Range<u32> {
         self.place_from(slots.start)..self.place_from(slots.end)
     }

@@ -11,9 +11,9 @@ const DAY: i64 = 24 * HOUR;
 pub struct Expiry {
     /// An [`Identity`](crate::Identity) in words, or [`Self::AUTHORITY`].
     pub holder: String,
-    /// It is negative once the certificate has expired.
+    /// This is negative once the certificate has expired.
     pub seconds_left: i64,
-    /// Whether it is time to renew it.
+    /// Whether it is time to renew the certificate.
     pub is_due: bool,
 }
 
@@ -25,7 +25,8 @@ impl Expiry {
         Self { holder, seconds_left, is_due: seconds_left < (lifetime_seconds / 3).min(30 * DAY) }
     }
 
-    /// Says when it expires, which `others` are due as well, if any, and what to do about it.
+    /// Returns a warning that says when the certificate expires, which `others` are due as well, and what to
+    /// do about it.
     pub fn warning(&self, others: &str) -> String {
         let also = if others.is_empty() { String::new() } else { format!(" Also due: {others}.") };
         let remedy = match self.holder.as_str() {

@@ -4,9 +4,10 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 
-/// A slot's claim to flash: none, only that it is new, or a count of recent reads.
+/// How much a slot deserves to be on flash: not at all, only because it is new, or by a count of recent
+/// reads.
 ///
-/// It travels with a block that is rewritten, cleaned, encoded or repaired, so that the block keeps its place.
+/// It travels with a block that is rewritten, cleaned, encoded or repaired, so that the block stays cached.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Heat(u8);
 
@@ -33,30 +34,30 @@ impl Heat {
 pub struct Promotion {
     /// The recent reads of the granule that this gateway remembers, including this one.
     pub heat: Heat,
-    /// The guest is going through the granule in small reads, which count as one.
+    /// Whether the guest is going through the granule in small reads, which count as one.
     pub is_repeat: bool,
     /// Bit `i` stands for the slot `i + 1` before the first that is read. It is set if that slot holds a
     /// neighbouring block that is worth getting with the same seek.
     pub before: u32,
-    /// The same for the slots after the last that is read.
+    /// Like `before`, but for the slots after the last that is read.
     pub after: u128,
     /// How far the read's own granules reach to each side, in slots. Neighbours beyond that are prefetched.
     pub granule_reach: (u8, u8),
 }
 
 impl Promotion {
-    /// For slots that have no neighbours.
+    /// Returns a promotion for slots that have no neighbours.
     pub fn alone(heat: Heat) -> Self {
         Self { heat, ..Self::default() }
     }
 
-    /// The slots from the first to the last of those that are in the granules of a `read`.
+    /// Returns the range of slots that covers the granules of a `read`.
     pub fn granules_of(&self, read: &Range<u32>) -> Range<u32> {
         let (before, after) = self.granule_reach;
         read.start.saturating_sub(before.into())..read.end + u32::from(after)
     }
 
-    /// Whether it names the slot at `index` as a neighbour of a `read`.
+    /// Whether the slot at `index` is named as a neighbour of a `read`.
     pub fn is_neighbour(&self, read: &Range<u32>, index: u32) -> bool {
         if index < read.start {
             self.before.unbounded_shr(read.start - 1 - index) & 1 == 1
@@ -65,7 +66,8 @@ impl Promotion {
         }
     }
 
-    /// The same neighbours of a `read`, once the slots for which `remains` is false have been squeezed out.
+    /// Returns the same neighbours of a `read`, once the slots for which `remains` is false have been
+    /// squeezed out.
     pub fn among(self, read: &Range<u32>, remains: impl Fn(u32) -> bool) -> Self {
         let remains_before = |nth: u32| read.start.checked_sub(nth + 1).is_some_and(&remains);
         let (before, reach_before) = close_up(self.before.into(), self.granule_reach.0, remains_before);

@@ -3,7 +3,7 @@
 use std::fmt;
 use std::str::FromStr;
 
-/// It is a certificate's common name, which can be no longer.
+/// A name is a certificate's common name, which cannot be longer than this.
 const MAX_NAME_BYTES: usize = 64;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -81,7 +81,7 @@ impl Identity {
     }
 }
 
-/// Whether a name needs no quoting in an address, on a command line or as a file's.
+/// Whether a name needs no quoting in an address, on a command line or as a file name.
 pub fn is_plain_name(name: &str, most_bytes: usize) -> bool {
     name.len() <= most_bytes
         && name.starts_with(|c: char| c.is_ascii_alphanumeric())

@@ -1,4 +1,4 @@
-//! Identifiers. None is ever reused.
+//! The identifiers. None of them is ever reused.
 
 use std::fmt;
 
@@ -23,19 +23,20 @@ identifier! {
     CellId(u16)
 }
 identifier! {
-    /// Drawn at random when a cell's store is first used, to tell it from an empty or foreign one.
+    /// Identifies a cell's metadata store. It is drawn at random when the store is first used, to tell it
+    /// from an empty or foreign one.
     StoreId(u64)
 }
 identifier! {
-    /// A node within its cell. Numbered densely from zero.
+    /// A node within its cell. Nodes are numbered from zero, without gaps.
     NodeId(u32)
 }
 identifier! {
-    /// Drawn at random when a node formats its first disks.
+    /// Identifies a node's set of disks. It is drawn at random when the node formats its first ones.
     DiskId(u64)
 }
 identifier! {
-    /// Drawn at random each time a node starts.
+    /// One run of a node. It is drawn at random each time that the node starts.
     Incarnation(u64)
 }
 identifier! {
@@ -47,15 +48,16 @@ identifier! {
     SessionId(u64)
 }
 identifier! {
-    /// Rises each time a volume is given to an owner.
+    /// One ownership of a volume. It rises each time that the volume is given to an owner.
     Epoch(u64)
 }
 identifier! {
-    /// Rises each time a controller becomes the active one.
+    /// One period of a controller's leadership. It rises each time that a controller becomes the active one.
     Term(u64)
 }
 identifier! {
-    /// Drawn at random for each term. A store that was rolled back repeats terms, but never this.
+    /// A number drawn at random for each term. A store that was rolled back repeats terms, but never their
+    /// nonces.
     TermNonce(u64)
 }
 identifier! {

@@ -8,7 +8,7 @@ pub struct Labels {
     pub rack: Option<String>,
 }
 
-/// Nearest first.
+/// How far apart two processes are. The nearest sorts first.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Distance {
     SameMachine,

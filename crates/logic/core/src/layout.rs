@@ -13,7 +13,7 @@ pub struct Piece {
 
 type Pieces = SmallVec<[Piece; 6]>;
 
-/// The full count of an extent's pieces, on distinct nodes.
+/// All the pieces of an extent, on distinct nodes.
 ///
 /// A stripe lists its data pieces, then its parity. Copies are listed in the order in which equally near
 /// readers should prefer them.

@@ -1,4 +1,4 @@
-//! The words that every other crate uses. No I/O, no time, no randomness.
+//! The types that every other crate shares. This crate does no I/O, and uses neither time nor randomness.
 
 mod bitmap;
 pub mod compat;

@@ -25,7 +25,8 @@ impl ExtentSpan {
     }
 }
 
-/// Spans in rising order, none of them empty. There may be gaps where no extent is left.
+/// A version's spans of extents, in rising order and none of them empty. There may be gaps where no extent is
+/// left.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(try_from = "Vec<ExtentSpan>")]
 pub struct Lineage(Vec<ExtentSpan>);
@@ -35,7 +36,7 @@ pub struct Lineage(Vec<ExtentSpan>);
 pub struct LineageError;
 
 impl ExtentNumber {
-    /// Above every extent's number.
+    /// This is above every extent's number.
     pub const END: Self = Self(u64::MAX);
 }
 

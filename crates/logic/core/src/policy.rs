@@ -1,4 +1,4 @@
-//! How a volume asks to be protected, and how one extent is.
+//! A volume's redundancy policy, and the redundancy scheme of one extent.
 
 use std::fmt;
 
@@ -37,13 +37,13 @@ impl Policy {
         }
     }
 
-    /// 2 copies then 4+1, or 3 copies then 4+2.
+    /// Returns 2 copies and then 4+1, or 3 copies and then 4+2.
     pub fn with_usual_stripe(copies: u8) -> Result<Self, PolicyError> {
         Self::new(copies, None)?;
         Self::new(copies, Some(Stripe::new(4, copies - 1)?))
     }
 
-    /// The place of its number of copies in [`Self::COPIES`].
+    /// Returns the position of the policy's number of copies in [`Self::COPIES`].
     pub fn rank(self) -> usize {
         usize::from(self.copies() > Self::COPIES[0])
     }
@@ -125,13 +125,13 @@ impl Scheme {
         }
     }
 
-    /// Raw bytes for each byte of data.
+    /// Returns the raw bytes that are stored for each byte of data.
     pub fn expansion(self) -> f64 {
         self.width() as f64 / self.data_pieces() as f64
     }
 }
 
-/// `3` or `4+2`, as in status and plans.
+/// Prints `3` or `4+2`, as in status and plans.
 impl fmt::Display for Scheme {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {

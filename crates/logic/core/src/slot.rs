@@ -20,7 +20,7 @@ pub const SLOT_BYTES: usize = BODY_BYTES + 4;
 
 pub type Tag = [u8; TAG_BYTES];
 
-/// An extent never has more: 1 GiB of blocks.
+/// The most slots that an extent has, which is 1 GiB of blocks.
 pub const MAX_EXTENT_SLOTS: u32 = 1 << 18;
 
 /// The size of `slots` slots.
@@ -67,7 +67,7 @@ pub fn are_intact(slots: &[u8], count: u32) -> bool {
     slots.len() == count as usize * SLOT_BYTES && first_damaged(slots).is_none()
 }
 
-/// None if the slot is cut short.
+/// Returns a slot's tag, or None if the slot is cut short.
 #[inline]
 pub fn tag_of(slot: &[u8]) -> Option<&Tag> {
     slot.get(BLOCK_BYTES..)?.first_chunk()

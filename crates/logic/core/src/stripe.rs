@@ -12,7 +12,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::PolicyError;
 
-/// The arithmetic that makes parity. Part of the stored format.
+/// The arithmetic that makes parity. It is part of the stored format.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Codec {
     /// Systematic Reed-Solomon over GF(2^8), as pinned by the golden vectors in `weir-erasure`.
@@ -132,7 +132,7 @@ impl Geometry {
         Row { extent_slots: first..first + count, piece_slots: at..at + count.div_ceil(self.data) }
     }
 
-    /// The longest run that starts at `slot`, which must be in the extent.
+    /// Returns the longest run that starts at `slot`, which must be in the extent.
     pub fn run_from(self, slot: u32) -> PieceRun {
         assert!(slot < self.slots, "slot {slot} is beyond an extent of {}", self.slots);
         let row = self.row(slot / (self.data * Self::UNIT_SLOTS));
@@ -144,7 +144,7 @@ impl Geometry {
         }
     }
 
-    /// The slot of the extent that lies `at` in a piece. None for parity and padding.
+    /// Returns the slot of the extent that lies `at` in a piece, or None for parity and padding.
     pub fn extent_slot(self, piece: usize, at: u32) -> Option<u32> {
         if piece >= self.data as usize || at >= self.piece_slots() {
             return None;

@@ -8,7 +8,7 @@ pub enum Urgency {
 }
 
 impl Urgency {
-    /// `redundancy` is the number of further pieces that the extent could lose.
+    /// Returns the urgency of an extent that could lose `redundancy` further pieces.
     pub fn of(redundancy: isize) -> Self {
         if redundancy > 0 { Urgency::Normal } else { Urgency::Urgent }
     }

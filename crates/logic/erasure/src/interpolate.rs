@@ -10,16 +10,18 @@ use smallvec::SmallVec;
 use weir_core::Codec;
 use weir_core::slot::{self, BODY_BYTES, SLOT_BYTES};
 
-/// Pieces by their place in the stripe. Inline up to the widest stripe.
+/// The pieces that are known, each with its position in the stripe. Even the widest stripe needs no
+/// allocation.
 pub(crate) type Known<'a> = SmallVec<[(usize, &'a [u8]); 16]>;
 
-/// The slots of piece `wanted`, from exactly k distinct pieces of equally many whole slots.
+/// Returns the slots of piece `wanted`, from exactly k distinct pieces of equally many whole slots.
 pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
     let Codec::ReedSolomon8 = codec;
     let weights: SmallVec<[u8; 16]> = known.iter().map(|&(piece, _)| weight(known, piece, wanted)).collect();
     let length = known[0].1.len();
     let mut slots = Vec::with_capacity(length);
-    // A slot at a time, so that it stays in the first-level cache from its first term to its checksum.
+    // This goes a slot at a time, so that the slot stays in the first-level cache from its first term to its
+    // checksum.
     for start in (0..length).step_by(SLOT_BYTES) {
         slots.resize(start + SLOT_BYTES, 0);
         let sum = &mut slots[start..];
@@ -31,7 +33,7 @@ pub(crate) fn interpolate(codec: Codec, known: &Known, wanted: usize) -> Bytes {
     slots.into()
 }
 
-/// As [`interpolate`], for any equally long parts of the slots' bodies.
+/// Like [`interpolate`], but for any equally long parts of the slots' bodies.
 pub(crate) fn interpolate_bytes(codec: Codec, known: &Known, wanted: usize) -> Bytes {
     let Codec::ReedSolomon8 = codec;
     let mut sum = vec![0; known[0].1.len()];

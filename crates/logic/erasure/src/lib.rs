@@ -1,4 +1,4 @@
-//! Reed-Solomon over slots. Pure: no I/O, no threads, no state.
+//! Reed-Solomon coding over slots. This crate has no I/O, threads or state.
 //!
 //! Parity covers the body of each slot, and every slot made here gets a checksum of its own, so a node keeps
 //! and scrubs parity exactly as it does data.

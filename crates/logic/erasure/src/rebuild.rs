@@ -1,4 +1,4 @@
-//! Getting part of one piece back from the others.
+//! Decodes part of one piece from the others.
 
 use bytes::Bytes;
 use weir_core::Stripe;
@@ -32,7 +32,8 @@ pub fn rebuild(stripe: Stripe, have: &[(usize, Bytes)], wanted: usize) -> Result
     Ok(interpolate(stripe.codec(), &known, wanted))
 }
 
-/// As [`rebuild`], from the slots' tags alone and for them alone. They have no checksums, so the caller vouches for them.
+/// Like [`rebuild`], but for the slots' tags alone. They have no checksums, so the caller must have verified
+/// them.
 pub fn rebuild_tags(stripe: Stripe, have: &[(usize, Bytes)], wanted: usize) -> Result<Bytes, RebuildError> {
     Ok(interpolate_bytes(stripe.codec(), &first_distinct(stripe, have, wanted, TAG_BYTES)?, wanted))
 }

@@ -1,4 +1,4 @@
-//! Cutting one row of an extent into the units of a stripe.
+//! Splits one row of an extent into the units of a stripe.
 
 use bytes::{Bytes, BytesMut};
 use weir_core::Stripe;
@@ -19,7 +19,7 @@ pub fn cut_row(stripe: Stripe, row: Bytes) -> Vec<Bytes> {
     units
 }
 
-/// The data units of [`cut_row`] alone. Only those that need padding are copied.
+/// Returns only the data units of [`cut_row`]. Only those that need padding are copied.
 pub fn data_units(stripe: Stripe, mut row: Bytes) -> Vec<Bytes> {
     assert!(row.len().is_multiple_of(SLOT_BYTES), "a row of {} bytes is not whole slots", row.len());
     let unit_bytes = (row.len() / SLOT_BYTES).div_ceil(stripe.data()) * SLOT_BYTES;

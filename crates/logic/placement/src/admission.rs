@@ -1,4 +1,4 @@
-//! The one test that every new placement passes, and the choice among those that do.
+//! Chooses the nodes for a new extent, and checks that the choice leaves room to rebuild.
 
 use std::cmp::Reverse;
 
@@ -13,30 +13,31 @@ use crate::draw::Candidates;
 use crate::headroom::{Headroom, WhatIf};
 use crate::{Nodes, SpaceMap, Standing};
 
-/// After this many draws that would waste space, the freest domains are taken.
+/// After this many random draws that would waste space, the domains with the most free space are taken.
 const MAX_DRAWS: usize = 8;
 
-/// Spindles cap a domain's share of writes until less than one part in this many of the capacity is usable.
+/// A domain's share of writes is capped by its spindles until less than one part in this many of the capacity
+/// is usable.
 const AMPLE_ONE_IN: i128 = 50;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Mode {
     /// Afterwards, any one domain can still be lost and rebuilt.
     KeepHeadroom,
-    /// Distinct domains and physical room only. For upkeep once a loss has already broken the headroom, when
-    /// refusing a checkpoint or the cleaner would only keep it broken.
+    /// Requires only distinct domains and physical room. It is for garbage collection and checkpoints once a
+    /// loss has already broken the headroom, when refusing them would only keep it broken.
     RoomOnly,
 }
 
-/// A scheme in use, whose free bytes others must spare.
+/// A scheme in use, whose free bytes other placements must protect.
 #[derive(Clone, Copy, Debug)]
 pub struct Guarded {
     pub scheme: Scheme,
-    /// They may be lowered only this far, even while a piece moves and so takes room twice.
+    /// Its free bytes may be lowered only this far, even while a piece moves and so takes room twice.
     pub floor_bytes: u64,
 }
 
-/// An extent that wants homes.
+/// A request to place one extent.
 #[derive(Clone, Copy, Debug)]
 pub struct Request<'a> {
     pub scheme: Scheme,
@@ -44,8 +45,8 @@ pub struct Request<'a> {
     /// These nodes are never chosen.
     pub avoid: &'a [NodeId],
     pub mode: Mode,
-    /// The choice wastes none of their room, and lowers none to under its floor. A replacement is judged as it will
-    /// be once what it replaces has been deleted.
+    /// The choice wastes no room of these schemes, and takes none of them below its floor. A replacement is
+    /// judged as it will be once what it replaces has been deleted.
     ///
     /// On unequal nodes, raw bytes do not tell what a placement costs. Two copies may fall on just the nodes that
     /// three need, and a stripe may take more from the small nodes than the copies that it replaces give back.
@@ -53,7 +54,7 @@ pub struct Request<'a> {
 }
 
 impl Request<'_> {
-    /// Avoids nothing, and keeps the headroom.
+    /// Makes a request that avoids no node and keeps the headroom.
     pub fn new(scheme: Scheme, piece_bytes: u64) -> Self {
         Self { scheme, piece_bytes, avoid: &[], mode: Mode::KeepHeadroom, guarded: &[] }
     }
@@ -64,7 +65,7 @@ pub enum Refusal {
     /// Only more nodes help.
     #[error("{needed} failure domains are needed, and the cluster has {members}")]
     TooFewDomains { needed: usize, members: usize },
-    /// There are enough members, but some are paused or avoided. Worth waiting for.
+    /// There are enough members, but some are paused or avoided, so it is worth waiting.
     #[error("{needed} failure domains are needed, and only {available} take new data just now")]
     TooFewAvailable { needed: usize, available: usize },
     #[error("{needed} failure domains with room are needed, and only {with_room} have any")]
@@ -76,12 +77,14 @@ pub enum Refusal {
 }
 
 impl SpaceMap {
-    /// Chooses homes for a new extent, in random order. Changes nothing: follow it with [`Self::add`].
+    /// Chooses the nodes for a new extent, in random order. It changes nothing, so follow it with
+    /// [`Self::add`].
     pub fn place(&self, request: Request, rng: &mut impl Rng) -> Result<Nodes, Refusal> {
         self.choose(request, None, rng)
     }
 
-    /// Chooses homes for a stripe that will replace the copies on `old_nodes`, which are in the space map.
+    /// Chooses the nodes for a stripe that will replace the copies on `old_nodes`, which are in the space
+    /// map.
     ///
     /// Headroom holds while the new pieces are loose bytes, after the switch when the old ones are, and so
     /// also once those are deleted. To keep later admissions from using the room that the switch needs,
@@ -101,7 +104,8 @@ impl SpaceMap {
         self.admit_change(WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() }, mode)
     }
 
-    /// For comparing placements. The greater leaves more of the headroom, and then more room for any of `schemes`.
+    /// Returns a key for comparing placements. The greater leaves more of the headroom, and then more room
+    /// for any of `schemes`.
     pub fn room_after(&self, nodes: &[NodeId], piece_bytes: u64, schemes: &[Scheme]) -> impl Ord + use<> {
         let after = Headroom::new(self, WhatIf { taking: nodes, piece_bytes, ..WhatIf::default() });
         (Reverse(after.deficit_bytes()), schemes.iter().map(|&scheme| after.free_bytes(scheme)).min())
@@ -147,7 +151,7 @@ impl SpaceMap {
         self.check_domains(request, candidates.len())?;
 
         let base = WhatIf { piece_bytes, retired, ..WhatIf::default() };
-        // Its own level comes first.
+        // The level of the request's own scheme comes first.
         let levels_after = |taking: &[NodeId]| -> SmallVec<[i128; 3]> {
             let after = Headroom::new(self, WhatIf { taking, ..base });
             let others = guarded.iter().map(|guarded| guarded.scheme.width()).filter(|&other| other != width);
@@ -174,7 +178,8 @@ impl SpaceMap {
         });
         let mut nodes = match drawn.map_or_else(|| admit(&freest).map(|()| freest), Ok) {
             Ok(nodes) => nodes,
-            // At the very brim, the freest domains may be just those that too many extents already share.
+            // On a nearly full cluster, the freest domains may be just those that too many extents already
+            // share.
             Err(refusal) => wasteful.into_iter().find(|nodes| admit(nodes).is_ok()).ok_or(refusal)?,
         };
         nodes.shuffle(rng);

@@ -3,7 +3,8 @@
 use serde::{Deserialize, Serialize};
 use weir_core::{Scheme, Stripe};
 
-/// The most data that fits while any one domain can be rebuilt. Takes one capacity for each domain.
+/// Returns the most data that fits while any one domain can be rebuilt. It takes one capacity for each
+/// domain.
 pub fn bound_bytes(capacities: &[u64], scheme: Scheme) -> u64 {
     fill(capacities, 1, scheme.width(), scheme.data_pieces())
 }
@@ -13,12 +14,14 @@ pub fn bound_without_headroom_bytes(capacities: &[u64], scheme: Scheme) -> u64 {
     fill(capacities, 0, scheme.width(), scheme.data_pieces())
 }
 
-/// The highest level at which `width` times the level lies under water, leaving out the `spared` largest.
+/// Returns the highest level at which the sizes, each capped at that level, add up to `width` times it. The
+/// `spared` largest are left out.
 pub(crate) fn water_level(sizes: &[u64], spared: usize, width: usize) -> u64 {
     fill(sizes, spared, width, 1)
 }
 
-/// The `j` largest domains hold at most `j` pieces of an extent, so the others must hold `width - j`.
+/// Computes the bound. The `j` largest domains hold at most `j` pieces of an extent, so the others must hold
+/// `width - j`.
 fn fill(sizes: &[u64], spared: usize, width: usize, data_pieces: usize) -> u64 {
     let mut sizes = sizes.to_vec();
     sizes.sort_unstable_by(|a, b| b.cmp(a));

@@ -1,8 +1,8 @@
-//! Dividing a cluster's nodes among its cells.
+//! Divides a cluster's nodes among its cells.
 //!
-//! Failure domains are dealt out like cards, largest first, and in each round the largest goes to the cell
-//! with the least. Every cell then has the same mix of sizes. Balancing bytes alone could leave a giant in a
-//! cell with too few others to hold its stripes or to rebuild it.
+//! Failure domains are assigned in rounds, largest first, and in each round the largest goes to the cell with
+//! the least capacity. Every cell then has the same mix of sizes. Balancing bytes alone could leave a very
+//! large node in a cell with too few others to hold its stripes or to rebuild it.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -26,7 +26,7 @@ pub enum AssignError {
     NoSuchCell(CellId),
 }
 
-/// The cell of each node. No failure domain is split.
+/// Returns the cell of each node. No failure domain is split.
 pub fn assign_cells(nodes: &[Candidate<'_>], cells: NonZeroU16) -> Result<Vec<CellId>, AssignError> {
     let mut domains = BTreeMap::<&str, (u64, Option<CellId>)>::new();
     for node in nodes {

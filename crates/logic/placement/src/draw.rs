@@ -1,4 +1,4 @@
-//! The water-filling draw: distinct domains, each chosen as often as its free space warrants.
+//! Draws distinct failure domains at random, each as often as its free space warrants.
 
 use std::cmp::Reverse;
 use std::ops::Range;
@@ -17,9 +17,9 @@ const SPINDLE_CAP: u128 = 2;
 /// The domains that could take a piece of one extent.
 pub(crate) struct Candidates {
     width: usize,
-    /// Nodes and their free bytes, by domain and then freest first.
+    /// The nodes with their free bytes, sorted by domain and then with the freest first.
     nodes: Vec<(NodeId, u64)>,
-    /// Freest first.
+    /// The domains, with the freest first.
     domains: Vec<Candidate>,
 }
 
@@ -64,7 +64,7 @@ impl Candidates {
         self.domains[..self.width].iter().map(|domain| self.nodes[domain.nodes.start].0).collect()
     }
 
-    /// A weight for each domain. None is more than one `width`th of their sum.
+    /// Returns a weight for each domain. None is more than one `width`th of their sum.
     pub fn shares(&self, cap_spindles: bool) -> Vec<u64> {
         let mut shares: Vec<u64> = self.domains.iter().map(|domain| domain.room_bytes).collect();
         cut_at_water_level(&mut shares, 1, self.width);
@@ -82,8 +82,8 @@ impl Candidates {
         if spacing == 0 {
             return None;
         }
-        // Side by side, the freest are drawn together as seldom as can be. The rest are shuffled, so that each
-        // node has siblings everywhere and a rebuild reads from all survivors.
+        // The freest stay side by side, so that they are drawn together as seldom as can be. The rest are
+        // shuffled, so that each node shares extents with all others and a rebuild reads from all survivors.
         let mut order: Vec<usize> = (0..shares.len()).collect();
         order[self.width..].shuffle(rng);
 
@@ -101,7 +101,7 @@ impl Candidates {
         Some(nodes)
     }
 
-    /// Within a domain, in proportion to free space.
+    /// Picks a node of a domain, in proportion to free space.
     fn pick_node(&self, domain: &Candidate, rng: &mut impl Rng) -> NodeId {
         let nodes = &self.nodes[domain.nodes.clone()];
         let mut point = rng.random_range(0..=nodes.iter().map(|&(_, free)| u128::from(free)).sum());

@@ -1,4 +1,6 @@
-//! Hall's condition: can every single failure domain be lost and rebuilt?
+//! Checks that any one failure domain could be lost and rebuilt, by Hall's condition. D(Z) below is the piece
+//! bytes of all extents that have a piece in every domain of Z, and an extent's other pieces are a piece's
+//! *siblings*.
 //!
 //! A lost piece cannot go to a domain that holds one of its siblings. So for a set Z of domains,
 //!
@@ -18,11 +20,11 @@ use weir_core::{NodeId, Scheme};
 use crate::SpaceMap;
 use crate::space_map::demand::{Domain, DomainSet, add_to_row, covers};
 
-/// A search that has read this many rows settles for lower bounds. That is safe, and takes stripes far
-/// wider than 4+2 on a nearly full cluster.
+/// A search that has read this many rows makes do with lower bounds. That is safe, and happens only with
+/// stripes far wider than 4+2 on a nearly full cluster.
 const MAX_ROWS_PER_SEARCH: usize = 2048;
 
-/// A change to imagine, without making it.
+/// A hypothetical change to the space map.
 #[derive(Clone, Copy, Default)]
 pub(crate) struct WhatIf<'a> {
     /// Each of these nodes is given `piece_bytes`.
@@ -34,7 +36,7 @@ pub(crate) struct WhatIf<'a> {
     pub retired: Option<(&'a [NodeId], u64)>,
     /// Whether those have been deleted too.
     pub deleted: bool,
-    /// Members that are gone.
+    /// The members that are taken to be gone.
     pub without: &'a [NodeId],
 }
 
@@ -43,7 +45,7 @@ pub(crate) struct Headroom<'a> {
     space_map: &'a SpaceMap,
     /// The domains that have members, freest first.
     order: Vec<Domain>,
-    /// The room of the first so many domains in `order`.
+    /// Entry `n` is the room of the first `n` domains in `order`.
     room_before: Vec<i128>,
     debt: i128,
     widest: usize,
@@ -91,28 +93,29 @@ impl<'a> Headroom<'a> {
         Self { space_map, order, room_before, debt, widest, demand_changes }
     }
 
-    /// By how much the worst slack is negative.
+    /// Returns by how much the worst slack is negative.
     pub fn deficit_bytes(&self) -> u64 {
         clamp(-self.minimum(Goal::Slack, self.widest, 0).min(-self.debt_without_members()))
     }
 
-    /// Exact when negative. Otherwise a lower bound, no less than half the truth.
+    /// Returns the least slack. It is exact when negative, and otherwise a lower bound of at least half the
+    /// true value.
     pub fn least_slack(&self) -> i128 {
         self.minimum(Goal::Slack, self.widest.max(1), self.total_room())
     }
 
-    /// A ceiling on the piece bytes of new extents of `width`: each lowers slack(Z) by `width - |Z| + 1`
-    /// pieces at least, wherever it goes.
+    /// Returns a ceiling on the piece bytes of new extents of `width`. Each lowers slack(Z) by at least
+    /// `width - |Z| + 1` pieces, wherever it goes.
     pub fn level(&self, width: usize) -> i128 {
         self.minimum(Goal::Level, width, self.total_room())
     }
 
-    /// The level, as data. Negative if headroom is broken.
+    /// Returns the level in bytes of data. It is negative if the headroom is broken.
     pub fn free_bytes(&self, scheme: Scheme) -> i128 {
         self.level(scheme.width()) * scheme.data_pieces() as i128
     }
 
-    /// The set whose slack decides [`Self::level`]. Empty if there is no room at all.
+    /// Returns the set whose slack decides [`Self::level`]. It is empty if there is no room at all.
     pub fn tightest(&self, width: usize) -> DomainSet {
         self.search(Goal::Level, width, self.total_room()).found_in
     }
@@ -126,7 +129,7 @@ impl<'a> Headroom<'a> {
         self.room_before[self.order.len()] - self.debt
     }
 
-    /// With no members there is no set to find fault with, and still no home for anything.
+    /// With no members there is no set to check, but the debt still has nowhere to go.
     fn debt_without_members(&self) -> i128 {
         if self.order.is_empty() { self.debt } else { 0 }
     }
@@ -196,7 +199,7 @@ impl Search<'_> {
         let positions = first..headroom.order.len();
         let slack_with = |at: usize| outside - headroom.room(at, 1) - i128::from(row[headroom.order[at]]);
 
-        // Siblings first: the lower `found` is, the more of the descent is cut.
+        // All sets of this size are scored first, since the lower `found` is, the more branches are pruned.
         let mut best = None;
         for at in positions.clone() {
             let score = self.lower(self.found, slack_with(at), size);
@@ -234,7 +237,8 @@ impl Search<'_> {
         if slack < score * pieces { slack.div_euclid(pieces) } else { score }
     }
 
-    /// Among equal nodes a great many sets nearly tie for least slack, and nobody needs to know which wins.
+    /// Returns the bound above which a branch is skipped. Among equal nodes a great many sets nearly tie for
+    /// the least slack, and it does not matter which wins.
     fn good_enough(&self) -> i128 {
         match self.goal {
             Goal::Slack => self.found.min((self.found + 1) / 2),

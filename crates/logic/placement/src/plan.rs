@@ -34,12 +34,12 @@ pub struct SchemePlan {
     pub stranded_because: Option<String>,
     /// For a stripe, why data would stay as copies.
     pub not_encoded_because: Option<String>,
-    /// The promise for rebuilding the largest domain of a full cluster, after its loss is declared.
+    /// The bound on the time to rebuild the largest domain of a full cluster, after its loss is declared.
     pub worst_rebuild_seconds: u64,
 }
 
 impl Plan {
-    /// For nodes that are each their own failure domain, with a spindle for every 4 TB.
+    /// Plans for nodes that are each their own failure domain, with a spindle for every 4 TB.
     pub fn for_sizes(node_bytes: &[u64], model: &RepairModel) -> Self {
         let spec = |(index, &capacity_bytes): (usize, &u64)| NodeSpec {
             capacity_bytes,
@@ -50,7 +50,8 @@ impl Plan {
         Self::new(&node_bytes.iter().enumerate().map(spec).collect::<Vec<_>>(), model)
     }
 
-    /// Here a node's capacity is its whole slow tier, metadata included. Nodes that are gone are left out.
+    /// Plans for these nodes. Here a node's capacity is its whole slow tier, metadata included. Nodes that
+    /// are gone are left out.
     pub fn new(nodes: &[NodeSpec], model: &RepairModel) -> Self {
         let (mut raw, mut net) = (SpaceMap::new(0), SpaceMap::new(0));
         for (node, spec) in (0..).map(NodeId).zip(nodes) {

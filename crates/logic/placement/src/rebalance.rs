@@ -1,4 +1,4 @@
-//! Moving pieces that are already placed, where that lets more be written. `journal/rebalancing.md` has the reasons.
+//! Plans moves of placed pieces, where that lets more be written. `journal/rebalancing.md` has the reasons.
 //!
 //! Free space is set by the set Z of domains with the least slack for its size. A move changes slack(Z) like this:
 //!
@@ -35,7 +35,8 @@ pub struct Shift {
 }
 
 impl SpaceMap {
-    /// The most that any moves could add to [`Self::free_bytes`]. Cheap, and usually zero.
+    /// Returns the most that any moves could add to [`Self::free_bytes`]. It is cheap to compute, and usually
+    /// zero.
     pub fn rebalancing_ceiling_bytes(&self, scheme: Scheme) -> u64 {
         let (headroom, width) = (Headroom::now(self), scheme.width());
         let rise = headroom.level_of_single_domains(width) - headroom.level(width);
@@ -51,8 +52,9 @@ impl SpaceMap {
         level_bytes.saturating_mul(scheme.data_pieces() as u64).min(self.rebalancing_ceiling_bytes(scheme))
     }
 
-    /// Up to `most` moves, of distinct extents, that together raise the free bytes of `scheme`. Headroom holds
-    /// while they are under way, and after. The space map is rehearsed on, and left as it was.
+    /// Plans up to `most` moves, of distinct extents, that together raise the free bytes of `scheme`.
+    /// Headroom holds while they are under way, and after. They are tried on the space map, which is then
+    /// left as it was.
     pub fn plan_rebalancing(
         &mut self,
         scheme: Scheme,
@@ -92,7 +94,8 @@ impl SpaceMap {
                 failures += 1;
                 continue;
             }
-            // Where two sets tie, a move gains only together with the next. Those that follow the last gain go.
+            // Where two sets tie, a move gains only together with the next. Moves after the last gain are
+            // dropped.
             moved_bytes += extent.piece_bytes;
             if aimed_now > aimed
                 && (aimed_now - aimed_before) as f64 * 2.0 * scheme.expansion() >= moved_bytes as f64
@@ -113,7 +116,7 @@ impl SpaceMap {
         set.len().saturating_sub(inside + 1).min(nodes.len() - inside)
     }
 
-    /// From the extent's fullest node outside `set`, to the freest inside it.
+    /// Proposes a move from the extent's fullest node outside `set` to the freest node inside it.
     fn shift_into(&self, set: &DomainSet, index: usize, extent: &Movable) -> Option<Shift> {
         if self.useful_moves(&extent.nodes, set) == 0 {
             return None;
@@ -134,7 +137,8 @@ impl SpaceMap {
         self.rehome(shift.applied_to(&extent.nodes), extent.nodes.clone(), extent.piece_bytes);
     }
 
-    /// Looks at the space map with the old pieces of rehearsed `shifts` still on their nodes.
+    /// Checks a condition on the space map while the old pieces of the planned `shifts` are still on their
+    /// nodes.
     fn while_moving(
         &mut self,
         shifts: &[Shift],

@@ -1,4 +1,5 @@
-//! Sizes that follow from the sizes of the nodes: the largest extent, and what is kept back for upkeep.
+//! The sizes that follow from those of the nodes: the largest extent, and the reserves for overwrites and
+//! garbage collection.
 
 use weir_core::Scheme;
 use weir_core::size::MIB;
@@ -13,7 +14,7 @@ const MIN_EXTENT_SLOTS: u64 = MIB / BLOCK_BYTES as u64;
 /// Block maps and checkpoints take this much of what is written.
 const MAP_SHARE: f64 = 0.015;
 
-/// The part of some room for blocks that is left for the users' own.
+/// Returns how much of `bytes` is left for users' blocks once block maps have taken their share.
 pub fn less_block_maps(bytes: u64) -> u64 {
     ((bytes / BLOCK_BYTES as u64) as f64 * (1.0 - MAP_SHARE)) as u64 * BLOCK_BYTES as u64
 }
@@ -30,7 +31,8 @@ pub fn less_copied_leaves(bytes: u64, shared_bytes: u64) -> u64 {
     with_all_leaves.max(bytes / (block + LEAF_BYTES)) * block
 }
 
-/// Two levels to compare with [`SpaceMap::free_bytes`](crate::Ledger::free_bytes) for the same scheme.
+/// The two thresholds to compare with [`SpaceMap::free_bytes`](crate::SpaceMap::free_bytes) for the same
+/// scheme.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Reserves {
     domain_capacities: Vec<u64>,
@@ -44,7 +46,7 @@ impl Reserves {
         Self { domain_capacities, largest_extent_slots }
     }
 
-    /// For a cell whose operator has chosen the size of extents.
+    /// Overrides the largest extent, for a cell whose operator has chosen its size.
     pub fn with_largest_extent(self, slots: u32) -> Self {
         Self { largest_extent_slots: slots, ..self }
     }
@@ -57,12 +59,14 @@ impl Reserves {
         slot::piece_bytes(self.largest_extent_slots)
     }
 
-    /// Below this, writes to new blocks are refused. It is the cleaner's over-provisioning.
+    /// Returns the free bytes below which writes to new blocks are refused. This is the cleaner's
+    /// over-provisioning.
     pub fn growth_bytes(&self, scheme: Scheme) -> u64 {
         self.level(scheme, 6, 12)
     }
 
-    /// Below this, overwrites wait, and only cleaning, encoding, checkpoints and trims may draw.
+    /// Returns the free bytes below which overwrites wait, and only cleaning, encoding, checkpoints and trims
+    /// may take space.
     pub fn gc_bytes(&self, scheme: Scheme) -> u64 {
         self.level(scheme, 2, 4)
     }
@@ -83,7 +87,8 @@ impl Reserves {
         bound.saturating_sub(Self { domain_capacities, ..*self }.growth_bytes(scheme))
     }
 
-    /// A share of the bound, or some extents if that is more. Even a toy cluster keeps half for its users.
+    /// Returns a share of the bound, or some extents if that is more. Even a tiny cluster keeps half for its
+    /// users.
     fn level(&self, scheme: Scheme, percent: u64, extents: u64) -> u64 {
         let share = bound_bytes(&self.domain_capacities, scheme) / 100 * percent;
         (extents * self.largest_extent_bytes()).clamp(share, share * 8)

@@ -16,7 +16,8 @@ pub struct Share {
 }
 
 impl SpaceMap {
-    /// Deals out `whole`, a breakdown for `scheme`, in the proportions in which placement fills the domains.
+    /// Divides `whole`, a breakdown for `scheme`, among the nodes in the proportions in which placement fills
+    /// the domains.
     pub fn shares(&self, scheme: Scheme, whole: Breakdown) -> impl Iterator<Item = (NodeId, Share)> {
         let by_domain = self.sum_by_domain(|_, account| account.free_bytes());
         let frees: Vec<u64> = by_domain.iter().copied().flatten().collect();
@@ -34,7 +35,7 @@ impl SpaceMap {
     }
 }
 
-/// `part / whole` of `bytes`.
+/// Returns `part / whole` of `bytes`.
 fn scaled(bytes: u64, part: u64, whole: u64) -> u64 {
     (u128::from(bytes) * u128::from(part.min(whole)) / u128::from(whole.max(1))) as u64
 }

@@ -11,15 +11,16 @@ use crate::{NoGain, Reserves, SpaceMap, less_block_maps, stripe_gain};
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Breakdown {
     pub raw_bytes: u64,
-    /// User bytes that will be accepted.
+    /// The user bytes that will be accepted.
     pub usable_bytes: u64,
-    /// Their further copies or parity, and the checksums of all.
+    /// The further copies or parity of those bytes, and all checksums.
     pub redundancy_bytes: u64,
-    /// Kept for overwrites and upkeep.
+    /// The space that is kept for overwrites and garbage collection.
     pub reserve_bytes: u64,
-    /// Kept to rebuild any one domain.
+    /// The space that is kept to rebuild any one domain.
     pub headroom_bytes: u64,
-    /// On domains so much freer than the rest that pieces there would find no siblings.
+    /// The space on domains that are so much freer than the rest that an extent's other pieces would find no
+    /// room.
     pub stranded_bytes: u64,
 }
 
@@ -43,14 +44,15 @@ impl SpaceMap {
         clamp(headroom.free_bytes(scheme))
     }
 
-    /// How much room is missing for the worst rebuild. Zero while headroom holds.
+    /// Returns how much room is missing for the worst rebuild, which is zero while the headroom holds.
     ///
     /// Pieces on nodes that are gone count as if they were rebuilt in the worst places.
     pub fn deficit_bytes(&self) -> u64 {
         Headroom::now(self).deficit_bytes()
     }
 
-    /// What the tightest rebuild would leave over: minus the deficit, or else between half of that and all.
+    /// Returns the room that the tightest rebuild would leave over. A deficit is exact and negative. Any
+    /// other result is between half of the true value and all of it.
     pub fn least_slack_bytes(&self) -> i64 {
         Headroom::now(self).least_slack().clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }

@@ -1,4 +1,4 @@
-//! What a node is told about one device.
+//! The configuration of one device.
 
 use crate::Tier;
 
@@ -6,9 +6,9 @@ use crate::Tier;
 pub struct DeviceConfig {
     pub path: String,
     pub tier: Tier,
-    /// For a file: create it if it is missing, and use this much of it.
+    /// If this is set, the device is a file. It is created if it is missing, and this much of it is used.
     pub file_bytes: Option<u64>,
-    /// Makes the device as slow as the disk that it stands in for.
+    /// If this is set, the device is made as slow as the disk that the model describes.
     pub stand_in: Option<StandInModel>,
 }
 
@@ -21,14 +21,15 @@ pub enum StandInModel {
 /// The devices of a node that keeps everything in one directory, as those of a local cluster do.
 #[derive(Clone, Copy, Debug)]
 pub struct LocalDisks {
-    /// Shared equally among the spindles.
+    /// The capacity, which is shared equally among the spindles.
     pub capacity_bytes: u64,
     pub spindles: u32,
     pub flash_bytes: u64,
 }
 
 impl LocalDisks {
-    /// With a model of the flash, every file is a stand-in. `directory` is empty, or ends with a slash.
+    /// Lists the devices. If there is a model of the flash, every file is a stand-in. `directory` must be
+    /// empty, or end with a slash.
     pub fn files_in(self, directory: &str, flash_model: Option<StandInModel>) -> Vec<DeviceConfig> {
         let spindles = (0..self.spindles).map(|number| DeviceConfig {
             path: format!("{directory}slow/spindle-{number}"),

@@ -1,4 +1,4 @@
-//! One device behind its scheduler: the calls that the store makes.
+//! The interface through which a node's store uses one device.
 
 use std::io;
 use std::ops::Range;
@@ -61,7 +61,7 @@ impl Device {
         &self.0.config
     }
 
-    /// A multiple of the page size.
+    /// Returns the device's size, which is a multiple of the page size.
     pub fn size_bytes(&self) -> u64 {
         self.0.dispatcher.size_bytes
     }
@@ -135,7 +135,7 @@ impl Device {
         self.change(Op::Sync, who.into(), 0..0, Vec::new()).await
     }
 
-    /// Gives whole pages back. Wait for it before writing to them again. It is only advice, so it cannot fail.
+    /// Discards whole pages. Wait for it before writing to them again. It is only advice, so it cannot fail.
     pub async fn discard(&self, who: impl Into<Priority>, offset: u64, bytes: u64) {
         let _ = self.change_pages(Op::Discard, who.into(), offset, bytes, Vec::new()).await;
     }
@@ -145,7 +145,7 @@ impl Device {
         self.0.dispatcher.has_quick_reads()
     }
 
-    /// Says how full the journal is, from 0 to 1. The share of the class that empties it rises with that.
+    /// Sets how full the journal is, from 0 to 1. The share of destaging rises with that.
     pub fn set_journal_fill(&self, fill: f32) {
         self.0.dispatcher.set_journal_fill(fill);
     }
@@ -154,7 +154,8 @@ impl Device {
         &self.0.faults
     }
 
-    /// Differs each time that a device is opened, which is when its statistics and errors start from zero.
+    /// Returns a number that differs each time that a device is opened, which is when its statistics and
+    /// errors start from zero.
     pub fn opening(&self) -> u64 {
         self.0.opening
     }
@@ -175,7 +176,7 @@ impl Device {
             .update(|errors| ErrorCounts { checksum: errors.checksum + 1, ..errors });
     }
 
-    /// Why the device has failed, if it has.
+    /// Returns why the device has failed, if it has.
     pub fn failure(&self) -> Option<String> {
         self.0.dispatcher.health.failure()
     }
@@ -205,7 +206,8 @@ impl Device {
         self.0.dispatcher.is_closed()
     }
 
-    /// An offset may have been read from a damaged disk, so one that is out of bounds is an error and not a bug.
+    /// Checks a range. An offset may have been read from a damaged disk, so one that is out of bounds is an
+    /// error and not a bug.
     fn range(&self, offset: u64, bytes: u64) -> io::Result<Range<u64>> {
         match offset.checked_add(bytes) {
             Some(end) if end <= self.size_bytes() => Ok(offset..end),

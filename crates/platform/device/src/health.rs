@@ -10,10 +10,10 @@ use crate::ErrorCounts;
 #[derive(Default)]
 pub struct Health {
     pub errors: Cell<ErrorCounts>,
-    /// How often it has been tried again after a failure.
+    /// How often the device has been tried again after a failure.
     pub retries: Cell<u64>,
     failure: RefCell<Option<String>>,
-    /// Raised when the device fails or is tried again, and when a read fails.
+    /// This is raised when the device fails or is tried again, and when a read fails.
     pub changed: Signal,
 }
 
@@ -26,12 +26,12 @@ impl Health {
         if self.failure.borrow().is_some() { Err(self.error()) } else { Ok(()) }
     }
 
-    /// What a request gets that the failure has cut off.
+    /// Returns the error for a request that the failure has cut off.
     pub fn error(&self) -> io::Error {
         io::Error::other(self.failure().unwrap_or_else(|| "the device has failed".into()))
     }
 
-    /// The first reason is the one that is kept.
+    /// Marks the device as failed. If it already was, the first reason is kept.
     pub fn fail(&self, reason: &str) {
         self.failure.borrow_mut().get_or_insert_with(|| reason.into());
         self.changed.raise();

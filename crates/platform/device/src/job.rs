@@ -12,14 +12,14 @@ use weir_host::device::{aligned_buffer, trim};
 use crate::scheduler::{Merge, Slice};
 
 pub enum Outcome {
-    /// The bytes of a read, and nothing for other requests.
+    /// The request succeeded. This holds the bytes of a read, and is empty for other requests.
     Done(BytesMut),
     Failed(io::Error),
     /// A read was merged with others and failed. The fault may lie outside its own range.
     FailedInCompany,
 }
 
-/// Dropping a job tells its waiters that the device has failed.
+/// A transfer's buffers and waiters. Dropping it tells the waiters that the device has failed.
 pub struct Job {
     waiters: SmallVec<[(Range<u64>, oneshot::Sender<Outcome>); 1]>,
     /// The part of a write that has not been issued.
@@ -50,7 +50,8 @@ pub fn take_bytes(parts: &mut VecDeque<Bytes>, mut wanted: usize) -> Vec<Bytes> 
 }
 
 impl Job {
-    /// `wanted` is the range whose bytes the waiter gets, which is empty unless it reads.
+    /// Makes a job with one waiter. `wanted` is the range whose bytes the waiter gets, which is empty unless
+    /// it reads.
     pub fn new(wanted: Range<u64>, data: Vec<Bytes>) -> (Self, oneshot::Receiver<Outcome>) {
         let (done, outcome) = oneshot::channel();
         let waiters = smallvec![(wanted, done)];
@@ -64,7 +65,8 @@ impl Job {
         (job, outcome)
     }
 
-    /// The slices of a read fill parts of one buffer, so that they can be joined without a copy.
+    /// Returns the buffer for one slice of a read. All slices fill parts of one buffer, so that they can be
+    /// joined without a copy.
     pub fn room_for(&mut self, slice: &Slice) -> BytesMut {
         if slice.range.start == slice.whole.start {
             self.room = aligned_buffer((slice.whole.end - slice.whole.start) as usize);

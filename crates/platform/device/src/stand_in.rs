@@ -23,7 +23,7 @@ const SPINDLE_BYTES_PER_SECOND: u64 = 180_000_000;
 const FLASH_LATENCY: Duration = Duration::from_micros(100);
 const EIO: i32 = 5;
 
-/// Faults that an operator orders, to see how the cluster copes. They apply with or without a model.
+/// Faults that an operator injects, to see how the cluster copes. They apply with or without a model.
 #[derive(Default)]
 pub struct InjectedFaults {
     pub added_latency: Cell<Duration>,
@@ -40,14 +40,14 @@ pub struct StandIn {
 /// What a request asks of the modelled disk.
 #[derive(Clone, Copy)]
 struct Access {
-    /// Absent for a sync or a discard, which leave the head somewhere else.
+    /// This is None for a sync or a discard, which leave the head somewhere else.
     offset: Option<u64>,
     bytes: u64,
-    /// The data must be made durable after it has been transferred.
+    /// Whether the data must be made durable after it has been transferred.
     flushes: bool,
 }
 
-/// When the modelled disk will have done all that it has been asked.
+/// The state of the modelled disk, which tells when it will have done all that it has been asked.
 struct Timeline {
     model: StandInModel,
     rng: SmallRng,
@@ -67,7 +67,7 @@ impl Timeline {
                 let nanos = (0..positionings).map(|_| self.rng.random_range(POSITIONING_NANOS)).sum();
                 self.head = access.offset.filter(|_| !access.flushes).map(|offset| offset + access.bytes);
                 let healthy = Duration::from_nanos(nanos) + time_for(access.bytes, SPINDLE_BYTES_PER_SECOND);
-                // A limping spindle is slow to position, and can do nothing else meanwhile.
+                // A spindle with added latency is slow to position, and can do nothing else meanwhile.
                 if seeks { (healthy + added, Duration::ZERO) } else { (healthy, added) }
             }
             StandInModel::Flash { iops, bytes_per_second } => {

@@ -1,4 +1,4 @@
-//! Making new pieces of an extent, a row at a time: the next rows are read and coded while one is written.
+//! Builds new pieces of an extent, a row at a time. The next rows are read and encoded while one is written.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -15,10 +15,11 @@ use crate::heat::Warmth;
 use crate::source::Reader;
 use crate::{Shared, target};
 
-/// With a second read waiting, the disk of the copy goes from one row to the next without a seek.
+/// How many rows an encoding reads at once. With a second read waiting, the source's disk goes from one row
+/// to the next without a seek.
 const ENCODED_ROWS_AHEAD: usize = 2;
 
-/// One row of the new pieces: a unit for each target.
+/// One row of the new pieces, with a unit for each target.
 struct Units {
     piece_slots: Range<u32>,
     units: Vec<Bytes>,
@@ -31,7 +32,8 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let made = stream::iter(rows).map(|row| make(&shared.compute, build, (&contents, &reader), row));
     let mut made = pin!(made.buffered(if is_encoding(build) { ENCODED_ROWS_AHEAD } else { 1 }));
     let mut next = made.try_next().await?;
-    // Not sooner: a job that cannot read should leave the old pieces' flash alone.
+    // The heat is taken only after the first read, since a job that cannot read should leave the old pieces'
+    // cache alone.
     let warmth = Warmth::take(shared, build, &contents, &reader).await;
     let capacity_slots = build.scheme.piece_slots(contents.slots());
     while let Some(row) = next {
@@ -50,8 +52,9 @@ fn is_encoding(build: &Build) -> bool {
     matches!(build.scheme, Scheme::Stripe(_)) && !is_repair(build)
 }
 
-/// An encoding follows the rows of the new stripe. Any other job takes as much of a piece as one call can carry,
-/// since each call may cost a seek. The bound on the time of a repair counts on that.
+/// Divides a job into rows. An encoding follows the rows of the new stripe. Any other job takes as much of a
+/// piece as one call can carry, since each call may cost a seek. The bound on the time of a repair counts on
+/// that.
 fn rows(build: &Build, slots: u32) -> Vec<Row> {
     match build.scheme {
         Scheme::Stripe(stripe) if is_encoding(build) => Geometry::new(stripe, slots).rows().collect(),
@@ -83,7 +86,8 @@ async fn make(
     Ok(Units { piece_slots: row.piece_slots, units })
 }
 
-/// The copies are deleted on the strength of this, so each parity unit must first give some data back.
+/// Encodes one row. The copies will be deleted afterwards, so each parity unit is first tested by decoding a
+/// data unit with it.
 async fn encode(compute: &Compute, stripe: Stripe, row: Bytes) -> Result<Vec<(usize, Bytes)>, JobError> {
     let mut units: Vec<_> = weir_erasure::data_units(stripe, row).into_iter().enumerate().collect();
     for piece in stripe.data()..stripe.width() {

@@ -1,4 +1,4 @@
-//! Finding parity that is wrong although its checksums are right.
+//! Finds parity that is wrong although its checksums are right.
 
 use std::collections::BTreeSet;
 
@@ -21,8 +21,8 @@ pub async fn run(shared: &Shared, stripe: Stripe, source: &Source) -> Result<Vec
             }
         }
     }
-    // When several parity pieces all disagree with the data, it is likelier the data that is wrong. Making
-    // them again from it would destroy the only means of getting it back.
+    // When several parity pieces all disagree with the data, it is more likely the data that is wrong.
+    // Rebuilding them from it would destroy the only means of getting it back.
     if wrong.len() == stripe.parity() && wrong.len() > 1 {
         return Err(JobError::Inconsistent);
     }

@@ -1,7 +1,7 @@
-//! Work on megabytes, done in slices, because the same thread answers clients.
+//! Does the jobs' work on large buffers in short time slices, because the same thread answers clients.
 //!
-//! All of a node's jobs share one short turn, and then rest together. The rest is a real sleep: a task that
-//! only wakes itself is run again before the runtime looks at its sockets.
+//! All of a node's jobs share one time slice, and then pause together. The pause is a real sleep, because a
+//! task that only wakes itself is run again before the runtime looks at its sockets.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -15,7 +15,7 @@ use weir_wire::node::JobError;
 
 const TURN: Duration = Duration::from_micros(150);
 const REST: Duration = Duration::from_micros(20);
-/// The slots gone through between two looks at the clock: some tens of microseconds.
+/// How many slots are processed between two looks at the clock, which takes some tens of microseconds.
 const SLICE_SLOTS: usize = 32;
 
 pub struct Compute {
@@ -34,7 +34,7 @@ impl Compute {
         Self { host: host.clone(), phase: Cell::new(Phase::Resting { until: host.now() }) }
     }
 
-    /// Waits until it is the jobs' turn.
+    /// Waits until the jobs may use the thread.
     pub async fn turn(&self) {
         loop {
             let now = self.host.now();
@@ -47,7 +47,7 @@ impl Compute {
         }
     }
 
-    /// As [`slot::first_damaged`].
+    /// Like [`slot::first_damaged`], but in time slices.
     pub async fn first_damaged(&self, slots: &[u8]) -> Option<u32> {
         for slice in slices(slots.len(), SLICE_SLOTS) {
             self.turn().await;
@@ -58,7 +58,7 @@ impl Compute {
         None
     }
 
-    /// A single part is not copied.
+    /// Joins the parts into one buffer. A single part is not copied.
     pub async fn concat(&self, parts: Vec<Bytes>) -> Bytes {
         if let [only] = &parts[..] {
             return only.clone();
@@ -71,7 +71,7 @@ impl Compute {
         whole.freeze()
     }
 
-    /// As [`weir_erasure::rebuild`], from k pieces of one length.
+    /// Like [`weir_erasure::rebuild`], but in time slices. It takes k pieces of one length.
     pub async fn rebuild(
         &self,
         stripe: Stripe,

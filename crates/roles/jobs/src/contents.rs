@@ -1,4 +1,5 @@
-//! The slots that a job's new pieces hold: those of its source, or for a squeeze a bitmap and the slots that are in it.
+//! The slots that a job's new pieces hold. They are those of its source or, for a squeeze, a bitmap followed
+//! by the slots that it names.
 
 use std::ops::Range;
 
@@ -18,7 +19,7 @@ pub enum Contents {
     },
     Squeezed {
         bitmap: Bytes,
-        /// Where each slot that is kept lies in the source. They rise.
+        /// The position in the source of each slot that is kept, in rising order.
         places: Vec<u32>,
     },
 }
@@ -32,7 +33,8 @@ impl Contents {
         let places = if *is_source_squeezed {
             let first_slots = reader.extent(0..SlotBitmap::slots_needed(live.original_slots())).await?;
             let old = SlotBitmap::from_slots(&first_slots, live.original_slots(), slots);
-            // A live slot that an earlier squeeze has left out must not be made up from its neighbour.
+            // If an earlier squeeze has left out a live slot, the job fails rather than copy another in its
+            // place.
             let places = old.ok().and_then(|old| live.slots().map(|slot| old.place_of(slot)).collect());
             places.ok_or(JobError::Inconsistent)?
         } else {
@@ -56,7 +58,7 @@ impl Contents {
         }
     }
 
-    /// Where the slot that lies at `old_place` in the source will lie. None if it is left out.
+    /// Returns the new position of the slot at `old_place` in the source, or None if it is left out.
     pub fn new_place(&self, old_place: u32) -> Option<u32> {
         match self {
             Self::Unchanged { .. } => Some(old_place),

@@ -1,4 +1,4 @@
-//! Heat follows the data: what was on flash under the old pieces goes to flash under the new ones.
+//! Carries heat over to new pieces, so that what was on flash under the old ones goes to flash under the new.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -17,7 +17,7 @@ use crate::source::Reader;
 const LIMIT: Duration = Duration::from_millis(500);
 const SLOTS_PER_TURN: usize = 1024;
 
-/// For each place in the new layout, the heat of its slots as far as the last warm one. Copies share the first.
+/// The heat of each new piece's slots, as far as the last that is not cold. All copies share the first list.
 pub struct Warmth {
     scheme: Scheme,
     slots: u32,
@@ -50,7 +50,7 @@ impl Warmth {
         warmth
     }
 
-    /// As a `Put` carries it: one for each slot, or nothing if all are cold.
+    /// Returns the heat as a `Put` carries it: one entry for each slot, or none if all are cold.
     pub fn of(&self, piece: usize, range: Range<u32>) -> Vec<Heat> {
         let piece = if matches!(self.scheme, Scheme::Copies(_)) { 0 } else { piece };
         let known = self.pieces.get(piece).map_or(&[][..], Vec::as_slice);
@@ -72,15 +72,15 @@ impl Warmth {
     }
 }
 
-/// Whose node to ask about which piece, both by place in the old layout. Only pieces that are going away are
-/// asked about, since the asking marks their slots for eviction.
+/// Lists which node to ask about which piece, both by position in the old layout. Only pieces that are going
+/// away are asked about, since the asking marks their slots for eviction.
 fn questions(build: &Build) -> Vec<(usize, usize)> {
     let old = build.source.scheme;
     let replaced = build.targets.iter().map(|target| usize::from(target.index));
     match old {
         _ if !is_repair(build) => (0..old.width()).map(|piece| (piece, piece)).collect(),
         Scheme::Copies(_) => replaced.map(|piece| (piece, piece)).collect(),
-        // Any sibling's flash may be standing in for a data piece that is out of reach.
+        // Any of the stripe's other nodes may be caching a data piece that is unreachable.
         Scheme::Stripe(stripe) => replaced
             .filter(|&piece| piece < stripe.data())
             .flat_map(|piece| (0..stripe.width()).map(move |node| (node, piece)))
@@ -88,7 +88,8 @@ fn questions(build: &Build) -> Vec<(usize, usize)> {
     }
 }
 
-/// The slot of the source that lies `at` in one of its pieces. None for parity, padding and nonsense.
+/// Returns the slot of the source that lies `at` in one of its pieces, or None for parity, padding or a
+/// position out of range.
 fn old_slot(build: &Build, piece: usize, at: u32) -> Option<u32> {
     let slots = build.source.slots;
     match build.source.scheme {

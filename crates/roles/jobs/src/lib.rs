@@ -1,5 +1,5 @@
-//! What a node runs for the controller: building pieces, which is repair, encoding and squeezing, and checking
-//! parity. It also reads parts of other nodes' pieces, for the flash cache.
+//! The jobs that a node runs for the controller: building pieces (for repair, encoding and squeezing) and
+//! checking parity. This crate also reads parts of other nodes' pieces, for the flash cache.
 //!
 //! A job reaches every node, its own too, by ordinary calls, and keeps nothing durable. It works through an
 //! extent a row at a time, so its memory does not grow with the extent. Dropping its future ends it, and what
@@ -42,7 +42,7 @@ impl Jobs {
         Self(Rc::new(Shared { host: host.clone(), peers: Peers::new(host), compute: Compute::new(host) }))
     }
 
-    /// Returns once every target is durable.
+    /// Builds new pieces, and returns once every one is durable.
     pub async fn build(&self, build: &Build) -> Result<(), JobError> {
         validate::build(build)?;
         build::run(&self.0, build).await
@@ -62,7 +62,7 @@ impl Jobs {
         spans::read(&self.0, (source, place), read, spans).await
     }
 
-    /// Lists the parity pieces that are wrong. It takes every slot of every piece: with one out of reach the
+    /// Lists the parity pieces that are wrong. It needs every slot of every piece. If one is unreachable the
     /// result is [`JobError::Unreadable`], which here does not mean that data is lost.
     pub async fn check_parity(&self, check: &CheckParity) -> Result<Vec<PieceId>, JobError> {
         let stripe = validate::check_parity(check)?;

@@ -1,4 +1,4 @@
-//! Calls to other nodes, and what all of a node's jobs have learnt from them.
+//! Calls other nodes, and remembers for all jobs which of them are slow or unreachable.
 //!
 //! One link can fail while both of its ends stay up, and a 4+1 stripe that has lost a piece needs all four of the
 //! others. So a connection goes through a third node where the direct path is dead. Connections are opened on demand,
@@ -16,7 +16,7 @@ use weir_wire::rpc::{Call, Link, LinkError, Relays, Role};
 
 /// A connection is dropped when a whole period has passed without a job asking for it.
 const SWEEP_PERIOD: Duration = Duration::from_secs(60);
-/// A node that gave no answer is read from only for want of a better one, for this long.
+/// For this long, a node that gave no answer is read from only if there is no better source.
 const AVOIDED_FOR: Duration = Duration::from_secs(30);
 /// After no path to a node was found, calls fail at once for this long. The repairs that are queued here are then
 /// sent elsewhere together, and do not each wait to find that out.
@@ -60,7 +60,8 @@ impl Peers {
         Self { host: host.clone(), known, relays: Rc::default(), _sweeper: sweeper }
     }
 
-    /// A node does not know the others. It goes through those that the controller named with the latest job.
+    /// Sets the nodes that may relay a connection. A node does not know the others, so it uses those that the
+    /// controller named with the latest job.
     pub fn use_relays(&self, addresses: &[String]) {
         addresses.clone_into(&mut self.relays.borrow_mut());
     }
@@ -85,7 +86,7 @@ impl Peers {
         };
         let now = self.host.now();
         self.with(address, |peer| match outcome {
-            // Going through a relay takes its network twice.
+            // A relayed node is avoided too, because the data crosses the relay's network twice.
             Ok(_) if link.is_relayed() => peer.avoided_until = now + AVOIDED_FOR,
             Ok(_) => peer.avoided_until = now,
             Err(PeerError::Unreachable) => {
@@ -96,7 +97,7 @@ impl Peers {
         outcome
     }
 
-    /// Whether a job should read from there only for want of a better source.
+    /// Whether a job should read from this node only if there is no better source.
     pub fn is_avoided(&self, address: &str) -> bool {
         self.known.borrow().get(address).is_some_and(|peer| self.host.now() < peer.avoided_until)
     }

@@ -1,4 +1,4 @@
-//! Reading a few spans of another node's piece, for the flash cache. Clients may be waiting for them.
+//! Reads a few spans of another node's piece, for the flash cache. Clients may be waiting for them.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -29,7 +29,8 @@ pub async fn read(
     let (Scheme::Stripe(stripe), None) = (source.scheme, &source.pieces[place].1) else {
         let mut copies = reader.offered_places();
         copies.retain(|&other| other == place || matches!(source.scheme, Scheme::Copies(_)));
-        // Clients are reading this node's own copy too, and their reads can share the seek.
+        // The piece itself comes first, because clients are reading it too, and their reads can share the
+        // seek.
         copies.sort_by_key(|&other| other != place);
         return Ok(read_enough(shared, (&reader, read.flow), copies, 1, spans).await?.remove(0).1);
     };

@@ -1,4 +1,4 @@
-//! Writing one part of a new piece.
+//! Writes one part of a new piece.
 
 use std::time::Duration;
 
@@ -8,12 +8,14 @@ use weir_wire::node::{JobError, NodeError, Put, Target};
 
 use crate::Shared;
 
-/// For a node that answers pings while its disk hangs. A frozen one breaks its link much sooner.
+/// This timeout is for a node that answers pings while its disk hangs. A frozen node breaks its link much
+/// sooner.
 const LIMIT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_secs(3) };
 const MAX_REFUSALS: u32 = 8;
 
-/// Only a refusal is tried again. After any other failure, nobody knows what the piece holds.
+/// Sends one part. It is sent again only if the node was busy, because after any other failure nobody knows
+/// what the piece holds.
 pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Result<(), JobError> {
     let mut refusals = 0;
     let why = loop {

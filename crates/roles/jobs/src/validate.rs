@@ -1,4 +1,5 @@
-//! Requests come off a socket. What passes here can be indexed and allocated for without further checks.
+//! Validates requests, which come from the network. What passes here can be indexed and allocated for without
+//! further checks.
 
 use std::collections::BTreeSet;
 

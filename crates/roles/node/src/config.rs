@@ -1,4 +1,4 @@
-//! What a node is told when it starts.
+//! A node's configuration.
 
 use std::io;
 
@@ -17,7 +17,7 @@ pub struct Config {
     pub advertise: String,
     pub controllers: Vec<String>,
     pub labels: Labels,
-    /// In any order.
+    /// The node's disks, in any order.
     pub disks: Vec<DeviceConfig>,
     /// Whether a disk that holds something else may be formatted. A blank one always may.
     pub format_foreign: bool,
@@ -33,7 +33,7 @@ pub enum StartError {
     Disk(#[from] DiskError),
 }
 
-/// Whether a node could be started on files of these sizes.
+/// Checks that a node could be started on files of these sizes.
 pub fn check_disks(capacity_bytes: u64, flash_bytes: u64, spindles: u32) -> Result<(), StartError> {
     let refuse = |why: String| Err(StartError::Config(why));
     if spindles == 0 || spindles > u16::MAX.into() {

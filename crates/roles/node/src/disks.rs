@@ -23,9 +23,9 @@ pub struct Disks {
     devices: Rc<dyn Devices>,
     configs: Vec<DeviceConfig>,
     added_latency: Cell<Duration>,
-    /// Commands take turns, so that a repeat finds the first one done.
+    /// Commands run one at a time, so that a repeated command finds the first one done.
     turn: tokio::sync::Mutex<()>,
-    /// By [`Device::opening`].
+    /// Each device's utilization, keyed by [`Device::opening`].
     usage: RefCell<FxHashMap<u64, Usage>>,
 }
 
@@ -43,7 +43,8 @@ impl Disks {
         Self { host: host.clone(), devices, configs, added_latency, turn, usage }
     }
 
-    /// A node starts without the disks that cannot be opened, unless that is all of them.
+    /// Opens the configured disks. A node starts without those that cannot be opened, unless that is all of
+    /// them.
     pub async fn open_all(&self) -> Result<Vec<Device>, StartError> {
         let (mut opened, mut complaint) = (Vec::new(), "a node needs disks".to_owned());
         let outcomes = join_all(self.configs.iter().map(|config| self.open(config.clone()))).await;
@@ -114,7 +115,8 @@ impl Disks {
         }
     }
 
-    /// The disks are in the natural order of their paths, in which `sdz` comes before `sdaa`.
+    /// Describes the disks for a heartbeat. The disks are in the natural order of their paths, in which `sdz`
+    /// comes before `sdaa`.
     pub fn report(&self, store: &Store) -> disk::Disks {
         let earlier = self.usage.take();
         let mut each: Vec<_> =
@@ -159,7 +161,7 @@ impl Disks {
         }
     }
 
-    /// A disk that is added is a stand-in if the others of its tier are.
+    /// Opens a disk and adds it to the store. It is emulated if the others of its tier are.
     async fn add(
         &self,
         store: &Rc<Store>,

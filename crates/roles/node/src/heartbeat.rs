@@ -18,15 +18,16 @@ use crate::load::{Reading, counters};
 use crate::store::{Capacity, Store};
 use crate::{Config, Node};
 
-/// A controller that takes longer is passed over for the next.
+/// If a controller takes longer to answer, the next one is tried.
 const ANSWER_LIMIT: Duration = Duration::from_millis(500);
-/// While the node is not reconciled, or no controller answers, it asks this often for a while.
+/// While the node is not reconciled, or no controller answers, it sends its first few heartbeats at this
+/// interval.
 const FIRST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
 const EAGER_BEATS: u32 = 40;
 const HELLOS_PER_CONNECTION: u32 = 10;
 const MAX_DAMAGED: usize = 4096;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
-/// A node stays ready through a controller failover.
+/// A node counts as ready for this long after a reply, so that it stays ready through a controller failover.
 const REPLY_COUNTS_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
@@ -50,8 +51,8 @@ pub fn health_report(node: &Node) -> HealthReport {
     HealthReport { not_ready_reason, figures: RoleMetrics::Node(counters(&store, &node.cache), last.load) }
 }
 
-/// A new connection now and then shows that the controller still accepts one: its clock may have left the period in
-/// which certificates are valid.
+/// Greets a controller periodically. A new connection now and then shows that the controller still accepts
+/// one, since its clock may have left the period in which certificates are valid.
 async fn say_hello_for_ever(host: Host, controller: String, name: String) {
     let hello = Hello { name };
     loop {

@@ -1,4 +1,4 @@
-//! The node: keeps pieces of extents on its spindles and its flash. It knows nothing of volumes.
+//! The node role, which keeps pieces of extents on its spindles and its flash. It knows nothing of volumes.
 //!
 //! | Module | Holds |
 //! |---|---|
@@ -50,14 +50,14 @@ struct Node {
     host: Host,
     config: Config,
     disks: Disks,
-    /// Replaced, under a new incarnation, when a disk turns up that it has not read.
+    /// The store is replaced, under a new incarnation, when a disk turns up that it has not read.
     store: RefCell<Rc<Store>>,
     cache: Rc<FlashCache>,
     jobs: Jobs,
-    /// Apart from the other jobs, which get less of the disks and may hold their turns for long.
+    /// Repairs have their own queue, because other jobs get less of the disks and may run for a long time.
     repair_queue: JobQueue,
     job_queue: JobQueue,
-    /// The slots that calls to rewarm are fetching just now.
+    /// How many slots the calls to rewarm are fetching now.
     rewarming_slots: Cell<u32>,
     last_beat: RefCell<LastBeat>,
 }
@@ -87,7 +87,8 @@ pub async fn run_monitored(
         .map_err(|error| StartError::Listen { address: config.listen.clone(), error })?;
     let disks = Disks::new(&host, devices, config.disks.clone());
     let mut store = open_store(&host, &disks.open_all().await?, config.format_foreign).await?;
-    // Before the controller hears of the node, or it would begin to rebuild what is on the disks that are found.
+    // This comes before the controller hears of the node, or it would begin to rebuild what is on the missing
+    // disks.
     disks.look_for_missing(&store).await;
     while store.is_stopped() {
         store = reopen_store(&host, &store, config.format_foreign).await?;
@@ -132,7 +133,7 @@ async fn reopen_store(host: &Host, store: &Store, format_foreign: bool) -> Resul
     Ok(next)
 }
 
-/// Waits while the devices cannot be read.
+/// Opens the store, and tries again for as long as the devices cannot be read.
 async fn open_store(host: &Host, devices: &[Device], format_foreign: bool) -> Result<Rc<Store>, DiskError> {
     loop {
         match Store::open(host, devices.to_vec(), format_foreign).await {

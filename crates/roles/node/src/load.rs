@@ -1,4 +1,4 @@
-//! How busy the node has been between two readings of its counters.
+//! Measures how busy the node has been between two samples of its counters.
 
 use std::time::Duration;
 
@@ -14,7 +14,7 @@ use crate::store::Store;
 pub struct Reading {
     pub at: Instant,
     pub counters: Counters,
-    /// The mean over the devices of each tier.
+    /// The busy times are means over the devices of each tier.
     flash_busy: Duration,
     spindle_busy: Duration,
 }
@@ -50,7 +50,7 @@ impl Reading {
     pub fn rates_since(&self, earlier: &Reading) -> NodeLoad {
         let (window, counted) = (self.at - earlier.at, self.counters.since(earlier.counters));
         let reads = (counted.flash_hits + counted.flash_misses) as f32;
-        // A mean falls when a disk is added.
+        // The subtraction saturates because a mean falls when a disk is added.
         let share = |now: Duration, before| now.saturating_sub(before).div_duration_f32(window).min(1.0);
         NodeLoad {
             reads_per_second: reads / window.as_secs_f32(),

@@ -1,23 +1,25 @@
-//! What a node remembers of how far the metadata had come, so that it can expose a store that has been rolled back.
+//! The metadata versions that a node has seen, by which a controller can tell that its store has been rolled
+//! back.
 //!
-//! Any metadata version may belong to either side of a rollback. So it replaces only an earlier one of its own term. The others
-//! are kept until a controller has vouched for them.
+//! Any metadata version may come from before or after a rollback. So it replaces only an earlier one of its
+//! own term. The others are kept until a controller has validated its store against them.
 
 use serde::{Deserialize, Serialize};
 use weir_core::MetadataVersion;
 use weir_core::compat::ClusterVersion;
 use weir_wire::node::NodeError;
 
-/// As many failovers would have to pass without one heartbeat being answered.
+/// To exceed this, as many failovers would have to pass without one heartbeat being answered.
 pub const MAX_RELAYED: usize = 4;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct MetadataVersions {
-    /// The newest from a controller.
+    /// The newest metadata version that came from a controller.
     pub seen: Option<MetadataVersion>,
-    /// The others, at most one for each term.
+    /// The metadata versions that no controller has validated yet, at most one for each term.
     pub relayed: [Option<MetadataVersion>; MAX_RELAYED],
-    /// The highest that a controller has named. Every frame holds it, so an older release refuses the node's disks.
+    /// The highest cluster version that a controller has named. Every frame holds it, so an older release
+    /// refuses the node's disks.
     pub cluster_version: ClusterVersion,
 }
 
@@ -52,7 +54,8 @@ impl MetadataVersions {
         Ok(())
     }
 
-    /// Refuses while another term is known here, which the caller's store may have lost.
+    /// Records a metadata version for the rollback quorum. It refuses while another term is known here,
+    /// because the caller's store may have lost that term.
     pub fn witness(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
         if self
             .seen
@@ -65,7 +68,8 @@ impl MetadataVersions {
         self.relay(metadata_version)
     }
 
-    /// `seen` now stands for these, and for all of its own term up to itself.
+    /// Drops the relayed versions that a controller has validated, and those that `seen` covers in its own
+    /// term.
     pub fn forget_vouched(&mut self, vouched: &[MetadataVersion]) {
         for relayed in &mut self.relayed {
             relayed.take_if(|metadata_version| {

@@ -1,8 +1,8 @@
-//! Takes over the hot slots of a node that is out of reach, or is about to be.
+//! Caches the hot slots of another node that is unreachable, or is about to be.
 //!
-//! The cache decides first, and only what it admits is fetched. A piece of a stripe is decoded here and kept under its
-//! own name, so the gateway sends and receives no more than for any other read. Repair later moves those slots to
-//! the flash of the node that gets the new piece.
+//! The cache decides first, and only what it admits is fetched. A piece of a stripe is decoded here and
+//! cached under its own identifier, so the gateway sends and receives no more than for any other read. Repair
+//! later moves those slots to the flash of the node that gets the new piece.
 
 use std::ops::Range;
 
@@ -19,7 +19,7 @@ const MAX_REWARMING_SLOTS: u32 = 8192;
 const MAX_GAP_SLOTS: u32 = 4;
 
 impl Node {
-    /// Returns the slots that the call's read asks for.
+    /// Caches the call's hot slots, and returns the slots that its read asks for.
     pub(crate) async fn rewarm(&self, call: &Rewarm) -> Result<Bytes, JobError> {
         let (read, wanted) = (&call.read, validate(call)?);
         let limit = if read.class == Class::Client { MAX_REWARMING_SLOTS } else { MAX_REWARMING_SLOTS / 2 };
@@ -54,7 +54,7 @@ impl Node {
     }
 }
 
-/// Returns the slots that the call's read asks for.
+/// Checks the call's bounds, and returns the range that its read asks for.
 fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeError> {
     let wanted = read.at..read.at.checked_add(read.count).ok_or(NodeError::Invalid)?;
     let bounds = hot.iter().flat_map(|run| [run.slots.start, run.slots.end]);
@@ -67,12 +67,12 @@ fn validate(Rewarm { read, hot, source }: &Rewarm) -> Result<Range<u32>, NodeErr
     is_valid.then_some(wanted).ok_or(NodeError::Invalid)
 }
 
-/// Makes room for the slots that deserve it, and returns them. The room is not held while they are fetched, or readers
-/// would wait for this call, which may itself be waiting for them.
+/// Makes room for the slots that the cache admits, and returns them. The room is not reserved while they are
+/// fetched, or readers would wait for this call, which may itself be waiting for them.
 fn admit(cache: &mut Cache, Rewarm { read, source, .. }: &Rewarm, hot: &[HotRun]) -> Vec<HotRun> {
     let mut reserved = Vec::new();
     if let Some(promotion) = read.promotion.filter(|_| read.count > 0) {
-        // Prefetching would cost several spindles' time.
+        // Nothing is prefetched, because that would cost several spindles' time.
         let granules = promotion.within(promotion.granule_reach.0.into(), promotion.granule_reach.1.into());
         let available = 0..source.scheme.piece_slots(source.slots);
         let wanted = Wanted::new(&(read.at..read.at + read.count), &granules, &available);

@@ -1,5 +1,5 @@
-//! Sends each call to where it is answered. Whatever depends on the order of calls is decided before any task
-//! is spawned.
+//! Dispatches each incoming call. Whatever depends on the order of calls is decided before any task is
+//! spawned.
 
 use std::rc::Rc;
 

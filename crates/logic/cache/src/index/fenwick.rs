@@ -27,13 +27,13 @@ impl Fenwick {
         }
     }
 
-    /// The bin of the nth item, and its position there.
+    /// Returns the bin of the nth item, and its position there.
     pub fn locate(&self, mut nth: u32) -> (usize, usize) {
         let mut bin = 0;
         for level in (0..usize::BITS - self.sums.len().leading_zeros()).rev() {
             let further = bin + (1 << level);
             let sum = self.sums[further.min(self.sums.len()) - 1];
-            // Each step is a coin toss. Without branches, the processor gets on with several draws at once.
+            // Each step is unpredictable. Without branches, the processor works on several draws at once.
             let goes_further = (further <= self.sums.len()) & (sum <= nth);
             bin = select_unpredictable(goes_further, further, bin);
             nth -= select_unpredictable(goes_further, sum, 0);

@@ -16,7 +16,7 @@ type Lengths = u8;
 pub struct FreeSlots {
     /// A set bit is a slot in use, so the words of a cache that has not filled yet need not be resident.
     words: Vec<u64>,
-    /// From the level just above the words to the root.
+    /// The levels of the tree, from the one just above the words to the root.
     levels: Vec<Vec<Lengths>>,
     total: u32,
     size: u32,

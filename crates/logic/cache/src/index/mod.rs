@@ -27,7 +27,7 @@ const WINDOW_WEIGHT: u32 = 32;
 pub type Runs = SmallVec<[Run; 2]>;
 
 pub struct Index {
-    /// An empty window is in `vacant` and not in `positions`.
+    /// An empty window is listed in `vacant`, and not in `positions`.
     windows: Vec<Window>,
     positions: Positions,
     vacant: Vec<u32>,
@@ -39,7 +39,7 @@ pub struct Index {
 }
 
 impl Index {
-    /// It is full at the memory of `max_weight` runs.
+    /// Makes an index that is full when it takes the memory of `max_weight` runs.
     pub fn new(slots: u32, max_weight: u32) -> Self {
         Self {
             windows: Vec::new(),
@@ -73,13 +73,13 @@ impl Index {
         Some(places.map(|(window, nth)| self.windows[window].get(nth)))
     }
 
-    /// The runs that have any of `slots`, in order.
+    /// Returns the runs that have any of `slots`, in order.
     pub fn overlapping(&self, piece: PieceId, slots: Range<u32>) -> Runs {
         let windows = self.positions.overlapping(piece, &slots).map(|(_, position)| &self.windows[position]);
         windows.flat_map(|window| window.overlapping(&slots).map(|nth| window.get(nth))).collect()
     }
 
-    /// Applies `change` to each of those runs. It must leave their slots and addresses alone.
+    /// Applies `change` to each run that has any of `slots`. It must leave their slots and addresses alone.
     pub fn update(&mut self, piece: PieceId, slots: Range<u32>, mut change: impl FnMut(&mut Run)) {
         for (_, position) in self.positions.overlapping(piece, &slots) {
             let window = &mut self.windows[position];

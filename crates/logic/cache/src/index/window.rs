@@ -6,7 +6,7 @@ use super::chunked::Chunked;
 use crate::run::{Key, Packed, Run, WINDOW_SLOTS};
 
 pub struct Window {
-    /// Its piece and its first slot.
+    /// The window's piece and its first slot.
     key: Key,
     runs: Chunked<Packed>,
     /// No run has ever ended later than this, counted from the first slot.
@@ -46,7 +46,7 @@ impl Window {
         self.runs.insert(self.first_ending_after(run.first), Packed::new(run));
     }
 
-    /// The run must lie after all the others.
+    /// Appends a run, which must lie after all the others.
     pub fn push(&mut self, run: Run) {
         self.span = self.span.max(run.end() - self.key.1);
         self.runs.push(Packed::new(run));

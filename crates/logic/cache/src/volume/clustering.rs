@@ -15,7 +15,7 @@ const DOUBLINGS: usize = 2;
 const DISTANT_GRANULES: u64 = 64;
 /// Doubling must save this share of first reads beyond chance. Groups that are always read whole would save half.
 const WORTHWHILE: f32 = 0.15;
-/// About this many first reads are remembered, of one volume and of all.
+/// About this many first reads are remembered, for one volume and for all volumes.
 const MEMORY: (f32, f32) = (128.0, 2048.0);
 /// A volume is presumed to have made this many first reads that were like those of all volumes.
 const PRESUMED_READS: f32 = 32.0;

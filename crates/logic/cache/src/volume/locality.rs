@@ -1,8 +1,9 @@
-//! How much to prefetch with a miss, from what one volume's reads have shown.
+//! Decides how much to prefetch with a miss, from what one volume's reads have shown.
 //!
-//! A seek takes as long as reading 1.4 MB, so a guest that goes on to read its neighbours is best served by large
-//! promotions. For one that does not, they only fill flash with cold data. Each size is therefore tried on paper:
-//! it remembers the last few stretches that it would have fetched, and counts the seeks that it would have needed.
+//! A seek takes as long as reading 1.4 MB, so a guest that goes on to read its neighbours is best served by
+//! large promotions. For one that does not, they only fill flash with cold data. Each size is therefore
+//! simulated: it remembers the last few stretches that it would have fetched, and counts the seeks that it
+//! would have needed.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -43,11 +44,11 @@ impl Prefetch {
 /// How a read was counted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Counted {
-    /// It only goes further into the granule in which the read before it ended. A guest that goes through a granule
-    /// in small requests has still read it only once.
+    /// The read only goes further into the granule in which the one before it ended. A guest that goes
+    /// through a granule in small requests has still read it only once.
     Repeat,
     Again,
-    /// Nobody had read one of its granules lately, so it is likely to miss.
+    /// Nobody had read one of the granules lately, so the read is likely to miss.
     First,
 }
 
@@ -118,7 +119,8 @@ impl Locality {
         }
     }
 
-    /// The blocks to prefetch around a read that misses, unless an earlier read has seen to them.
+    /// Returns the blocks to prefetch around a read that misses, unless an earlier read has already asked for
+    /// them.
     pub fn claim_stretch(&mut self, blocks: &Range<u64>, now: Instant) -> Option<Range<u64>> {
         if self.prefetch == Prefetch::default() {
             return None;

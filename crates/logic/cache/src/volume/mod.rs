@@ -15,11 +15,12 @@ pub use read_counts::ReadCounts;
 pub use streams::{Claim, Stride, Sweeps};
 use weir_core::Heat;
 
-/// 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a seek costs the same.
+/// A granule is 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a
+/// seek costs the same.
 pub const GRANULE_BLOCKS: u64 = crate::MAX_RUN_SLOTS as u64;
 
-/// Whether a request is of 256 KiB or more, as those of a copy or a backup are. Unless its blocks are known to be hot, such a write,
-/// or such a read in a sweep, must not push other data off flash.
+/// Whether a request is of 256 KiB or more, as those of a copy or a backup are. Unless its blocks are known
+/// to be hot, such a write, or such a read in a sequential stream, must not push other data off flash.
 pub fn is_bulk(blocks: &Range<u64>) -> bool {
     blocks.end - blocks.start >= 8 * GRANULE_BLOCKS
 }

@@ -10,7 +10,7 @@ use weir_core::Promotion;
 
 use super::{GRANULE_BLOCKS, Locality, whole_groups};
 
-/// One read causes no more seeks than these, beside its own.
+/// One read causes at most this many seeks besides its own.
 const MAX_PREFETCHES: usize = 2;
 
 /// Adds the neighbours of `blocks`, which lie in consecutive slots of a piece from `at` on, to a `promotion`.
@@ -27,7 +27,7 @@ pub fn promotion_for(
     // Prefetching is counted from the read's own granule, which is how its size was chosen.
     let own = whole_groups(&blocks, GRANULE_BLOCKS);
     let before = granules.start.min(own.start.saturating_sub(prefetch.before))..blocks.start;
-    // Without prefetching, a neighbour is not worth a long way round.
+    // Without prefetching, only close neighbours are worth reading.
     let max_distance = (2 * locality.group_blocks() + 2 * prefetch.after) as u32;
     for block in before.chain(blocks.end..granules.end.max(own.end + prefetch.after)) {
         let Some(slot) = slot_of(block) else { continue };

@@ -15,12 +15,13 @@ const WAYS: usize = 16;
 const COUNT_BITS: u32 = u8::BITS;
 const MAX_COUNT: u32 = Heat::HOTTEST.reads() as u32;
 
-/// A fingerprint above a count. The entry is free if the count is zero.
+/// An entry holds a fingerprint in its high bits and a count in its low ones. It is free if the count is
+/// zero.
 type Entry = u32;
 
 pub struct ReadCounts {
     sets: Vec<[Entry; WAYS]>,
-    /// How far the halving has come, in sets.
+    /// How far the periodic halving of the counts has come, in sets.
     hand: f64,
     /// What the counts have shown of all volumes together.
     pub(super) clustering: Evidence,
@@ -36,14 +37,14 @@ impl ReadCounts {
         }
     }
 
-    /// [`Heat::UNREAD`] if no read of the block's granule is remembered.
+    /// Returns the heat of a block's granule, which is [`Heat::UNREAD`] if no read of it is remembered.
     pub fn heat_of(&self, volume: VolumeId, block: u64) -> Heat {
         let (set, fingerprint) = self.place_of(volume, block / GRANULE_BLOCKS);
         let found = self.sets[set].iter().find(|&&entry| entry >> COUNT_BITS == fingerprint);
         Heat::of_reads(found.map_or(0, |&entry| entry as u8))
     }
 
-    /// Returns whether any of the granules had no reads before.
+    /// Counts a read, and returns whether any of its granules had none before.
     pub fn count_read(&mut self, volume: VolumeId, granules: Range<u64>) -> bool {
         let mut is_new = false;
         for granule in granules {
@@ -54,13 +55,13 @@ impl ReadCounts {
         is_new
     }
 
-    /// Takes a node's word for the heat of a block's granule, if that is higher.
+    /// Raises the count of a block's granule to the heat that a node has reported, if that is higher.
     pub fn raise(&mut self, volume: VolumeId, block: u64, heat: Heat) {
         let entry = self.entry(volume, block / GRANULE_BLOCKS);
         *entry += u32::from(heat.reads().saturating_sub(*entry as u8));
     }
 
-    /// If the granule has no entry, it takes that of the least read.
+    /// Returns a granule's entry. If it has none, it takes that of the least read granule in its set.
     fn entry(&mut self, volume: VolumeId, granule: u64) -> &mut Entry {
         let (set, fingerprint) = self.place_of(volume, granule);
         let set = &mut self.sets[set];

@@ -1,4 +1,4 @@
-//! Noticing sweeps, and deciding what to read ahead of them. Pure.
+//! Detects sequential readers, and decides what to read ahead of them. It does no I/O.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -6,12 +6,13 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use weir_host::Instant;
 
-/// Streams followed at once in one volume.
+/// The most streams that are tracked at once in one volume.
 const MAX_STREAMS: usize = 4;
-/// A stream is a sweep once it is this long, and in at least this many requests.
+/// A stream counts as sequential once it is this long, and has had at least [`MIN_STREAM_REQUESTS`] requests.
 const SWEEP_BLOCKS: u64 = 128;
 const SWEEP_REQUESTS: u32 = 4;
-/// A sweep that covers a lap in this time is not waiting for seeks: 320 MiB/s.
+/// A stream's rate is sampled over this many blocks. One that reads them within [`FAST_SAMPLE_TIME`], which
+/// is 320 MiB/s, is not waiting for seeks.
 const LAP_BLOCKS: u64 = 4096;
 const FAST_LAP: Duration = Duration::from_millis(50);
 /// The first window begins this far ahead. It takes as long as the slowest of its seeks, so the reader should not
@@ -19,28 +20,30 @@ const FAST_LAP: Duration = Duration::from_millis(50);
 const HEAD_START_BLOCKS: u64 = 128;
 const KEPT_FOR: Duration = Duration::from_secs(2);
 
-/// How a sweep is read ahead of.
+/// How much is read ahead of a stream.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stride {
-    /// In one window.
+    /// The blocks in one window.
     blocks: u64,
-    /// Another is opened whenever fewer blocks lie ahead than half of those that the sweep has read, within these bounds.
+    /// Another window is opened whenever fewer blocks lie ahead than half of those that the stream has read,
+    /// within these bounds.
     least_ahead: u64,
     most_ahead: u64,
     pub most_runs: usize,
 }
 
 impl Stride {
-    /// Each run may be a seek that other clients queue behind.
+    /// A slow stream gets few runs, since each may be a seek that other clients queue behind.
     const SLOW: Self = Self { blocks: 256, least_ahead: 256, most_ahead: 256, most_runs: 16 };
-    /// What holds a fast sweep back is waking a dozen nodes for each request. And a stretch of a volume that is on
-    /// one node comes more slowly than a client can take it, unless the next stretches are being read at the same time.
+    /// A fast stream gets large windows, because waking a dozen nodes for each request is what holds it back.
+    /// It gets several at once, because one node supplies its part of a volume more slowly than a client can
+    /// take it.
     const FAST: Self = Self { blocks: 1024, least_ahead: 2048, most_ahead: 6144, most_runs: usize::MAX };
 }
 
-/// `W` is a handle to a window of blocks that is being read ahead.
+/// The sequential readers of one volume. `W` is a handle to a window of blocks that is being read ahead.
 pub struct Sweeps<W> {
-    /// The most recently continued is last.
+    /// The stream that was most recently continued is last.
     streams: Vec<Stream<W>>,
 }
 
@@ -48,14 +51,15 @@ struct Stream<W> {
     blocks: Range<u64>,
     requests: u32,
     continued_at: Instant,
-    /// When and where the current lap began.
+    /// When and at which block the current sample of the rate began.
     lap: (Instant, u64),
     stride: Stride,
-    /// In order. Each is dropped once the stream has passed it.
+    /// The windows, in order. Each is dropped once the stream has passed it.
     windows: Vec<(Range<u64>, W)>,
 }
 
-/// The windows that together hold all of a read, each with its share. Or none.
+/// The windows that together hold all of a read, each with the blocks that it supplies. It is empty if they
+/// do not hold all.
 pub type Claim<W> = SmallVec<[(Range<u64>, W); 2]>;
 
 impl<W> Default for Sweeps<W> {
@@ -65,7 +69,8 @@ impl<W> Default for Sweeps<W> {
 }
 
 impl<W: Clone> Sweeps<W> {
-    /// None unless the read is part of a sweep. Calls `read_ahead` if a further window is due.
+    /// Tracks a read, and returns None unless it is part of a sequential stream. Calls `read_ahead` if a
+    /// further window is due.
     pub fn follow(
         &mut self,
         blocks: &Range<u64>,
@@ -76,7 +81,8 @@ impl<W: Clone> Sweeps<W> {
             // A reader that has been fast, and now jumps, is likely to be as fast where it lands.
             let has_jumped = self.streams.last().is_some_and(|last| last.has_just_been_fast(now));
             if self.streams.len() == MAX_STREAMS {
-                // Random reads come and go in one place, and leave the sweeps among them alone.
+                // Random reads replace each other, so that they do not push out the sequential streams among
+                // them.
                 let victim = self.streams.iter().position(|stream| stream.requests == 1).unwrap_or(0);
                 self.streams.remove(victim);
             }
@@ -98,7 +104,7 @@ impl<W: Clone> Sweeps<W> {
         Some(claim)
     }
 
-    /// Drops what was read ahead of sweeps that have stopped.
+    /// Drops what was read ahead of streams that have stopped.
     pub fn expire(&mut self, now: Instant) {
         let stopped = self.streams.iter_mut().filter(|stream| now - stream.continued_at >= KEPT_FOR);
         stopped.for_each(|stream| stream.windows.clear());
@@ -115,12 +121,14 @@ impl<W: Clone> Stream<W> {
         self.blocks.end - self.blocks.start
     }
 
-    /// A stride that it only took over from an earlier stream does not count.
+    /// Whether the stream has just been fast. A stride that it only took over from an earlier stream does not
+    /// count.
     fn has_just_been_fast(&self, now: Instant) -> bool {
         self.stride == Stride::FAST && self.length() > LAP_BLOCKS && now - self.continued_at < FAST_LAP
     }
 
-    /// On a disk whose partitions are not aligned, each request begins in the block in which the last one ended.
+    /// Whether a read continues the stream. On a disk whose partitions are not aligned, each request begins
+    /// in the block in which the last one ended.
     fn is_continued_by(&self, blocks: &Range<u64>) -> bool {
         blocks.contains(&self.blocks.end) && self.blocks.end - blocks.start <= 1
     }
@@ -134,7 +142,8 @@ impl<W: Clone> Stream<W> {
         }
     }
 
-    /// The next read is expected to begin at `next_start`.
+    /// Returns the windows for a read, and drops those before `next_start`, where the next read is expected
+    /// to begin.
     fn claim(&mut self, blocks: &Range<u64>, next_start: u64) -> Claim<W> {
         let share = |(held, window): &(Range<u64>, W)| {
             let share = held.start.max(blocks.start)..held.end.min(blocks.end);

@@ -57,7 +57,7 @@ impl<const V: u8, T> Added<V, T> {
         Self(Some(value))
     }
 
-    /// For a value that can be done without. It is dropped unless `V` has been switched on.
+    /// Holds an optional value, which is dropped unless `V` has been switched on.
     pub fn if_switched_on(cluster: ClusterVersion, value: T) -> Self {
         Self(Gate::<V>::open(cluster).ok().map(|_| value))
     }

@@ -13,7 +13,7 @@ use super::{FIRST_VERSION, VERSION};
 const PLAIN_DATA: &str = "messages and records are plain data";
 
 thread_local! {
-    /// The format of the value under way, if there is one.
+    /// The format of the value that is being encoded or decoded, if there is one.
     static FORMAT: Cell<Option<u8>> = const { Cell::new(None) };
 }
 
@@ -51,7 +51,7 @@ pub fn encode(value: &impl Serialize) -> Vec<u8> {
     in_oldest_format(|format| postcard::to_extend(value, vec![format]).expect(PLAIN_DATA))
 }
 
-/// Does as [`encode`], at the end of a buffer.
+/// Like [`encode`], but appends to a buffer.
 pub fn append(value: &impl Serialize, buffer: &mut BytesMut) {
     let start = buffer.len();
     in_oldest_format(|format| {
@@ -67,7 +67,7 @@ pub fn max_encoded_bytes(value: &impl Serialize) -> usize {
     with_format(VERSION, || postcard::serialize_with_flavor(value, size)).expect(PLAIN_DATA)
 }
 
-/// Bytes that follow the value are ignored.
+/// Decodes a value. Bytes that follow it are ignored.
 pub fn decode<'a, T: Deserialize<'a>>(bytes: &'a [u8]) -> Result<T, DecodeError> {
     let (&format, body) = bytes.split_first().ok_or(postcard::Error::DeserializeUnexpectedEnd)?;
     UnknownFormat::check(format)?;
@@ -83,7 +83,8 @@ pub fn with_format<T>(format: u8, work: impl FnOnce() -> T) -> T {
     outcome
 }
 
-/// Nearly every value fits the first format. Any other raises the format on the way, and is encoded once more.
+/// Runs `encode` in the oldest format that will do. Nearly every value fits the first. Any other raises the
+/// format on the way, and is encoded once more.
 #[inline]
 fn in_oldest_format<T>(mut encode: impl FnMut(u8) -> T) -> T {
     let (encoded, needed) = with_format(FIRST_VERSION, || (encode(FIRST_VERSION), current()));

@@ -26,16 +26,16 @@ pub fn is_neighbour(version: u8) -> bool {
     version >= FIRST_VERSION && version.abs_diff(VERSION) <= 1
 }
 
-/// What a process runs.
+/// The release and version that a process runs.
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct Software {
-    /// As `weir --version` prints it. Several releases may have one version.
+    /// The release, as `weir --version` prints it. Several releases may have one version.
     pub release: String,
     pub version: u8,
 }
 
 impl Default for Software {
-    /// Returns this build's.
+    /// Returns the release and version of this build.
     fn default() -> Self {
         Self { release: env!("CARGO_PKG_VERSION").into(), version: VERSION }
     }
@@ -55,14 +55,14 @@ impl fmt::Display for Software {
 pub struct ClusterVersion(u8);
 
 impl ClusterVersion {
-    /// Only for a controller, when it begins a new cell or is told to switch its version on.
+    /// Only a controller uses this, when it begins a new cell or is told to switch its version on.
     pub const OF_THIS_RELEASE: Self = Self(VERSION);
 
     pub fn get(self) -> u8 {
         self.0
     }
 
-    /// A process may have the cluster's version, or the next.
+    /// Checks that a process has the cluster's version, or the next.
     pub fn admit(self, version: u8) -> Result<(), Mismatch> {
         match version.checked_sub(self.0) {
             None => Err(Mismatch::TooOld { version, cluster: self.0 }),
@@ -73,7 +73,7 @@ impl ClusterVersion {
 }
 
 impl Default for ClusterVersion {
-    /// Returns the one that allows nothing new, which is safe to go by until the real one is known.
+    /// Returns the version that allows nothing new, which is safe to use until the real one is known.
     fn default() -> Self {
         Self(FIRST_VERSION)
     }

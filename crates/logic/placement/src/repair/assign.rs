@@ -32,13 +32,13 @@ struct Target {
     domain: Domain,
     free_bytes: u64,
     given_bytes: u64,
-    /// Its part of the work, relative to the others.
+    /// The node's part of the work, relative to the others.
     share: f64,
 }
 
 #[derive(Clone, Default)]
 struct Bin {
-    /// Positions in `targets`.
+    /// The domain's nodes, as positions in `targets`.
     targets: Vec<usize>,
     /// The extents that have been given a piece here.
     extents: Vec<usize>,
@@ -46,9 +46,9 @@ struct Bin {
     barred: Vec<isize>,
     /// Where the last look for a movable piece ended.
     cursor: usize,
-    /// Room that new extents could never use, because they would find no siblings elsewhere.
+    /// Room that new extents could never use, because their other pieces would find no room elsewhere.
     surplus_bytes: u64,
-    /// No path leads from here to room.
+    /// Whether no chain of moves leads from this domain to free room.
     exhausted: bool,
 }
 
@@ -58,7 +58,7 @@ struct Assignment<'a> {
     largest_piece_bytes: u64,
     held_back_bytes: u64,
     targets: Vec<Target>,
-    /// Indexed by domain.
+    /// There is one for each domain.
     bins: Vec<Bin>,
     homes: Vec<Nodes>,
 }
@@ -101,8 +101,8 @@ impl<'a> Assignment<'a> {
     }
 
     fn home_one_piece(&mut self, extent: usize) -> bool {
-        // Each push takes a piece further from the domains we want room in, so pushes are bounded. Two lost
-        // pieces of one extent can upset that order, hence the explicit limit.
+        // Each push takes a piece further from the domains in which room is needed, so pushes are bounded.
+        // Two lost pieces of one extent can upset that order, hence the explicit limit.
         for _ in 0..=self.damage.len() * self.bins.len() {
             let taken = self.domains_taken(extent);
             if let Some(target) = self.best_target(self.damage[extent].piece_bytes, &taken) {
@@ -120,7 +120,8 @@ impl<'a> Assignment<'a> {
         nodes.map(|&node| self.space_map.domain_of(node)).collect()
     }
 
-    /// Stranded room first and held-back room last. Otherwise, whoever is furthest behind its share.
+    /// Chooses a node, using stranded room first and held-back room last. Otherwise it takes the node that is
+    /// furthest behind its share.
     fn best_target(&self, piece_bytes: u64, taken: &[Domain]) -> Option<usize> {
         let cost = |target: &Target| {
             let uses_held_back = target.free_bytes - piece_bytes < self.held_back_bytes;

@@ -1,4 +1,4 @@
-//! Could the cluster do without a node, or without one of its disks?
+//! Checks whether the cluster could do without a node, or without one of its disks.
 
 use weir_core::NodeId;
 
@@ -6,8 +6,8 @@ use super::Damage;
 use crate::headroom::{Headroom, WhatIf};
 use crate::{Nodes, Refusal, SpaceMap, Standing};
 
-/// The drain itself takes the extents in another order than its rehearsal, so it shares them out a little differently.
-/// To allow for that, a rehearsal is judged with this many largest pieces held back on each node instead of one.
+/// The drain itself takes the extents in another order than its dry run, so it shares them out a little
+/// differently. To allow for that, a dry run holds back this many largest pieces on each node instead of one.
 const PIECES_HELD_BACK_IN_REHEARSAL: u64 = 4;
 
 impl SpaceMap {
@@ -19,7 +19,8 @@ impl SpaceMap {
         if members < needed {
             return Err(Refusal::TooFewDomains { needed, members });
         }
-        // This assumes the worst home for every piece. Only if it fails is the drain rehearsed, on a copy.
+        // This check assumes the worst target for every piece. Only if it fails is there a dry run, on a
+        // copy.
         if Headroom::new(self, WhatIf { without: &[node], ..WhatIf::default() }).deficit_bytes() == 0 {
             return Ok(());
         }
@@ -57,15 +58,17 @@ impl SpaceMap {
         }
     }
 
-    /// Moves all pieces off the nodes that are gone, and returns the bytes that found no home. For rehearsals
-    /// only: the space map no longer knows its extents by the nodes that they were added with.
+    /// Moves all pieces off the nodes that are gone, and returns the bytes that found no target. It is only
+    /// for dry runs, because the space map then no longer knows its extents by the nodes that they were added
+    /// with.
     pub fn rebuild_everything(&mut self) -> u64 {
         let mut old_homes = Vec::new();
         let mut damage = Vec::new();
         for (nodes, group) in &self.groups {
             let siblings: Nodes = nodes.iter().copied().filter(|&node| self.is_member(node)).collect();
             let missing = nodes.len() - siblings.len();
-            // The space map knows only the sum of a group's sizes, so its extents stand in at their average.
+            // The space map knows only the sum of a group's sizes, so each extent is taken to have the
+            // average.
             for index in (0..group.extents).take_while(|_| missing > 0) {
                 let piece_bytes = (group.piece_bytes + index) / group.extents;
                 old_homes.push(nodes.clone());

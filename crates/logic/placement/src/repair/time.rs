@@ -30,7 +30,7 @@ pub struct RepairModel {
     pub least_job: Duration,
 }
 
-/// The stand-in spindle, and half of 10 Gbit/s.
+/// The default is the stand-in spindle, and half of 10 Gbit/s.
 impl Default for RepairModel {
     fn default() -> Self {
         Self {
@@ -145,14 +145,16 @@ impl Rebuild {
         }
     }
 
-    /// The time within which it ends, however busy clients are. `Duration::MAX` if there is nobody to do the work.
+    /// Returns the time within which the rebuild ends, however busy clients are. It is `Duration::MAX` if no
+    /// node is left to do the work.
     pub fn promise(&self) -> Duration {
         let spindles = self.spindle_seconds(|time| time.at_share) / PROMISED_PART_OF_SHARE;
         let last_job = (1.0 + RIVALS_OF_THE_LAST_JOB) * self.longest_write.at_share;
         duration(spindles.max(self.network_seconds()) + last_job)
     }
 
-    /// The time that it will probably take, if repair goes on using this part of all spindles' time.
+    /// Returns the time that the rebuild will probably take, if repair goes on using this part of all
+    /// spindles' time.
     pub fn estimate(&self, part_of_spindles: f64) -> Duration {
         let together = self.total.alone / (part_of_spindles * self.spindles());
         let busiest = self.busiest_node_seconds(|time| time.alone);

@@ -1,4 +1,4 @@
-//! D(Z): the piece bytes of all extents that have a piece in every domain of the set Z.
+//! The demand D(Z), which is the piece bytes of all extents that have a piece in every domain of the set Z.
 //!
 //! There are too many sets to count them all. D is kept in rows, where the row of Z holds D(Z + d) for every
 //! domain d. The rows that give single domains and pairs are always kept, and on a large cluster they settle
@@ -12,7 +12,7 @@ use smallvec::SmallVec;
 /// A failure domain, numbered densely by the space map.
 pub(crate) type Domain = usize;
 
-/// Sorted, without repeats.
+/// A set of domains, sorted and without repeats.
 pub(crate) type DomainSet = SmallVec<[Domain; 6]>;
 
 /// At this many deep rows, all are dropped, and those still wanted are counted again.
@@ -34,13 +34,13 @@ impl Demand {
         }
     }
 
-    /// Counts an extent in, or with negative `bytes`, out.
+    /// Adds an extent, or removes it if `bytes` is negative.
     pub fn apply(&mut self, extent: &DomainSet, bytes: i64) {
         add_to_row(&mut self.singles, extent, bytes);
         for &domain in extent {
             add_to_row(&mut self.pairs[domain], extent, bytes);
         }
-        // Walk whichever is fewer: the rows, or the subsets of this extent.
+        // This walks whichever are fewer: the rows, or the subsets of this extent.
         let deep = self.deep.get_mut();
         if deep.len().checked_ilog2().is_none_or(|bits| (bits as usize) < extent.len()) {
             for (_, row) in deep.iter_mut().filter(|(set, _)| covers(extent, set)) {

@@ -15,23 +15,24 @@ use weir_core::NodeId;
 
 use demand::{Demand, Domain, DomainSet};
 
-/// The homes of one extent's pieces.
+/// The nodes of one extent's pieces.
 pub type Nodes = SmallVec<[NodeId; 6]>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Standing {
     /// A member that takes new pieces.
     Accepting,
-    /// Suspect or in maintenance: its room counts, but it is given nothing.
+    /// A member that is suspect or in maintenance. Its room counts, but it gets no new pieces.
     Paused,
-    /// Lost or draining: its room does not count, and whatever it holds is owed a new home.
+    /// A node that is lost or draining. Its room does not count, and whatever it holds must be placed
+    /// elsewhere.
     #[default]
     Gone,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeSpec {
-    /// What pieces may take: the node's own metadata is already taken off.
+    /// The space that pieces may take, after the node's own metadata.
     pub capacity_bytes: u64,
     /// Nodes with the same label fail together.
     pub domain: String,
@@ -44,9 +45,9 @@ const UNKNOWN_DOMAIN: Domain = 0;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Account {
-    /// What the spindles have together.
+    /// The size of all the spindles together.
     pub spindle_bytes: u64,
-    /// What is sure to fit on them.
+    /// The bytes of pieces that are sure to fit on the spindles.
     pub capacity_bytes: u64,
     pub domain: Domain,
     pub spindles: u32,
@@ -56,8 +57,9 @@ pub(crate) struct Account {
 }
 
 impl Account {
-    /// A piece lies on one spindle, and each may be left with room for a little less than one. Counting one piece less
-    /// for every further spindle makes sure that whatever fits by this count fits on one of them.
+    /// Works out the capacity. A piece lies on one spindle, and each may be left with room for a little less
+    /// than one. Counting one piece less for every further spindle makes sure that whatever fits by this
+    /// count fits on one of them.
     fn measure(&mut self, largest_piece_bytes: u64) {
         let stranded_bytes = u64::from(self.spindles.max(1) - 1) * largest_piece_bytes;
         self.capacity_bytes = self.spindle_bytes.saturating_sub(stranded_bytes);
@@ -81,9 +83,9 @@ pub(crate) struct Group {
 
 #[derive(Clone, Debug)]
 pub struct SpaceMap {
-    /// Indexed by node.
+    /// There is one for each node, indexed by its identifier.
     pub(crate) accounts: Vec<Account>,
-    /// Keyed by sorted nodes.
+    /// The key is the group's nodes, in sorted order.
     pub(crate) groups: FxHashMap<Nodes, Group>,
     domains: BTreeMap<String, Domain>,
     demand: Demand,
@@ -93,7 +95,7 @@ pub struct SpaceMap {
 }
 
 impl SpaceMap {
-    /// An empty space map. See [`Self::set_largest_piece`].
+    /// Makes an empty space map. See [`Self::set_largest_piece`].
     pub fn new(largest_piece_bytes: u64) -> Self {
         let mut demand = Demand::default();
         demand.grow_to(UNKNOWN_DOMAIN + 1);
@@ -115,7 +117,7 @@ impl SpaceMap {
         self.accounts.iter_mut().for_each(|account| account.measure(bytes));
     }
 
-    /// Adds a node or describes it anew. What it holds stays.
+    /// Adds a node or updates its description. What it holds stays.
     pub fn set_node(&mut self, node: NodeId, spec: NodeSpec) {
         let next = self.domain_count();
         let domain = *self.domains.entry(spec.domain).or_insert(next);
@@ -139,7 +141,8 @@ impl SpaceMap {
         self.account_mut(node).standing = standing;
     }
 
-    /// Counts an extent with one piece on each of `nodes`, in any order. Checks nothing: it records a fact.
+    /// Counts an extent with one piece on each of `nodes`, in any order. It checks nothing, since it only
+    /// records a fact.
     pub fn add(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
         let nodes = sorted(nodes);
         self.piece_sizes.insert(piece_bytes);
@@ -165,7 +168,7 @@ impl SpaceMap {
         *loose = loose.checked_sub(bytes).expect("only loose bytes that were added are removed");
     }
 
-    /// Pieces and loose bytes together.
+    /// Returns a node's pieces and loose bytes together.
     pub fn used_bytes(&self, node: NodeId) -> u64 {
         self.account(node).map_or(0, |account| account.piece_bytes + account.loose_bytes)
     }
@@ -221,7 +224,7 @@ impl SpaceMap {
         set
     }
 
-    /// What each node holds back.
+    /// Returns the room that each node holds back, which is one largest piece.
     pub(crate) fn held_back_bytes(&self) -> u64 {
         self.piece_sizes.max().max(self.largest_piece_bytes)
     }
@@ -230,7 +233,7 @@ impl SpaceMap {
         self.widths.max()
     }
 
-    /// D(`set` + d) for every domain d.
+    /// Returns D(`set` + d) for every domain d.
     pub(crate) fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
         let holds = |nodes: &Nodes, domain| nodes.iter().any(|&node| self.domain_of(node) == domain);
         let groups = self.groups.iter().filter(|(nodes, _)| set.iter().all(|&domain| holds(nodes, domain)));

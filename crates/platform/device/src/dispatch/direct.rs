@@ -20,9 +20,9 @@ use crate::scheduler::Op;
 pub struct DirectRequest<'a, T: 'static> {
     dispatcher: &'a Rc<Dispatcher>,
     issue: Issue,
-    /// Absent once it has completed.
+    /// This is None once the request has completed.
     completion: Option<Completion<T>>,
-    /// Its key among the dispatcher's `direct_callers`, once it has had to wait.
+    /// The request's key among the dispatcher's `direct_callers`, once it has had to wait.
     caller: Option<usize>,
 }
 
@@ -35,7 +35,7 @@ struct Issue {
 }
 
 impl<'a, T> DirectRequest<'a, T> {
-    /// Returns nothing if the request must be queued, and then does not call `start`.
+    /// Issues the request if it can. If it must be queued, this returns None and does not call `start`.
     pub fn try_issue(
         dispatcher: &'a Rc<Dispatcher>,
         op: Op,

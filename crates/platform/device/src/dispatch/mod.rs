@@ -64,9 +64,9 @@ pub struct Dispatcher {
     /// The tasks that wait for a [`DirectRequest`], which must hear of it if the device fails.
     direct_callers: RefCell<Slab<Waker>>,
     tier: Tier,
-    /// Absent once the device has been closed.
+    /// This is None once the device has been closed.
     target: RefCell<Option<Rc<dyn BlockDevice>>>,
-    /// Empty while the device has failed.
+    /// This is empty while the device has failed.
     schedulers: RefCell<Vec<Scheduler<Job>>>,
     pushed: Signal,
 }
@@ -142,7 +142,7 @@ impl Dispatcher {
         self.target.borrow().is_none()
     }
 
-    /// No write from before the failure can land after this has returned.
+    /// Lets requests through again. No write from before the failure can land after this has returned.
     pub async fn retry(&self) {
         self.health.changed.until(|| self.in_flight.get() == 0 || self.health.failure().is_none()).await;
         if self.health.failure().is_some() && !self.is_closed() {
@@ -151,8 +151,8 @@ impl Dispatcher {
         }
     }
 
-    /// It is woken by a new request, but runs after the tasks that were ready, so requests that are made together
-    /// are all in the queue before the first is issued.
+    /// The dispatcher's task. A new request wakes it, but it runs after the tasks that were ready, so
+    /// requests that are made together are all in the queue before the first is issued.
     pub async fn run(self: Rc<Self>) {
         let mut in_flight = FuturesUnordered::new();
         poll_fn(|cx| {
@@ -181,7 +181,7 @@ impl Dispatcher {
         .await
     }
 
-    /// Returns the size of the request, and its completion.
+    /// Issues the next slice, and returns its size and its completion.
     fn issue(&self, now: Instant) -> Option<(u64, impl Future<Output = Completed> + use<>)> {
         let (target, mut schedulers) = (self.target.borrow(), self.schedulers.borrow_mut());
         let target = target.as_ref()?;
@@ -225,7 +225,7 @@ impl Dispatcher {
         }
     }
 
-    /// A write that has failed fails the device.
+    /// Updates the statistics. A write that has failed also fails the device.
     fn count_completion<T>(&self, op: Op, bytes: u64, result: &io::Result<T>, now: Instant) {
         self.in_flight.update(|count| count - 1);
         let (mut stats, errors) = (self.stats.get(), &self.health.errors);

@@ -12,7 +12,7 @@ pub const MAX_DEPTH: u32 = 256;
 const ROUND_REQUESTS: u32 = 64;
 /// Twice the depth must give this many times the rate to be taken up. A spindle that reorders its queue gains about 1.1.
 const GAIN_TO_DEEPEN: f32 = 1.35;
-/// It is given up again if it gives less than this.
+/// A doubled depth is given up again if it gains less than this.
 const GAIN_TO_STAY: f32 = 1.2;
 /// Rounds are compared only if the mean costs of their requests are within this factor.
 const SIMILAR_COSTS: f32 = 1.25;
@@ -60,7 +60,7 @@ impl Depth {
         self.kept
     }
 
-    /// The depth on trial, or the one that is kept if there is no trial.
+    /// Returns the depth on trial, or the one that is kept if there is no trial.
     pub fn on_trial(&self) -> u32 {
         self.trial.map_or(self.kept, |trial| trial.depth)
     }

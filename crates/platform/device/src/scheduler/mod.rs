@@ -80,14 +80,14 @@ pub struct Slice {
     transfer: usize,
     turn: Turn,
     issued_at: Instant,
-    /// It begins where the slice before it ended.
+    /// Whether this slice begins where the one before it ended.
     is_sequential: bool,
 }
 
 struct Transfer<J> {
     op: Op,
     class: Class,
-    /// What has not been issued yet starts here.
+    /// The position of the part that has not been issued yet.
     position: Position,
     range: Range<u64>,
     slices_in_flight: u32,
@@ -95,7 +95,7 @@ struct Transfer<J> {
 }
 
 pub struct Scheduler<J> {
-    /// Bounded by the calls that the node admits.
+    /// Their number is bounded by the calls that the node admits.
     transfers: Slab<Transfer<J>>,
     queues: [Queue; CLASSES.len()],
     shares: Shares,
@@ -133,7 +133,7 @@ impl<J: Merge> Scheduler<J> {
         self.shares.journal_fill = fill;
     }
 
-    /// A sync has an empty range.
+    /// Queues a request. A sync has an empty range.
     pub fn push(&mut self, op: Op, priority: Priority, range: Range<u64>, job: J, now: Instant) {
         if priority.class == Class::Client {
             self.last_client = now;
@@ -199,7 +199,7 @@ impl<J: Merge> Scheduler<J> {
         }
     }
 
-    /// The slice to issue now, if any waits and the device has room for it.
+    /// Returns the slice to issue now, if any is waiting and the device has room for it.
     pub fn next(&mut self, now: Instant) -> Option<(Slice, &mut J)> {
         if !self.has_waiting() {
             return None;
@@ -252,8 +252,9 @@ impl<J: Merge> Scheduler<J> {
         (is_issued && transfer.slices_in_flight == 0).then(|| self.transfers.remove(slice.transfer).job)
     }
 
-    /// On a single spindle, a trial puts one more request ahead of the next client to come. That costs nothing if it
-    /// is a client's request, which would have gone first anyway.
+    /// Whether a trial of another depth may run. On a single spindle, a trial puts one more request ahead of
+    /// the next client to come. That costs nothing if it is a client's request, which would have gone first
+    /// anyway.
     fn may_try_depths(&self, now: Instant) -> bool {
         !self.queues[Class::Client as usize].is_empty()
             || now - self.last_client > CLIENTS_ABSENT_AFTER && self.has_waiting()
@@ -264,7 +265,7 @@ impl<J: Merge> Scheduler<J> {
         self.queues[class as usize].insert(position, id);
     }
 
-    /// The shared sync waits in the most urgent class that wants it.
+    /// Joins the next sync, which then waits in the most urgent class that wants it.
     fn join_sync(&mut self, id: usize, priority: Priority, job: J, now: Instant) {
         let sync = &mut self.transfers[id];
         sync.job.merge(job);
@@ -285,8 +286,8 @@ impl<J: Merge> Scheduler<J> {
         }
     }
 
-    /// Writes are merged only with those that continue them. Reads may overlap, and may have gaps between them on a
-    /// device that seeks.
+    /// Merges waiting neighbours into a transfer. Writes are merged only with those that continue them. Reads
+    /// may overlap, and may have gaps between them on a device that seeks.
     fn merge_neighbours(&mut self, id: usize, is_seek_bound: bool, is_sequential: bool) {
         let Transfer { op, class, .. } = self.transfers[id];
         if !matches!(op, Op::Read | Op::Write | Op::DurableWrite) {

@@ -34,14 +34,14 @@ enum Kind {
 /// Where a request stands in its queue.
 #[derive(Clone, Copy, Debug)]
 pub struct Position {
-    /// The virtual time at which its flow may go on.
+    /// The virtual time at which the request may be served.
     start_tag: u64,
     kind: Kind,
-    /// What it costs besides its bytes, until its first slice has been served.
+    /// What the request costs besides its bytes, until its first slice has been served.
     overhead: u64,
     serial: u64,
     arrived: Instant,
-    /// Absent for a request that moves no data.
+    /// This is None for a request that moves no data.
     pub offset: Option<u64>,
 }
 
@@ -114,7 +114,7 @@ impl Queue {
         }
     }
 
-    /// The request to serve next. The queue must not be empty.
+    /// Returns the request to serve next. The queue must not be empty.
     pub fn first(&self, now: Instant) -> usize {
         let kind = if self.quiet_turns < QUIET_TURNS { Kind::Quiet } else { Kind::Busy };
         let mut waiting = self.in_order.range((kind, 0, 0)..).chain(&self.in_order);

@@ -1,9 +1,9 @@
-//! Which class gets the device next.
+//! Decides which class gets the device next.
 //!
-//! Clients go first, and time that they leave over goes to the most urgent class. But each background class is owed a
-//! share of the time for which it waits. A class that is owed more than the grace goes ahead of the other background
-//! classes. Only when clients have held up background work as a whole by that much does it go ahead of them too, so a
-//! lightly loaded device never makes a client wait for more than the slices in flight.
+//! Clients go first, and time that they leave over goes to the most urgent class. But each background class
+//! is owed a share of the time for which it waits. A class that is owed more than the grace period goes ahead
+//! of the other background classes. It goes ahead of clients only when they have held up background work as a
+//! whole by that much. So on a lightly loaded device, a client waits only for the slices in flight.
 
 use std::time::Duration;
 
@@ -20,18 +20,19 @@ pub const CLASSES: [Class; 7] = [
     Class::Scrub,
 ];
 
-/// Whatever else waits, clients keep the rest.
+/// Background work is never guaranteed more than this in all, so clients keep the rest.
 const MAX_BACKGROUND_SHARE: f32 = 0.85;
-/// A full journal stops clients' writes, and their reads wait behind those. Its destaging keeps this much beside any repair.
+/// Destaging keeps up to this share even during a repair, because a full journal stops clients' writes, and
+/// their reads wait behind those.
 const SURE_DESTAGE_SHARE: f32 = 0.35;
 
-/// Whose slice it is, and why.
+/// The class that gets the next slice, and on what terms.
 #[derive(Clone, Copy, Debug)]
 pub struct Turn {
     pub class: Class,
-    /// Background work goes ahead of clients that wait.
+    /// Whether background work is using its guaranteed share to go ahead of waiting clients.
     is_guaranteed: bool,
-    /// The slice must seek back to a transfer that clients have interrupted.
+    /// Whether the slice must seek back to a transfer that clients have interrupted.
     pub is_resumed: bool,
 }
 
@@ -39,13 +40,14 @@ impl Turn {
     pub const CLIENT: Self = Self { class: Class::Client, is_guaranteed: false, is_resumed: false };
 }
 
-/// Debts are in seconds of the device's time.
+/// How much of the device's time each class is owed, in seconds.
 pub struct Shares {
-    /// From 0 to 1. The share for emptying the journal rises with it.
+    /// How full the journal is, from 0 to 1. The share of destaging rises with it.
     pub journal_fill: f32,
     grace: f32,
     owed: [f32; CLASSES.len()],
-    /// Negative if background work has had more than its due at the clients' expense.
+    /// What clients owe to background work as a whole. It is negative if that has had more than its share at
+    /// their expense.
     owed_by_clients: f32,
     last_was_guaranteed: bool,
 }
@@ -61,7 +63,8 @@ impl Shares {
         }
     }
 
-    /// `holder` is the class whose transfer the device is in the middle of.
+    /// Chooses the class of the next slice. `holder` is the class whose transfer the device is in the middle
+    /// of.
     pub fn choose(&self, waits: impl Fn(Class) -> bool, holder: Option<Class>) -> Option<Turn> {
         let turn = |class, is_guaranteed| Some(Turn { class, is_guaranteed, is_resumed: false });
         // Interrupting a client's transfer would cost one more seek, and background work is owed the time anyway.
@@ -113,7 +116,7 @@ impl Shares {
             if turn.is_guaranteed { service } else { service.min(self.owed_by_clients.max(0.0)) };
     }
 
-    /// What each class is guaranteed, given which of them are active.
+    /// Returns the share that each class is guaranteed, given which of them are active.
     pub fn shares(&self, is_active: impl Fn(Class) -> bool) -> [f32; CLASSES.len()] {
         let wanted = |class| match class {
             Class::Client => 0.0,

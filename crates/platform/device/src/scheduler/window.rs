@@ -1,4 +1,4 @@
-//! How much may be at the device at once.
+//! Decides how much may be in flight at the device.
 //!
 //! What has been issued cannot be overtaken, so the device is given only as much as it has lately been completing
 //! within a short target. That comes to one request for a spindle, and to hundreds for a fast SSD. A device that is slow
@@ -19,7 +19,8 @@ const LONGEST_SERVICE: Duration = Duration::from_millis(250);
 const SEQUENTIAL_REQUESTS: u32 = 2;
 /// Reads up to this size show how quickly the device answers, and may overtake what it has been given.
 const SHORT_READ_BYTES: u64 = 64 << 10;
-/// No spindle answers random reads this soon on average, and no device that makes them wait for long transfers.
+/// Short reads that average less than this count as quick. No spindle answers random reads this soon, nor
+/// does any device that makes them wait for long transfers.
 const QUICK_READ_SECONDS: f32 = 0.001;
 /// A device is taken to be a spindle until about 40 reads have shown otherwise.
 const FIRST_READ_SECONDS: f32 = 0.01;

@@ -1,4 +1,4 @@
-//! What a job has learnt about the pieces that it reads, and which of them it therefore asks next.
+//! Tracks what a job has learned about the pieces that it reads, and chooses which of them to read next.
 
 use std::cmp::Reverse;
 use std::collections::BTreeSet;
@@ -18,16 +18,16 @@ pub enum ReadError {
     Short {
         slots: u32,
     },
-    /// Busy or late: worth asking again, but only if no other will do.
+    /// The node was busy or late. It is asked again only if no other will do.
     Slow,
-    /// There is no path to its node, though a job on another node may have one.
+    /// There is no path to the piece's node, though a job on another node may have one.
     Unreachable,
     Gone,
 }
 
 #[derive(Clone, Debug)]
 pub struct PieceState {
-    /// It has nothing from here on.
+    /// The piece has no slots from this index on.
     end: u32,
     damaged: BTreeSet<u32>,
     pub failures: u32,
@@ -44,7 +44,8 @@ impl PieceState {
         }
     }
 
-    /// Every error rules something out, even one that makes no sense, and that is what ends a job's retries.
+    /// Learns from a failed read. Every error rules something out, even one that makes no sense, so a job's
+    /// retries always end.
     pub fn learn(&mut self, asked: &Range<u32>, error: ReadError) {
         self.is_unreachable = error == ReadError::Unreachable;
         match error {
@@ -55,7 +56,7 @@ impl PieceState {
         }
     }
 
-    /// How far into `range` one read could get.
+    /// Returns the index at which one read of `range` would have to stop.
     pub fn reach(&self, range: &Range<u32>) -> u32 {
         self.damaged.range(range.clone()).next().map_or(range.end, |&at| at).min(self.end)
     }
@@ -67,12 +68,12 @@ pub struct Candidate {
     pub piece: usize,
     pub failures: u32,
     pub reach: u32,
-    /// It has been read already.
+    /// Whether the slot has already been read from this piece.
     pub buffered: bool,
 }
 
-/// The pieces that `wanted` can be had from: themselves if they are healthy, else the best to decode.
-/// Of equal candidates the first is taken.
+/// Chooses the pieces to read for `wanted`: those pieces themselves if they are healthy, and otherwise the
+/// best ones to copy or decode from. Of equal candidates, the first is taken.
 pub fn any_way(scheme: Scheme, wanted: &[usize], mut candidates: Vec<Candidate>) -> Option<Vec<Candidate>> {
     let themselves = as_stored(wanted, &candidates).filter(|_| matches!(scheme, Scheme::Stripe(_)));
     let are_healthy =
@@ -80,7 +81,8 @@ pub fn any_way(scheme: Scheme, wanted: &[usize], mut candidates: Vec<Candidate>)
     if are_healthy || candidates.len() < scheme.data_pieces() {
         return themselves;
     }
-    // The longest reach first, so that damage costs a few large reads and not a seek for every slot.
+    // Those that reach furthest come first, so that damage costs a few large reads and not a seek for every
+    // slot.
     candidates.sort_by_key(|candidate| (candidate.failures, Reverse(candidate.reach), !candidate.buffered));
     candidates.truncate(scheme.data_pieces());
     Some(candidates)

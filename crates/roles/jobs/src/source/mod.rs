@@ -1,4 +1,4 @@
-//! Reading a sealed extent from whatever can supply each slot of it.
+//! Reads a sealed extent from whichever pieces can supply each slot of it.
 //!
 //! Pieces may be absent, short, slow or damaged in different places. A slot is readable if one copy has it, or
 //! k pieces of a stripe. Every slot that leaves here has been verified.
@@ -20,12 +20,13 @@ use self::choice::{Candidate, PieceState, ReadError};
 use crate::Shared;
 use crate::peers::PeerError;
 
-/// After this, another piece is tried.
+/// The timeout of a first read, after which another piece is tried.
 const FIRST_LIMIT: Duration = Duration::from_secs(3);
-/// A piece is asked again only for want of a better, so then it gets time.
+/// The timeout when there is no better piece to try.
 const LAST_LIMIT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(10), longest: Duration::from_secs(3) };
-/// The pieces take turns, but long ones: a read that continues the last one costs no seek.
+/// The job moves on to the next piece after this many slots. It is large because a read that continues the
+/// last one costs no seek.
 const STRETCH_SLOTS: u32 = 4096;
 
 pub struct Reader<'a> {
@@ -34,7 +35,7 @@ pub struct Reader<'a> {
     class: Class,
     flow: Flow,
     states: RefCell<Vec<PieceState>>,
-    /// Drawn at random, which spreads jobs over the pieces.
+    /// The piece to start with. It is drawn at random, which spreads jobs over the pieces.
     first_turn: usize,
 }
 
@@ -60,7 +61,7 @@ impl<'a> Reader<'a> {
         Self::for_flow(shared, source, class, Flow::default())
     }
 
-    /// It keeps the relays that the controller has named.
+    /// Makes a reader for a client's flow. It keeps the relays that the controller last named.
     pub fn for_flow(shared: &'a Shared, source: &'a Source, class: Class, flow: Flow) -> Self {
         let state = |(_, address): &(_, Option<String>)| {
             let mut state = PieceState::new(address.is_some());
@@ -72,7 +73,7 @@ impl<'a> Reader<'a> {
         Self { shared, source, class, flow, states: RefCell::new(states), first_turn }
     }
 
-    /// Slots of the extent, whatever its scheme.
+    /// Reads slots of the extent, whatever its scheme.
     pub async fn extent(&self, mut range: Range<u32>) -> Result<Bytes, JobError> {
         let mut parts = Vec::new();
         while !range.is_empty() {
@@ -90,18 +91,18 @@ impl<'a> Reader<'a> {
         Ok(self.shared.compute.concat(parts).await)
     }
 
-    /// The same range of each of the `wanted` pieces, copied where it can be and otherwise decoded.
+    /// Reads the same range of each of the `wanted` pieces, decoding it where it cannot be copied.
     pub async fn pieces(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
         self.assemble(wanted, range, |candidates| choice::any_way(self.source.scheme, wanted, candidates))
             .await
     }
 
-    /// As [`Self::pieces`], but no piece stands in for another.
+    /// Like [`Self::pieces`], but reads only the `wanted` pieces themselves.
     pub async fn as_stored(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
         self.assemble(wanted, range, |candidates| choice::as_stored(wanted, &candidates)).await
     }
 
-    /// The places of the pieces that may be read, in the order in which to ask them.
+    /// Returns the positions of the pieces that may be read, in the order in which to ask them.
     pub fn offered_places(&self) -> Vec<usize> {
         let mut candidates =
             self.candidates(&Vec::from_iter(self.source.pieces.iter().map(|_| None)), &(0..1));
@@ -109,7 +110,7 @@ impl<'a> Reader<'a> {
         candidates.iter().map(|candidate| candidate.piece).collect()
     }
 
-    /// Where a piece is, unless its node has been slow to answer or cannot be called directly.
+    /// Returns the address of a piece's node, unless it has been slow to answer or cannot be called directly.
     pub fn prompt_address(&self, piece: usize) -> Option<&'a str> {
         self.source.pieces[piece].1.as_deref().filter(|address| !self.shared.peers.is_avoided(address))
     }

@@ -1,4 +1,4 @@
-//! Whether the cache is worth filling. Pure.
+//! Decides whether the cache is worth filling. It does no I/O.
 //!
 //! A node whose slow devices are SSDs gains nothing by a second copy on flash, and each fill costs it a read, a write
 //! and wear. So the time that reads take is watched, and while a miss is hardly slower than a hit, only a trickle of
@@ -10,14 +10,16 @@ use weir_host::Instant;
 
 /// A miss must take this much longer than two hits, on average, for the cache to be worth filling.
 const LEAST_GAIN_SECONDS: f32 = 250e-6;
-/// A hit counts as no slower, so that a queue on flash never stops the fills of a node whose misses are seeks.
+/// A hit counts as taking at most this long, so that a queue on flash never stops the fills of a node whose
+/// misses are seeks.
 const LONGEST_HIT_SECONDS: f32 = 2e-3;
-/// Until reads show otherwise, the slow devices are taken to be spindles. That takes about 240 misses.
+/// The initial estimate of a miss's time. The slow devices are taken to be spindles until reads show
+/// otherwise, which takes about 240 misses.
 const SEEK_SECONDS: f32 = 10e-3;
 const AVERAGED_READS: f32 = 64.0;
-/// The time of a longer read says more about its length than about the device.
+/// Longer reads are not sampled, because their time says more about their length than about the device.
 const MAX_SAMPLED_SLOTS: u32 = 32;
-/// The trickle is a granule in this time, which is 1 MB/s.
+/// While the cache is not worth filling, one granule is promoted in each such interval, which is 1 MB/s.
 const BETWEEN_PROMOTIONS: Duration = Duration::from_millis(32);
 
 #[derive(Clone, Copy)]

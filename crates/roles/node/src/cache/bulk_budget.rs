@@ -15,7 +15,7 @@ const BURST: Duration = Duration::from_secs(1);
 
 #[derive(Default)]
 pub struct BulkBudget {
-    /// When all that has been allowed will have been paid for.
+    /// The time at which the rate limit will have caught up with all that has been allowed so far.
     paid_at: Instant,
 }
 

@@ -9,7 +9,8 @@ use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{Heat, PieceId};
 
 const CHUNK_SLOTS: u32 = 64;
-/// Several times what any journal needs. Beyond it, heat is not remembered.
+/// The most chunks that are tracked, which is several times what any journal needs. Beyond it, heat is not
+/// remembered.
 const MAX_CHUNKS: usize = 1 << 18;
 
 type Chunk = [Heat; CHUNK_SLOTS as usize];
@@ -36,12 +37,13 @@ impl JournaledHeat {
         }
     }
 
-    /// Returns the heat of the hottest.
+    /// Forgets the heat of `slots`, and returns that of the hottest one.
     pub fn clear(&mut self, piece: PieceId, slots: Range<u32>) -> Heat {
         self.entries(piece, slots).map(|(_, heat)| std::mem::take(heat)).max().unwrap_or(Heat::COLD)
     }
 
-    /// The heat of each of `slots`, or nothing if none was known. They and all before them are forgotten.
+    /// Returns the heat of each of `slots`, or an empty list if none was known. Forgets them and all earlier
+    /// slots.
     pub fn take(&mut self, piece: PieceId, slots: Range<u32>) -> Vec<Heat> {
         let mut taken = Vec::new();
         for (index, heat) in self.entries(piece, slots.clone()) {
@@ -61,7 +63,7 @@ impl JournaledHeat {
         taken
     }
 
-    /// The slots of a piece that are not cold, in order.
+    /// Lists the slots of a piece that are not cold, in order.
     pub fn of(&self, piece: PieceId) -> impl Iterator<Item = (u32, Heat)> {
         let chunks = self.pieces.get(&piece).into_iter().flatten();
         chunks

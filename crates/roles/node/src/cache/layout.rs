@@ -27,7 +27,7 @@ pub struct Layout {
 }
 
 impl Layout {
-    /// `bytes` are whole pages.
+    /// Lays out a region, whose `bytes` must be whole pages.
     pub fn new(bytes: &Range<u64>, identity: u64) -> Self {
         let slots_in =
             |bytes: u64| u32::try_from(bytes / SLOT_BYTES as u64).unwrap_or(u32::MAX - u32::MAX % 64 - 64);
@@ -49,7 +49,7 @@ impl Layout {
         mix(self.identity ^ mix(self.start ^ mix(self.slots.into()))) as u32
     }
 
-    /// A number that differs for each pair of a device and a piece.
+    /// Returns a hash that differs for each pair of a device and a piece.
     pub fn hash_of(&self, piece: PieceId) -> u64 {
         mix(self.identity ^ mix(piece.0))
     }
@@ -64,7 +64,7 @@ impl Layout {
     }
 }
 
-/// SplitMix64's finalizer. A checksum would not do, because it is linear like the one that it masks.
+/// This is SplitMix64's finalizer. A checksum would not do, because it is linear like the one that it masks.
 fn mix(mut number: u64) -> u64 {
     number = (number ^ (number >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);
     number = (number ^ (number >> 27)).wrapping_mul(0x94d0_49bb_1331_11eb);

@@ -1,4 +1,4 @@
-//! The flash cache: the I/O around [`weir_cache::Cache`], which makes the decisions.
+//! The flash cache. This module does the I/O for [`weir_cache::Cache`], which makes the decisions.
 //!
 //! It lies above the store, and holds only second copies of slots, so losing any of it costs time and nothing else.
 //! Each flash device has a `shard` of its own, with its own index, and a piece is cached in one of them.
@@ -42,7 +42,8 @@ pub struct FlashCache {
     bulk_budget: RefCell<BulkBudget>,
     pub hits: Cell<u64>,
     pub misses: Cell<u64>,
-    /// What reads have brought to flash. Slots that keep their place when they are rewritten or moved do not count.
+    /// The bytes that reads have brought to flash. Cached slots that are rewritten or moved do not count
+    /// again.
     pub promoted_bytes: Cell<u64>,
 }
 
@@ -91,7 +92,8 @@ impl FlashCache {
         }
     }
 
-    /// Each shard gets pieces in proportion to its size, and a shard that comes or goes moves no others.
+    /// Returns the shard that caches a piece. Each shard gets pieces in proportion to its size, and adding or
+    /// removing a shard moves no pieces between the others.
     pub fn shard_for(&self, piece: PieceId) -> Option<Rc<Shard>> {
         let shards = self.shards.borrow();
         if let [(only, _)] = &shards[..] {
@@ -124,7 +126,8 @@ impl FlashCache {
         }
     }
 
-    /// Keeps those of `slots` that deserve it. There is a `heat` for each, or none at all. Returns what it kept.
+    /// Caches those of `slots` that the policy admits, and returns them. `heat` has one entry for each slot,
+    /// or none at all.
     pub fn offer(&self, piece: PieceId, first: u32, slots: &Bytes, heat: &[Heat]) -> Reserved {
         let shard = self.shard_for(piece).filter(|_| heat.len() == slot::count(slots) as usize);
         let Some(shard) = shard else { return Reserved::new() };
@@ -141,7 +144,7 @@ impl FlashCache {
         reserved.iter().for_each(|&run| shard.fill(&[run], run.first, Some(&slots.plain(run.indices()))));
     }
 
-    /// Gives up the room of dead slots. Returns the heat of the hottest.
+    /// Frees the cache space of dead slots, and returns the heat of the hottest one.
     pub fn invalidate(&self, piece: PieceId, slots: Range<u32>) -> Heat {
         if slots.is_empty() {
             return Heat::COLD;
@@ -154,7 +157,7 @@ impl FlashCache {
             .fold(journaled, Heat::max)
     }
 
-    /// Lists the slots of a piece that have a claim to flash, in order.
+    /// Lists the heat of a piece's slots that are cached, or are hot and still in the journal, in order.
     pub fn list_heat(&self, piece: PieceId) -> Vec<(u32, Heat)> {
         let mut listed =
             self.shard_for(piece).map_or(Vec::new(), |shard| shard.cache.borrow().list_heat(piece));

@@ -12,11 +12,12 @@ use weir_wire::node::Class;
 use super::Shard;
 use crate::store::Store;
 
-/// These come to 2 MiB/s at most, which is less than a tenth of a large flash device's size in a day.
+/// This many pages in each [`BETWEEN_WRITES`] come to 2 MiB/s at most, which is less than a tenth of a large
+/// flash device's size in a day.
 const PAGES_PER_WRITE: u32 = 8;
 const BETWEEN_WRITES: Duration = Duration::from_micros(15_625);
 const BETWEEN_PASSES: Duration = Duration::from_millis(500);
-/// Taking in this many holds up the node's other work for a millisecond or two.
+/// Restoring this many pages holds up the node's other work for a millisecond or two.
 const PAGES_PER_READ: u32 = 32;
 
 impl Shard {

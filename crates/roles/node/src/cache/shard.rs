@@ -25,10 +25,10 @@ pub struct Shard {
     pub(super) region: CacheRegion,
     pub(super) layout: Layout,
     pub cache: RefCell<Cache>,
-    /// Reserved runs whose slots have arrived, and wait to be written.
+    /// The reserved runs whose slots have arrived and are waiting to be written.
     pub(super) unwritten: RefCell<Vec<(Run, Bytes)>>,
     pub(super) more_unwritten: Signal,
-    /// Raised when runs have been written or given up.
+    /// This is raised when runs have been written or given up.
     pub filled: Signal,
     /// Whether runs have been written since the index was last saved.
     pub(super) is_unsaved: Cell<bool>,
@@ -62,7 +62,8 @@ impl Shard {
         (self.region.identity, &self.region.bytes) == (region.identity, &region.bytes)
     }
 
-    /// A piece is cached in the shard with the highest claim. This is weighted rendezvous hashing.
+    /// Returns this shard's score for a piece, which is cached in the shard with the highest. This is
+    /// weighted rendezvous hashing.
     pub(super) fn claim_to(&self, piece: PieceId) -> f64 {
         let uniform = ((self.layout.hash_of(piece) >> 32) as f64 + 0.5) / (1u64 << 32) as f64;
         f64::from(self.layout.slots) / -uniform.ln()
@@ -111,7 +112,8 @@ impl Shard {
         Some(all)
     }
 
-    /// Has `reserved` runs written from plain `slots`, which start at index `first`. Without slots, it gives them up.
+    /// Queues `reserved` runs to be written from unmasked `slots`, which start at index `first`. If there are
+    /// no slots, it cancels the reservations.
     pub fn fill(&self, reserved: &[Run], first: u32, slots: Option<&Bytes>) {
         if reserved.is_empty() {
             return;

@@ -35,7 +35,7 @@ impl Shard {
         }
     }
 
-    /// What has not been forgotten while it waited, in order of address.
+    /// Returns the parts of a batch that were not invalidated while it waited, in order of address.
     fn parts_to_write(&self, batch: &[(Run, Bytes)]) -> Vec<(Run, Bytes)> {
         let mut parts = Vec::with_capacity(batch.len());
         for (reserved, slots) in batch {

@@ -1,8 +1,9 @@
-//! The slots that are in the journal and not yet on a spindle, and which pieces to destage next.
+//! Tracks the slots that are in the journal and not yet on a spindle, and chooses which pieces to destage
+//! next.
 //!
-//! A destage costs one seek however little it moves. For a given journal size the seeks are fewest when each piece
-//! is destaged at a size proportional to the square root of its rate, and that is what choosing the highest product
-//! of slots and age comes to.
+//! A destage costs one seek however little it moves. For a given journal size, the seeks are fewest when each
+//! piece is destaged at a size proportional to the square root of its write rate. Choosing the piece with the
+//! highest product of slots and age achieves that.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -16,23 +17,26 @@ use super::space::{Access, Space};
 use super::write_buffer::WriteBuffer;
 use crate::format::{Address, DeviceId};
 
-/// Pieces are scheduled while more than this is waiting. The rest of the journal absorbs bursts.
+/// Pieces are scheduled for destaging while more than this share of the journal is waiting. The rest absorbs
+/// bursts.
 const HIGH_FILL: f32 = 0.68;
 /// Above this fill, a small piece that has been closed waits for its turn like any other, and shares a sync with them.
 const LOW_FILL: f32 = 0.5;
-/// Above this fill, however it came about, every spindle destages, and room soon counts for more than seeks later.
+/// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
 const TIGHT_FILL: f32 = 0.9;
-/// A piece is destaged along with another on its spindle if it is worth this much of what that one is.
+/// A piece is destaged along with the best one on its spindle if its score is at least this share of that
+/// one's.
 const COMPANION_SHARE: f32 = 0.4;
-/// No room comes back until a round's sync, and a longer round would let a fast piece fill a small journal meanwhile.
+/// The most pieces in a round that is meant to free space. None is freed until the round's sync, and a longer
+/// round would let a fast piece fill a small journal meanwhile.
 const MAX_PIECES_FOR_ROOM: usize = 5;
 /// A piece that cannot grow any more counts as this many times as old.
 const CLOSED_AGE_FACTOR: f32 = 4.0;
 /// A piece with this many slots in the journal gains little by waiting for more.
 const READY_SLOTS: usize = 256;
-/// One destage of a piece takes no more.
+/// The most slots that one destage of a piece takes.
 pub const MAX_STEP_SLOTS: u32 = 1024;
-/// Copying this many slots costs more than handling them apart from their neighbours.
+/// A run of this many slots is read on its own, because copying it would cost more than a separate read.
 const LONG_RUN_SLOTS: usize = 32;
 /// A journal keeps this many slots for bursts and for slow pieces. Half of any more room is used to delay destaging,
 /// because slots that are deleted meanwhile never have to be written to a spindle.
@@ -43,21 +47,22 @@ const MAX_AGE: Duration = Duration::from_secs(10);
 /// A piece's slots in the journal.
 struct Tail {
     spindle: DeviceId,
-    /// The piece's count of destaged slots, or one less while the page in which the last of those ends is to be
-    /// written again.
+    /// The index of the first slot. It is the piece's count of destaged slots, or one less while the page in
+    /// which the last of those ends is to be written again.
     first: u32,
     addresses: VecDeque<Address>,
     since: Instant,
     is_ready: bool,
-    /// It was found at the start. Recovery may be waiting for its segments, however few slots there are in all.
+    /// Whether recovery found this tail. Recovery may be waiting for its segments, however empty the journal
+    /// is.
     is_recovered: bool,
     may_grow: bool,
-    /// Its size when it was scheduled for destaging, until that is over.
+    /// While the tail is scheduled for destaging, this is the size that it had when it was scheduled.
     scheduled: Option<u32>,
 }
 
 impl Tail {
-    /// The piece with the highest is destaged first.
+    /// Returns the tail's score. The piece with the highest score is destaged first.
     fn worth(&self, fill: f32, now: Instant) -> f32 {
         let age =
             (now - self.since).as_secs_f32().max(1e-9) * if self.may_grow { 1.0 } else { CLOSED_AGE_FACTOR };
@@ -72,12 +77,14 @@ pub struct Backlog {
     tails: FxHashMap<PieceId, Tail>,
     slots: u32,
     scheduled_slots: u32,
-    /// How many are scheduled on each spindle that has any.
+    /// How many pieces are scheduled on each spindle that has any.
     scheduled_pieces: FxHashMap<DeviceId, u32>,
-    /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have gone since.
+    /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have been destaged or
+    /// deleted since.
     ready: VecDeque<PieceId>,
     due: Vec<(DeviceId, PieceId)>,
-    /// The pieces that have a whole step in the write buffer. Waiting would only mean reading it back.
+    /// The pieces that have enough slots for a full destage in the write buffer. If they waited, those slots
+    /// would have to be read back from flash.
     buffered_steps: Vec<PieceId>,
     pub write_buffer: WriteBuffer,
 }
@@ -122,7 +129,8 @@ impl Backlog {
         })
     }
 
-    /// Cuts `slots` so that each long run that lies in one place is a range of its own, which can be read without a copy.
+    /// Splits `slots` so that each long run that is contiguous in the journal is a range of its own, which
+    /// can be read without a copy.
     pub fn cut_at_long_runs(&self, piece: PieceId, slots: Range<u32>) -> Vec<Range<u32>> {
         let placed: Vec<_> = self.addresses(piece, slots.clone()).collect();
         let runs = placed.chunk_by(|(_, one), (_, next)| *one != Address::LOST && one.after(1) == *next);
@@ -212,7 +220,7 @@ impl Backlog {
         }
     }
 
-    /// Notes that a tail which has been found at the start is complete.
+    /// Notes that recovery has found all of a piece's tail.
     pub fn recovered(&mut self, piece: PieceId) {
         self.tails.get_mut(&piece).into_iter().for_each(|tail| tail.is_recovered = true);
         self.review(piece, false);
@@ -242,7 +250,7 @@ impl Backlog {
                 self.schedule(piece, space);
             }
         }
-        // A few of those that have gone are dropped each time, so that the queue cannot grow without bound.
+        // A few stale entries are dropped each time, so that the queue cannot grow without bound.
         while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
         self.schedule_for_room(fill, space, now);
         std::mem::take(&mut self.due)
@@ -257,8 +265,8 @@ impl Backlog {
         self.slots > self.scheduled_slots + (self.nominal_slots as f32 * fill) as u32
     }
 
-    /// Gives a round to spindles that have finished their last. Choosing any sooner would queue small pieces ahead of
-    /// those that have grown large by the time that the spindle is free.
+    /// Frees journal space by scheduling a round of destages on each idle spindle. Choosing before a spindle
+    /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
         let needs_room = |backlog: &Self| fill > TIGHT_FILL || backlog.has_more_waiting_than(HIGH_FILL);
         if !needs_room(self) || self.scheduled_pieces.len() >= space.writable_spindles() {

@@ -13,17 +13,18 @@ use crate::format::{
     Address, Change, DeviceId, FlashGeometry, Frames, JournalHeader, Membership, Run, padding_after,
 };
 
-/// The most that a header's fixed fields and its metadata versions take, and the most that a run does.
+/// The most bytes that a header's fixed fields and metadata versions take. [`RUN_BYTES`] is the most for each
+/// run.
 const BASE_HEADER_BYTES: usize = 200;
 const RUN_BYTES: usize = 16;
-/// No commit takes more new segments.
+/// The most new segments that one commit takes.
 const MAX_SEGMENTS: usize = 64;
 
 pub struct Batch {
     geometry: FlashGeometry,
     /// The header of the next frame, before anything is added to it.
     template: JournalHeader,
-    /// The head and the room that is used in it, until the first frame is begun.
+    /// The head segment and the bytes that are used in it. It is None once the first frame has been begun.
     head: Option<(u32, usize)>,
     next_segments: std::vec::IntoIter<u32>,
     free_segments: usize,
@@ -32,10 +33,10 @@ pub struct Batch {
 
 pub struct PlannedFrame {
     pub segment: u32,
-    /// Where in the segment it starts.
+    /// The frame's offset in its segment.
     pub offset: usize,
     pub header: JournalHeader,
-    /// No less than the encoded header will take.
+    /// An upper bound on the size of the encoded header.
     header_bytes: usize,
     slots: u32,
     /// The salted slots of each of the header's runs.
@@ -45,7 +46,7 @@ pub struct PlannedFrame {
 pub struct EncodedFrame {
     pub segment: u32,
     pub header: JournalHeader,
-    /// Where on the device it starts.
+    /// The frame's offset on the device.
     pub offset: u64,
     pub first_slot: Address,
     pub bytes: usize,
@@ -58,7 +59,7 @@ impl EncodedFrame {
         (self.offset - geometry.segment_offset(self.segment)) as usize + self.bytes
     }
 
-    /// Each run with its address and its slots.
+    /// Lists each run with its address and its slots.
     pub fn runs(&self) -> impl Iterator<Item = (Run, Address, &Bytes)> {
         let mut next = self.first_slot;
         self.header.runs.iter().zip(&self.parts[1..]).map(move |(&run, slots)| {

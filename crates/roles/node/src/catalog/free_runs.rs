@@ -1,4 +1,4 @@
-//! Free space as runs of pages, found by place or by size. Each spindle has one.
+//! A spindle's free space, as runs of pages that can be looked up by position or by size.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
@@ -34,7 +34,7 @@ impl FreeRuns {
         taken
     }
 
-    /// Like [`FreeRuns::take`], but from the pages that it would come to last.
+    /// Like [`FreeRuns::take`], but takes from the end of the longest run, which that method would use last.
     pub fn take_last(&mut self, pages: u64) -> Range<u64> {
         let taken = self.longest().map_or(0..0, |run| run.end - pages.min(run.end - run.start)..run.end);
         self.claim(taken.clone());

@@ -33,8 +33,9 @@ impl Catalog {
         self.segments.as_ref().is_some_and(Segments::is_overfull)
     }
 
-    /// Whether slots for spindles that are out of service leave too little room for appends. That ends when such a
-    /// spindle works again or is given up, or when its pieces have been rebuilt elsewhere and are deleted.
+    /// Whether slots that are waiting for spindles out of service leave too little room for appends. That
+    /// ends when such a spindle works again or is given up, or when its pieces have been rebuilt elsewhere
+    /// and are deleted.
     pub fn journal_is_blocked(&self) -> bool {
         let stranded = u64::from(self.backlog.stranded_slots(&self.space));
         let is_blocked =
@@ -48,7 +49,8 @@ impl Catalog {
         if self.segments.as_ref().is_some_and(is_crowded) { JournalRoom::Crowded } else { JournalRoom::Ample }
     }
 
-    /// Notes that a frame is durable, but nothing yet about its slots. Returns the segment that it has closed.
+    /// Notes that a frame is durable; its slots are noted separately. If the frame starts a new segment, this
+    /// returns the one that it closed.
     pub fn frame_written(&mut self, frame: &EncodedFrame) -> Option<Head> {
         let segments = self.segments_mut();
         let is_new = segments.head.as_ref().is_none_or(|head| head.segment != frame.segment);
@@ -134,7 +136,7 @@ impl Catalog {
         }
     }
 
-    /// The live slots of a segment, in the order of their addresses.
+    /// Lists the live slots of a segment, in the order of their addresses.
     pub fn slots_in(&self, segment: u32) -> Vec<JournalSlot> {
         let Some(segments) = &self.segments else { return Vec::new() };
         let mut slots = Vec::new();
@@ -212,8 +214,9 @@ impl Catalog {
         self.unsaved.released.extend(take(&mut self.backlog).into_iter().map(|address| (spindle, address)));
     }
 
-    /// The journal keeps what a table lacks. It also keeps the record of every piece that is unsealed or has slots in
-    /// it, so that a node which starts without that piece's spindle loses none of them and knows what is missing.
+    /// Whether the journal must keep a piece's record. It keeps any record that the table lacks. It also
+    /// keeps that of every piece that is unsealed or has slots in it, so that a node which starts without
+    /// that piece's spindle loses none of them and knows what is missing.
     fn journal_needs_record(&self, id: PieceId, spindle: DeviceId) -> bool {
         let piece = self.pieces.get(&id).filter(|piece| piece.spindle == spindle && piece.has_record());
         piece.is_some_and(|piece| piece.state != State::Sealed || self.backlog.range_of(id).is_some())

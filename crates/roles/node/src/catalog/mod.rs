@@ -1,4 +1,5 @@
-//! All that a node knows about its pieces, and every decision about them. No I/O.
+//! The catalog holds all that a node knows about its pieces, and makes every decision about them. It does no
+//! I/O.
 //!
 //! The catalog runs ahead of the devices. It collects the records that have changed, and the store saves them with
 //! its next commit. Nothing that an old record points at is reused before then.
@@ -40,21 +41,23 @@ use crate::format::{Change, DeviceId, Span};
 pub struct Catalog {
     pieces: BTreeMap<PieceId, Piece>,
     damaged: BTreeSet<PieceId>,
-    /// The unsealed pieces that went with a spindle while the node was running.
+    /// The unsealed pieces that were lost with a spindle while the node was running.
     lost: BTreeSet<PieceId>,
-    /// These two are kept apart, so that a stream of deletions cannot push a fence out.
+    /// Fenced and deleted pieces are remembered separately, so that a stream of deletions cannot push a fence
+    /// out.
     fenced: Tombstones,
     deleted: Tombstones,
     pub space: Space,
     pub backlog: Backlog,
-    /// None while the node has no journal, or its device is missing.
+    /// This is None while the node has no journal, or the journal's device is missing.
     pub segments: Option<Segments>,
-    /// Set while the slots in the journal cannot be read, or are not known to be durable.
+    /// This is set while the slots in the journal cannot be read, or are not known to be durable.
     pub journal_is_in_doubt: bool,
     pub unsaved: Unsaved,
 }
 
-/// Pages that no piece has any more, but that an old record or a write under way may still point at.
+/// Pages that no piece has any more, but that cannot be reused yet, because an old record or a write in
+/// flight may still point at them.
 #[derive(Default)]
 #[must_use]
 pub struct Vacated(Vec<(DeviceId, Span)>);
@@ -73,7 +76,8 @@ impl Catalog {
         self.pieces_after(None).filter(move |(_, piece)| piece.spindle == spindle)
     }
 
-    /// A piece on a device that has failed is listed as short, so that it is rebuilt and then deleted.
+    /// Lists all pieces for the controller. A piece on a failed device is listed as short, so that it is
+    /// rebuilt and then deleted.
     pub fn piece_list(&self) -> Vec<Holding> {
         let holding = |(id, piece): (PieceId, &Piece)| Holding {
             piece: id,
@@ -118,7 +122,7 @@ impl Catalog {
         Ok(piece)
     }
 
-    /// Returns how many of the slots the piece has already.
+    /// Accepts a catch-up write, and returns how many of its slots the piece already has.
     pub fn accept_mend(&mut self, mend: &Mend, slots: u32) -> Result<u32, NodeError> {
         let id = mend.piece;
         let end = mend.at.checked_add(slots).filter(|&end| end <= mend.capacity_slots.min(MAX_EXTENT_SLOTS));
@@ -138,7 +142,7 @@ impl Catalog {
             _ => {}
         }
         if end > piece.capacity {
-            // An earlier mend has created the piece, for a shorter log.
+            // An earlier catch-up write created the piece for a shorter log, so it must grow.
             if !self.space.extend(piece.spindle, &mut piece.spans, pages_for(end) - pages_for(piece.capacity))
             {
                 return Err(NodeError::Full);
@@ -164,7 +168,7 @@ impl Catalog {
         }
     }
 
-    /// Gives up the slots that a piece has accepted and the journal will not get.
+    /// Gives up the slots that a piece has accepted but that will never reach the journal.
     pub fn abandon_appends(&mut self, id: PieceId) {
         self.fence(id);
         if let Some(piece) = self.pieces.get_mut(&id).filter(|piece| piece.has_record()) {
@@ -181,11 +185,12 @@ impl Catalog {
         Ok(())
     }
 
-    /// Cuts a piece at `slots`, or at its own length if that is less. Returns whether it is whole.
+    /// Seals a piece at `slots`, or at its own length if that is less. Returns whether it has all of those
+    /// slots intact.
     pub fn seal(&mut self, id: PieceId, slots: u32, vacated: &mut Vacated) -> bool {
         self.fence(id);
         let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
-        // What is missing may come back with its device.
+        // The missing slots may come back with their device, so the piece is not shortened.
         if self.is_frozen(piece) || piece.length < slots && self.journal_is_in_doubt {
             return false;
         }
@@ -212,7 +217,7 @@ impl Catalog {
         vacated.0.into_iter().for_each(|(spindle, span)| self.space.release(spindle, span));
     }
 
-    /// Forgets a spindle and its pieces, and returns those.
+    /// Forgets a spindle and its pieces, and returns those pieces.
     pub fn remove_spindle(&mut self, spindle: DeviceId) -> Vec<PieceId> {
         let pieces: Vec<_> = self.pieces_on(spindle).map(|(id, piece)| (id, piece.state)).collect();
         for &(id, state) in &pieces {
@@ -228,7 +233,8 @@ impl Catalog {
         pieces.into_iter().map(|(id, _)| id).collect()
     }
 
-    /// Believes it only of a slot that the piece still has. Any other has merely lost its place.
+    /// Marks a piece as damaged if it still has slot `index`, and returns whether it has. Any other slot
+    /// failed its checksum only because its space has been reused.
     pub fn mark_damaged(&mut self, id: PieceId, index: u32) -> bool {
         let has_slot = self.pieces.get(&id).is_some_and(|piece| index < piece.length);
         if has_slot && !self.is_frozen(&self.pieces[&id]) && self.damaged.insert(id) {
@@ -238,7 +244,7 @@ impl Catalog {
         has_slot
     }
 
-    /// What the journal or the table of `spindle` is to say about a piece.
+    /// Returns the change that brings the journal, or the table of `spindle`, up to date about a piece.
     pub fn change_of(&self, id: PieceId, spindle: DeviceId) -> Change {
         match self.pieces.get(&id).filter(|piece| piece.spindle == spindle && piece.has_record()) {
             Some(piece) => Change::Set(piece.record(id, self.damaged.contains(&id))),
@@ -302,7 +308,7 @@ impl Catalog {
         self.record(id);
     }
 
-    /// Has a piece's record saved again.
+    /// Marks a piece's record as changed, so that the next commit saves it.
     fn record(&mut self, id: PieceId) {
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here is recorded");
         assert_ne!(self.space.access(piece.spindle), Access::Unloaded, "the record of piece {id} is frozen");

@@ -16,13 +16,13 @@ use crate::format::{DeviceId, PAGE, Record, Span, Spans};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum State {
-    /// It takes appends.
+    /// The piece takes appends.
     Open,
-    /// It has been fenced, or found after a restart. It can still be mended.
+    /// The piece has been fenced, or was found after a restart. It can still take catch-up writes.
     Closed,
-    /// It is being put, and has no record yet.
+    /// The piece is being written by a put, and has no record yet.
     Unfinished,
-    /// Its last part has arrived, and is not durable yet.
+    /// The last part of the put has arrived, and is not durable yet.
     Finishing,
     Sealed,
 }
@@ -32,9 +32,9 @@ pub struct Piece {
     pub spindle: DeviceId,
     pub spans: Spans,
     pub state: State,
-    /// As in [`Record`].
+    /// See [`Record::version`].
     pub version: u32,
-    /// As in [`Record`].
+    /// See [`Record::rewriting`].
     pub rewriting: bool,
     pub destaged: u32,
     pub length: u32,

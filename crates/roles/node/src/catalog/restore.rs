@@ -22,9 +22,10 @@ use crate::format::{Address, Change, DeviceId, LoggedChange, PlacedRun, Record, 
 pub struct SpindleState {
     pub id: DeviceId,
     pub geometry: SpindleGeometry,
-    /// None if the spindle is missing or cannot be read.
+    /// This is None if the spindle is missing or cannot be read.
     pub table: Option<Table>,
-    /// How far the table is known to have come.
+    /// The journal sequence that the table is known to have covered. A table that covers less has been rolled
+    /// back.
     pub covered_sequence: u64,
 }
 
@@ -41,7 +42,7 @@ impl SpindleState {
         self.table.as_ref().is_some_and(|table| table.covered_sequence() < self.covered_sequence)
     }
 
-    /// Whether a change in the journal says anything that the table does not know better.
+    /// Whether a change from the journal should be applied on top of the spindle's table.
     fn accepts(&self, logged: &LoggedChange) -> bool {
         let record = match &logged.change {
             Change::Set(record) => Some(record),
@@ -63,7 +64,7 @@ impl SpindleState {
 }
 
 impl Restore {
-    /// Takes the newest change to each piece that the journal has.
+    /// Starts a restore. `changes` has the journal's newest change to each piece.
     pub fn new(spindles: Vec<SpindleState>, changes: impl Iterator<Item = LoggedChange>) -> Self {
         let mut by_spindle = BTreeMap::<DeviceId, Vec<LoggedChange>>::new();
         changes.for_each(|logged| by_spindle.entry(logged.spindle).or_default().push(logged));
@@ -80,12 +81,14 @@ impl Restore {
         Self { tails: catalog.pieces_after(None).filter_map(tail).collect(), catalog, recent }
     }
 
-    /// The slots that the journal says are on a spindle, and that spindle's table does not yet.
+    /// Returns the slots that are on a spindle according to the journal, but not yet according to that
+    /// spindle's table.
     pub fn take_recently_written(&mut self) -> Vec<(PieceId, Range<u32>)> {
         std::mem::take(&mut self.recent)
     }
 
-    /// Runs must be offered in the order in which they were written, so that the newest copy of a slot is kept.
+    /// Notes where a run of slots lies. Runs must be offered in the order in which they were written, so that
+    /// the newest copy of a slot is kept.
     pub fn offer(&mut self, PlacedRun { run, address, .. }: &PlacedRun) {
         let Some((first, addresses)) = self.tails.get_mut(&run.piece) else { return };
         let end = (run.first + run.slots).min(self.catalog.pieces[&run.piece].capacity);
@@ -96,8 +99,8 @@ impl Restore {
         }
     }
 
-    /// The copies of destaged slots that have been found. Each must be checked, since a torn commit may have left only
-    /// the summary of a segment that held an earlier copy.
+    /// Lists the journal's copies of destaged slots that have been found. Each must be checked, since a torn
+    /// commit may have left only the summary of a segment that held an earlier copy.
     pub fn copies_for_rewrites(&self) -> Vec<JournalSlot> {
         let copy = |(&piece, (index, addresses)): (&PieceId, &(u32, Vec<Address>))| {
             let address = *addresses.first().filter(|&&address| address != Address::LOST)?;
@@ -112,8 +115,9 @@ impl Restore {
         }
     }
 
-    /// An unsealed piece ends at the first slot that is missing. A sealed one knows its length, so it is damaged
-    /// instead, and keeps the slots beyond. While the journal's device `is_missing`, no slot is given up.
+    /// Completes the catalog. An unsealed piece ends at the first slot that is missing. A sealed one knows
+    /// its length, so it is damaged instead, and keeps the slots beyond. While the journal's device
+    /// `is_missing`, no slot is given up.
     pub fn finish(self, segments: Option<Segments>, is_missing: bool, now: Instant) -> Catalog {
         let (mut catalog, mut vacated) = (self.catalog, Vacated::default());
         catalog.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
@@ -131,7 +135,7 @@ impl Restore {
 }
 
 impl Catalog {
-    /// Returns what has been written to the spindle since its table was.
+    /// Restores a spindle's pieces, and returns the slots that were written to it after its table was.
     fn restore_spindle(
         &mut self,
         spindle: SpindleState,
@@ -206,7 +210,8 @@ impl Catalog {
         true
     }
 
-    /// A piece that has nothing on its spindle yet can have any pages.
+    /// Restores a piece whose pages another piece has taken. It has nothing on its spindle yet, so any pages
+    /// will do.
     fn restore_elsewhere(&mut self, spindle: DeviceId, mut record: Record) {
         if let Some(spans) = self.space.allocate_on(spindle, pages_for(record.capacity_slots)) {
             self.space.forget_spans(spindle, spans.len().max(1));
@@ -249,7 +254,7 @@ impl Catalog {
     }
 }
 
-/// The newest record of each piece in a table, with the number of the batch that it came in.
+/// Returns the newest record of each piece in a table, with the number of the batch that it came in.
 fn records_in(table: Table) -> FxHashMap<PieceId, (usize, Record)> {
     let mut records = FxHashMap::default();
     for (number, batch) in table.batches.into_iter().enumerate() {

@@ -1,4 +1,4 @@
-//! The journal's room: which segments are free, and what keeps the others in use.
+//! Tracks the journal's space: which segments are free, and what keeps the others in use.
 //!
 //! Frames are added to one segment at a time, the head. A segment is free again once its slots have been destaged or
 //! moved, and the records in it have reached their spindles' tables or have been logged again.
@@ -16,22 +16,23 @@ use crate::format::{Address, DeviceId, FlashGeometry, Run, SegmentContents};
 
 /// Appends leave this many segments free, so that destaging and compaction can always go on.
 pub const RESERVE_FROM_APPENDS: usize = 3;
-/// Only compaction, which frees more than it takes, may use the last of them.
+/// Only compaction, which frees more than it takes, may use the last this many free segments.
 pub const RESERVE_FOR_COMPACTION: usize = 2;
 /// Moving a segment's slots can take this many slots' worth of headers and padding.
 const MOVE_OVERHEAD_SLOTS: u32 = 3;
-/// With more of the journal in use, compaction would write each slot several times.
+/// The journal's nominal size, as a share of its segments. If it were fuller, compaction would write each
+/// slot several times.
 const MAX_USE_PERCENT: u64 = 72;
-/// About what a record takes in a frame.
+/// The approximate size of a record in a frame.
 const RECORD_BYTES: usize = 100;
 
 #[derive(Default)]
 struct Segment {
     is_closed: bool,
     live_slots: u32,
-    /// Covers every live slot, and perhaps others.
+    /// These runs cover every live slot, and perhaps dead ones too.
     runs: Vec<Run>,
-    /// Covers every piece whose newest record is here, and perhaps others.
+    /// This lists every piece whose newest record is here, and perhaps others.
     records: Vec<PieceId>,
 }
 
@@ -79,7 +80,7 @@ impl Segments {
         }
     }
 
-    /// In the order in which they will be used.
+    /// Returns the free segments, in the order in which they will be used.
     pub fn free(&self) -> &VecDeque<u32> {
         &self.free
     }
@@ -117,8 +118,8 @@ impl Segments {
         self.free.len().saturating_sub(RESERVE_FROM_APPENDS) as u32 * self.segment_slots()
     }
 
-    /// The same, with the room that compaction is sure to make without any destage. That does not count once appends are
-    /// down to their last segment.
+    /// Like [`Segments::room_for_appends`], plus the room that compaction is sure to make without any
+    /// destage. That does not count once appends are down to their last segment.
     pub fn room_after_compaction(&self) -> u32 {
         match self.room_for_appends() {
             room if room <= self.segment_slots() => room,
@@ -235,8 +236,8 @@ impl Segments {
         self.free.len() < (self.all.len() * 7 / 32).max(RESERVE_FROM_APPENDS + 2)
     }
 
-    /// The emptiest segments that are worth compacting: enough to gain a segment or two, if there is room to move
-    /// their slots to and they have no more than `max_slots`.
+    /// Chooses the emptiest segments that are worth compacting. It takes enough to gain a segment or two, as
+    /// long as there is room to move their slots to and they have no more than `max_slots`.
     pub fn choose_victims(&self, max_slots: u32) -> Vec<u32> {
         let worthwhile = 1..=self.most_worth_moving();
         let candidates =

@@ -1,21 +1,21 @@
-//! The room on each spindle, and the choice of a spindle for a new piece.
+//! Tracks the free space on each spindle, and chooses the spindle for a new piece.
 
 use std::collections::BTreeMap;
 
 use super::free_runs::FreeRuns;
 use crate::format::{DeviceId, Span, Spans, SpindleGeometry};
 
-/// A record with more might not fit into a frame of the smallest journal.
+/// The most spans that a piece has. A record with more might not fit into a frame of the smallest journal.
 pub const MAX_SPANS: usize = 1024;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Access {
-    /// Its table has not been read. The journal's records of its pieces may be out of date, so they are kept as they
-    /// are: a new version could win over the true one when the spindle is back.
+    /// The spindle's table has not been read. The journal's records of its pieces may be out of date, so they
+    /// are never changed: a new version could win over the true one when the spindle is back.
     Unloaded,
     Unreadable,
     ReadOnly,
-    /// Its pieces can still be written, but it gets no new ones.
+    /// The spindle's pieces can still be written, but it gets no new ones.
     Draining,
     Full,
 }
@@ -26,9 +26,10 @@ struct Spindle {
     /// How many more spans its table has room for. A piece without any counts as one.
     spare_spans: u64,
     access: Access,
-    /// Set while a missing journal may have the only records of pieces in the pages that were next to be used.
+    /// This is set while a missing journal may have the only records of pieces in the pages that were next to
+    /// be used.
     allocates_from_end: bool,
-    /// Grows with its free pages while other spindles are chosen.
+    /// The spindle's credit in a weighted round robin. It grows by its free pages whenever another is chosen.
     credit: i64,
 }
 
@@ -84,7 +85,8 @@ impl Space {
         self.0.get(&id).map_or(0, |spindle| spindle.data_pages - spindle.free.total())
     }
 
-    /// A page that no piece has. Unless the spindle is nearly full, `random` makes it one that was never written.
+    /// Returns a page that no piece has. Unless the spindle is nearly full, `random` makes it one that was
+    /// never written.
     pub fn unused_page(&self, id: DeviceId, random: u64) -> Option<u64> {
         self.0.get(&id)?.free.longest().map(|run| run.start + random % (run.end - run.start))
     }
@@ -160,7 +162,7 @@ impl Space {
         self.spindle(id).spare_spans += spans as u64;
     }
 
-    /// Does nothing if the spindle has been removed meanwhile.
+    /// Frees a span, unless its spindle has been removed meanwhile.
     pub fn release(&mut self, id: DeviceId, span: Span) {
         if let Some(spindle) = self.0.get_mut(&id) {
             spindle.give_back(span);

@@ -1,11 +1,11 @@
-//! The pieces most recently fenced or deleted, so that a late call cannot create them.
+//! Remembers the pieces that were most recently fenced or deleted, so that a late call cannot create them.
 
 use std::collections::VecDeque;
 
 use rustc_hash::FxHashSet;
 use weir_core::PieceId;
 
-/// A minute's worth at a very busy node. A call is late only for as long as its connection lasts.
+/// This is a minute's worth at a very busy node. A call can be late only for as long as its connection lasts.
 const KEPT: usize = 28_000;
 
 #[derive(Default)]

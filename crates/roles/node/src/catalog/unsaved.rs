@@ -1,4 +1,5 @@
-//! Which records have changed, on their way first into the journal and later into their spindles' tables.
+//! Tracks the records that have changed, until they are first in the journal and then in their spindles'
+//! tables.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,7 +13,7 @@ pub struct Unsaved {
     pub unlogged: BTreeMap<PieceId, DeviceId>,
     /// Journal slots that an old record of a piece on this spindle still needs. They are free once it is replaced.
     pub released: Vec<(DeviceId, Address)>,
-    /// What each table lacks, apart from what a checkpoint is writing to it now.
+    /// The pieces whose records each table lacks, apart from those that a checkpoint is writing to it now.
     dirty: BTreeMap<DeviceId, BTreeSet<PieceId>>,
     checkpointing: BTreeMap<DeviceId, BTreeSet<PieceId>>,
 }
@@ -46,7 +47,7 @@ impl Unsaved {
         pieces.iter().copied().collect()
     }
 
-    /// To be called only if the checkpoint is durable. Otherwise the next one takes its pieces too.
+    /// Call this only if the checkpoint is durable. Otherwise the next checkpoint takes its pieces too.
     pub fn end_checkpoint(&mut self, spindle: DeviceId) {
         self.checkpointing.remove(&spindle);
     }

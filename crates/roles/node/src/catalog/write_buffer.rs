@@ -10,14 +10,14 @@ use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_core::slot;
 
-/// About 16 MiB. The runs that arrive large take the buffers that they came in, and small ones are copied.
+/// This is about 16 MiB. Large runs keep the buffers that they arrived in, and small ones are copied.
 const MAX_SLOTS: u32 = 4096;
 
 /// Consecutive salted slots of a piece.
 struct BufferedRun {
     first: u32,
     slots: Bytes,
-    /// How many slots the buffer had taken before this run.
+    /// How many slots the buffer had taken before this run, which tells its age.
     age_mark: u64,
 }
 
@@ -48,7 +48,7 @@ impl WriteBuffer {
         }
     }
 
-    /// What is here of the `wanted` slots, in order, with the index at which each run starts.
+    /// Returns the buffered parts of the `wanted` slots, in order, with the index at which each starts.
     pub fn find(&self, piece: PieceId, wanted: Range<u32>) -> impl Iterator<Item = (u32, Bytes)> {
         let from_first_wanted = move |runs| {
             VecDeque::range(
@@ -77,7 +77,8 @@ impl WriteBuffer {
         }
     }
 
-    /// Leaves an eighth of the buffer free, so that the pieces are not gone through for every run.
+    /// Evicts the oldest runs until an eighth of the buffer is free, so that not every new run needs a scan
+    /// of all pieces.
     fn evict(&mut self) {
         let oldest_kept = self.taken_slots - u64::from(MAX_SLOTS / 8 * 7);
         self.pieces.retain(|_, runs| {

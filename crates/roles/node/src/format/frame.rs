@@ -21,7 +21,8 @@ const PREFIX_BYTES: usize = 24;
 /// A frame's slots start at a multiple of this. So does each further slot, since it divides their size.
 pub(super) const SLOT_ALIGNMENT: usize = 16;
 
-/// Encodes and decodes the frames of one device. Its identity, which no guest can know, marks where a frame starts.
+/// Encodes and decodes the frames of one device. The device's identity, which no guest can know, marks where
+/// a frame starts.
 #[derive(Clone, Copy)]
 pub struct Frames(pub DeviceId);
 
@@ -81,9 +82,11 @@ impl Frames {
 }
 
 impl Prefix {
-    /// Decodes the first intact copy of the header. The bytes start with the frame, and reach at least to its slots.
+    /// Decodes the first intact copy of the header. `bytes` must start with the frame, and reach at least to
+    /// its slots.
     ///
-    /// A header that a later release has written is an error. To step over it, as over damage, would lose what it holds.
+    /// A header that a later release has written is an error. Skipping it, like a damaged one, would lose
+    /// what it holds.
     pub fn header<H: DeserializeOwned>(&self, bytes: &[u8]) -> Result<Option<H>, UnknownFormat> {
         let copy = |nth| &bytes[2 * PREFIX_BYTES + nth * self.header_bytes..][..self.header_bytes];
         match (0..2).map(copy).find(|header| checksum(header) == self.header_checksum).map(compat::decode) {
@@ -102,7 +105,7 @@ impl Prefix {
     }
 }
 
-/// The zeros that make whole pages of this many bytes.
+/// Returns the zeros that pad this many bytes to whole pages.
 pub fn padding_after(bytes: usize) -> Bytes {
     static ZEROS: [u8; PAGE_BYTES] = [0; _];
     Bytes::from_static(&ZEROS[..bytes.next_multiple_of(PAGE_BYTES) - bytes])

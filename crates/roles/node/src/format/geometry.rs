@@ -19,14 +19,16 @@ const _: () = assert!(LABEL_BYTES as u64 == weir_core::spindle::LABEL_PAGES * PA
 /// The journal takes this share of a small flash device, where it decides how many seeks destaging costs.
 /// On a large one it takes 1 GiB and a quarter of a percent. Any more would be worth more to the cache.
 const SMALL_JOURNAL_PERCENT: u64 = 16;
-/// An [`Address`](super::Address) reaches no further.
+/// An [`Address`](super::Address) cannot reach beyond this size.
 const MAX_JOURNAL_BYTES: u64 = 63 * GIB;
 const MIN_SEGMENTS: u64 = 12;
 const USUAL_SEGMENTS: u64 = 32;
 const MIN_SEGMENT_PAGES: u64 = 8;
-/// Recovery scans the newest segment, and compaction frees a whole one at a time.
+/// Segments are kept this small because recovery scans the newest one, and compaction frees a whole one at a
+/// time.
 const MAX_SEGMENT_PAGES: u64 = 4096;
-/// A segment smaller than this has no summary. Its journal is small enough to be scanned.
+/// A summary takes one page for this many of its segment. A smaller segment has none, since its journal is
+/// small enough to be scanned.
 const PAGES_PER_SUMMARY_PAGE: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]

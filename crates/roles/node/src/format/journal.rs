@@ -12,7 +12,8 @@ use weir_device::PAGE_BYTES;
 use super::frame::{SLOT_ALIGNMENT, counter};
 use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Salt, SavedMetadataVersions};
 
-/// What one copy of a summary takes for each change, and for each run.
+/// The usual bytes that one copy of a summary takes for each change. [`USUAL_RUN_BYTES`] is the same for each
+/// run.
 const USUAL_CHANGE_BYTES: usize = 45;
 const USUAL_RUN_BYTES: usize = 16;
 const MAX_SCANNED_BYTES: u64 = 512 << 20;
@@ -22,7 +23,7 @@ const MAX_SCANNED_BYTES: u64 = 512 << 20;
 pub struct Address(u32);
 
 impl Address {
-    /// Stands for a slot that recovery did not find.
+    /// This address stands for a slot that recovery did not find.
     pub const LOST: Address = Address(u32::MAX);
 
     pub fn at(offset: u64) -> Self {
@@ -55,7 +56,7 @@ pub struct Run {
 /// The header of a frame in the journal.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct JournalHeader {
-    /// Rises with every frame.
+    /// The frame's sequence number, which rises with every frame.
     #[serde(deserialize_with = "counter")]
     pub sequence: u64,
     /// Every frame before this one was known to be durable when this header was written.
@@ -64,7 +65,7 @@ pub struct JournalHeader {
     pub membership: Option<Membership>,
     /// Each change names the spindle of its piece.
     pub changes: Vec<(DeviceId, Change)>,
-    /// What the frame's slots are, in order.
+    /// The runs that the frame's slots belong to, in order.
     pub runs: Vec<Run>,
 }
 
@@ -79,14 +80,15 @@ pub struct LoggedChange {
 pub struct PlacedRun {
     pub run: Run,
     pub address: Address,
-    /// How many frames of the segment's sequence come before the run's.
+    /// The sequence of the run's frame, relative to the segment's first sequence.
     pub frame: u32,
 }
 
-/// What the frames of one segment say. This is also the header of the segment's summary.
+/// The combined headers of one segment's frames. This is also the header of the segment's summary.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SegmentContents {
-    /// Zero if the segment has no frames. A summary counts only while the segment starts with this frame.
+    /// The sequence of the first frame, or zero if there is none. A summary is valid only while the segment
+    /// starts with this frame.
     pub first_sequence: u64,
     #[serde(deserialize_with = "counter")]
     pub last_sequence: u64,

@@ -6,14 +6,15 @@ use weir_core::{DiskId, checksum};
 use weir_device::{PAGE_BYTES, Tier};
 
 const MAGIC: &[u8; 8] = b"WEIRNODE";
-/// This covers the label, the geometry and the frames' prefixes. Each frame's header has a version of its own.
+/// The number of the on-disk format. It covers the label, the geometry and the frames' prefixes. Each frame's
+/// header has a version of its own.
 const FORMAT: u32 = 6;
 /// Every format has kept the magic, the format's number and the checksum at the same places in this many bytes.
 const COPY_BYTES: usize = 512;
-/// Two pages of copies, so that the label survives the loss of a sector of any size.
+/// The label is two pages of copies, so that it survives the loss of a sector of any size.
 pub const LABEL_BYTES: usize = 2 * PAGE_BYTES;
 
-/// Drawn at random when a device is formatted.
+/// A device's identity, which is drawn at random when it is formatted.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct DeviceId(pub u64);
 

@@ -1,4 +1,5 @@
-//! The bytes on a node's devices, as `docs/formats/node.md` describes them. No I/O.
+//! Encodes and decodes the bytes on a node's devices, as `docs/formats/node.md` describes them. It does no
+//! I/O.
 
 mod frame;
 mod geometry;

@@ -22,16 +22,16 @@ pub type Spans = SmallVec<[Span; 1]>;
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Record {
     pub piece: PieceId,
-    /// Rises with every change to the piece.
+    /// This rises with every change to the piece.
     pub version: u32,
-    /// For a sealed piece, this is its length.
+    /// The slots that are allocated for the piece. For a sealed piece, this is its length.
     pub capacity_slots: u32,
     /// How many slots are durable on the spindle.
     pub destaged_slots: u32,
     pub sealed: bool,
     pub damaged: bool,
-    /// The page in which the last destaged slot ends may be torn, because it is being written again. The journal
-    /// holds a copy of that slot.
+    /// Whether the page in which the last destaged slot ends is being written again, and so may be torn. The
+    /// journal then holds a copy of that slot.
     pub rewriting: bool,
     pub spans: Spans,
 }
@@ -51,7 +51,7 @@ impl Change {
     }
 }
 
-/// Wherever copies differ, the one with the highest revision counts.
+/// The metadata versions as a device stores them. Where devices differ, the highest revision counts.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct SavedMetadataVersions {
     #[serde(deserialize_with = "counter")]
@@ -67,7 +67,7 @@ pub struct Membership {
     pub members: Vec<Member>,
     /// The flash device whose journal is in use.
     pub journal: Option<DeviceId>,
-    /// The latest incarnations, as far back as no device has been given up or found to be rolled back.
+    /// The latest incarnations, back to the last time that a device was given up or found to be rolled back.
     pub intact_incarnations: Vec<Incarnation>,
 }
 
@@ -79,7 +79,8 @@ pub struct Member {
     pub is_flash: bool,
     pub size_bytes: u64,
     pub draining: bool,
-    /// A spindle's table has covered the journal at least up to this frame. One that covers less is an older copy.
+    /// For a spindle, the journal sequence that its table has covered at least. A table that covers less has
+    /// been rolled back.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
 }

@@ -26,7 +26,7 @@ impl SaltedSlots {
         self.first..self.first + self.runs.iter().map(|run| slot::count(run)).sum::<u32>()
     }
 
-    /// A copy of the last slot, which keeps no other in memory.
+    /// Returns a copy of the last slot, which does not keep the other slots' buffer in memory.
     pub fn last_slot(&self) -> Option<Bytes> {
         self.runs
             .iter()
@@ -35,7 +35,7 @@ impl SaltedSlots {
             .map(|it| Bytes::copy_from_slice(it))
     }
 
-    /// A copy of some of the slots, without the salt.
+    /// Returns a copy of some of the slots, without the salt.
     pub fn plain(&self, wanted: Range<u32>) -> Bytes {
         let (mut plain, mut first) = (BytesMut::with_capacity(wanted.len() * SLOT_BYTES), self.first);
         for run in &self.runs {
@@ -75,7 +75,8 @@ impl Salt {
         stored ^ self.base(piece).wrapping_add(index) == checksum(&slot[..BODY_BYTES])
     }
 
-    /// SplitMix64's finalizer. A checksum would not do, because it is linear like the one that it masks.
+    /// Returns a piece's mask, made with SplitMix64's finalizer. A checksum would not do, because it is
+    /// linear like the one that it masks.
     fn base(self, piece: PieceId) -> u32 {
         let mut mixed = self.0.0 ^ piece.0;
         mixed = (mixed ^ (mixed >> 30)).wrapping_mul(0xbf58_476d_1ce4_e5b9);

@@ -1,4 +1,4 @@
-//! Holds all that a node stores to the samples of each version.
+//! Checks everything that a node stores against the samples of each version.
 
 use weir_core::size::{GIB, MIB, TIB};
 use weir_core::{DiskId, PieceId, slot};

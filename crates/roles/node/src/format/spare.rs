@@ -17,7 +17,7 @@ const MAX_SAVED_BYTES: usize = PAGE_BYTES - 16;
 
 #[derive(Debug, PartialEq, Eq)]
 pub struct SavedPage {
-    /// Its number among the spindle's data pages.
+    /// The saved page's number among the spindle's data pages.
     pub page: u64,
     pub start: Bytes,
 }

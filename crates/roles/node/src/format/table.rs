@@ -18,13 +18,13 @@ const MAX_GAP_BYTES: usize = 1 << 20;
 pub struct TableBatch {
     #[serde(deserialize_with = "counter")]
     pub generation: u64,
-    /// The changes list every piece of the spindle.
+    /// Whether the changes list every piece of the spindle.
     pub is_snapshot: bool,
     /// The table now reflects the journal up to and including this frame.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
     pub metadata_versions: SavedMetadataVersions,
-    /// Present in snapshots, and when it has changed.
+    /// This is present in snapshots, and when the membership has changed.
     pub membership: Option<Membership>,
     pub changes: Vec<Change>,
 }
@@ -38,8 +38,8 @@ pub struct TableArea {
 }
 
 impl TableArea {
-    /// Goes on through `bytes`, which start where the area does. Returns how many bytes it wants to see next time,
-    /// or None if it has found the end.
+    /// Continues the scan through `bytes`, which start where the area does. Returns how many bytes it needs
+    /// next time, or None if it has found the end.
     pub fn scan(
         &mut self,
         frames: Frames,
@@ -76,10 +76,10 @@ impl TableArea {
     }
 }
 
-/// What a spindle's two areas hold together.
+/// The combined contents of a spindle's two table areas.
 #[derive(Default)]
 pub struct Table {
-    /// In the order in which they were written.
+    /// The batches, in the order in which they were written.
     pub batches: Vec<TableBatch>,
     pub generation: u64,
     /// The area that holds the newest snapshot, and so must not receive the next.
@@ -92,7 +92,7 @@ impl Table {
         let generation = areas[newer].generation();
         let area = if areas[newer].has_snapshot() { newer } else { 1 - newer };
         let mut batches = std::mem::take(&mut areas[area].batches);
-        // If the newer snapshot is damaged, the older generation stands in for it.
+        // If the newer snapshot is damaged, the older generation is used in its place.
         batches.append(&mut areas[newer].batches);
         Self { batches, generation, area }
     }

@@ -1,4 +1,5 @@
-//! Several reads in one call. Misses that lie close together in a piece share one access to the spindle.
+//! Serves several reads in one call. Misses that lie close together in a piece are merged into one read of
+//! the spindle.
 
 use std::ops::Range;
 
@@ -10,15 +11,17 @@ use weir_wire::node::{MAX_CALL_SLOTS, NodeError, Read, Served};
 
 use super::{Plan, Reader, priority_of};
 
-/// A spindle passes over this many in a twentieth of the time of a seek. They have to be copied too.
+/// Reads are merged across gaps of up to this many slots. A spindle passes over them in a twentieth of the
+/// time of a seek, and they have to be copied too.
 const MAX_GAP_SLOTS: u32 = 16;
-/// Where a call wants little else, copying is no concern. This takes over a third of the time of a seek.
+/// The limit for a call with few reads, where copying is no concern. Such a gap takes over a third of the
+/// time of a seek.
 const MAX_SPARSE_GAP_SLOTS: u32 = 128;
 const SPARSE_READS: usize = 16;
 /// On a device that does not seek, a longer gap costs more to copy and check than another request does.
 const MAX_QUICK_GAP_SLOTS: u32 = 2;
 
-/// One read from the store, and the plans that it serves, each with its place in the call.
+/// One read from the store, and the plans that it serves, each with its position in the call.
 struct Pass<'a> {
     piece: PieceId,
     slots: Range<u32>,
@@ -69,7 +72,7 @@ impl Reader<'_> {
             let fetched = match &all {
                 Ok(all) => Ok(slot::slice(all, plan.fetched.start - slots.start, plan.fetched.len() as u32)),
                 Err(error) if plan.fetched == slots => Err(*error),
-                // The trouble may be in a gap, or with another read.
+                // The error may come from a gap or from another read, so this read is tried alone.
                 Err(_) => self.store.read(piece, plan.fetched.clone(), priority).await,
             };
             self.promote(plan, fetched.as_ref().ok());

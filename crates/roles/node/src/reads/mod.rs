@@ -39,7 +39,7 @@ pub struct Reader<'a> {
 struct Found {
     shard: Option<Rc<Shard>>,
     runs: Runs,
-    /// It waited for another read's promotion, so it counts as a miss.
+    /// Whether the read waited for another read's promotion, in which case it counts as a miss.
     has_waited: bool,
 }
 
@@ -53,9 +53,10 @@ struct Plan {
     is_miss: bool,
     /// What the store is asked for, which is `stored` and whatever is promoted with it.
     fetched: Range<u32>,
-    /// Filled from `fetched`.
+    /// The reserved runs that are filled from `fetched`.
     promoted: Reserved,
-    /// Filled from a second read, which continues the first so that the client need not wait for it.
+    /// The reserved runs that are filled from a second read. It continues the first, so that the client need
+    /// not wait for it.
     prefetched: Reserved,
 }
 
@@ -67,7 +68,7 @@ fn priority_of(read: &Read) -> Priority {
     Priority { class: read.class, flow: read.flow }
 }
 
-/// Returns the place of the first slot that fails its checksum.
+/// Returns the position of the first slot that fails its checksum.
 pub async fn first_damaged(host: &Host, slots: &Bytes) -> Option<usize> {
     if slot::count(slots) <= MAX_SLOTS_CHECKED_INLINE {
         return slot::first_damaged(slots);
@@ -83,8 +84,9 @@ impl Reader<'_> {
         }
         let arrived = self.host.now();
         let found = self.look_up(&read).await;
-        // If it still needs the spindle, then the slots are so hot that more clients ask for them the longer they wait.
-        // So it goes ahead like a quiet flow's read, and the read that it has waited for shares its seek.
+        // If a read that has waited still needs the spindle, its slots are so hot that more clients ask for
+        // them the longer it takes. So it gets a quiet flow's priority, and the read that it has waited for
+        // shares its seek.
         let flow = Flow { is_quiet: read.flow.is_quiet || found.has_waited, ..read.flow };
         let read = Read { flow, ..read };
         let plan = self.plan(read, found);
@@ -151,7 +153,7 @@ impl Reader<'_> {
         Found { shard: Some(shard), runs, has_waited }
     }
 
-    /// The plan must be passed to [`Reader::promote`], unless it has nothing `stored`.
+    /// Plans a read. The plan must be passed to [`Reader::promote`], unless it has nothing `stored`.
     fn plan(&self, read: Read, Found { shard, runs, has_waited }: Found) -> Plan {
         let (mut stored, mut cached) = (slots_of(&read), Runs::new());
         for run in runs {
@@ -232,7 +234,7 @@ impl Reader<'_> {
         let from_store = match fetched {
             Ok(fetched) => slot::slice(&fetched, stored.start - plan.fetched.start, stored.len() as u32),
             Err(error) if plan.fetched == *stored => return Err(error),
-            // The trouble may be with a neighbour that was only to be promoted.
+            // The error may come from a neighbour that was read only to be promoted.
             Err(_) => read_alone(stored.clone()).await?,
         };
         let (slots, is_miss) = match plan.shard.as_ref().filter(|_| !plan.cached.is_empty()) {

@@ -1,5 +1,5 @@
-//! The calls that go through the journal. Each is decided on arrival, which keeps a connection's order, and
-//! then waits in one queue for a commit.
+//! Handles the calls that go through the journal: appends, catch-up writes, probes and fences. Each is
+//! decided on arrival, which keeps a connection's order, and then waits in one queue for a commit.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -15,7 +15,8 @@ use super::append_queue::Waiting;
 use super::{Store, receive};
 use crate::catalog::{Catalog, State};
 
-/// A smaller append may share its buffer with other messages, which it would keep in memory too.
+/// A smaller append is copied, because it may share its buffer with other messages, which it would keep in
+/// memory too.
 const MIN_UNCOPIED_BYTES: usize = 16 * SLOT_BYTES;
 
 pub enum Appender {
@@ -36,7 +37,7 @@ impl Appender {
 
 /// Salted slots that have been accepted, and are not in a batch yet.
 pub(super) struct Staged {
-    /// None for a probe.
+    /// This is None for a probe.
     pub piece: Option<PieceId>,
     pub indices: Range<u32>,
     pub slots: Bytes,
@@ -50,7 +51,7 @@ pub(super) struct StagedCall {
 }
 
 impl Staged {
-    /// False once the piece has been deleted, or sealed short of these slots.
+    /// Returns false once the piece has been deleted, or sealed short of these slots.
     pub fn is_wanted(&self, catalog: &Catalog) -> bool {
         self.piece.is_none_or(|id| catalog.piece(id).is_some_and(|piece| self.indices.end <= piece.accepted))
     }
@@ -77,7 +78,8 @@ impl Store {
         });
     }
 
-    /// Slots that are skipped may not be durable yet, so even a mend with nothing to add takes its turn.
+    /// Handles a catch-up write. The slots that it skips may not be durable yet, so it waits for a commit
+    /// even if it has nothing to add.
     pub fn mend(&self, mend: Mend, mut slots: BytesMut, appender: Appender) {
         self.stage(Some(mend.piece), Flow::default(), appender, || {
             let count = receive(mend.at, &slots)?;
@@ -93,7 +95,7 @@ impl Store {
         });
     }
 
-    /// Takes effect at once. The answer waits for the appends that had been accepted.
+    /// Fences a piece, which takes effect at once. The answer waits for the appends that had been accepted.
     pub fn fence(self: &Rc<Self>, fence: Fence) -> impl Future<Output = Result<Fenced, NodeError>> + use<> {
         self.catalog.borrow_mut().fence(fence.piece);
         let store = self.clone();
@@ -110,7 +112,8 @@ impl Store {
         }
     }
 
-    /// A copy that lies on a device which has failed is not short. It is out of reach, and may come back.
+    /// Builds the answer to a fence. A copy on a failed device is reported as an error and never as short,
+    /// because it may come back.
     fn fenced(&self, fence: Fence) -> Result<Fenced, NodeError> {
         let (catalog, is_same_incarnation) = (self.catalog.borrow(), fence.incarnation == self.incarnation);
         let piece = catalog.piece(fence.piece);

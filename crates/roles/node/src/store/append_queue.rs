@@ -1,11 +1,11 @@
-//! The appends that wait for the journal, and which of them go next. It does no I/O.
+//! The queue of appends that wait for the journal, which chooses those of the next commit. It does no I/O.
 //!
-//! Each piece's appends stay in order. Among pieces, the flow that has lately been given least goes first, so flows that
-//! want more than there is get equal shares, and one that wants little never waits behind them.
+//! Each piece's appends stay in order. Among pieces, the flow that has lately been given least goes first, so
+//! flows that want more than there is get equal shares, and one that wants little never waits behind them.
 //!
-//! Order alone does not help once the journal is full, since room then comes back only as fast as spindles take it. So
-//! a flow must also leave some room unused, and the more it has had or wants, the more it must leave. That costs a heavy
-//! flow nothing: destaging has long been at full speed by then.
+//! Order alone does not help once the journal is full, since room then comes back only as fast as spindles
+//! destage. So a flow must also leave some room unused, and the more it has had or wants, the more it must
+//! leave. That costs a heavy flow nothing, because destaging has long been at full speed by then.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -17,18 +17,20 @@ use weir_wire::node::Flow;
 
 /// What each flow has been given is halved this often.
 const HALF_LIFE: Duration = Duration::from_millis(250);
-/// A flow that has lately been given this much is heavy. It takes about 3 MB/s.
+/// A flow that has lately been given this many slots counts as heavy. That is about 3 MB/s.
 const HEAVY_SLOTS: u32 = 256;
 /// Heavy flows leave this share of the journal to the others.
 const RESERVED_PERCENT: u32 = 10;
-/// Beyond this many slots waiting, only pieces that have little waiting get more in, and only up to twice as many.
+/// When more slots than this are waiting, only pieces with few waiting may add more, and only up to twice
+/// this total.
 const MAX_WAITING_SLOTS: u32 = 16 << 10;
 const LITTLE_SLOTS: u32 = 32;
 /// A light flow waits for the batch that is being written, and then for its own. So while there is one, the heavy flows
 /// together get only this much of a batch, which flash writes in half a millisecond.
 const HEAVY_SLOTS_BESIDE_LIGHT: u32 = 60;
-/// Where commits are slow, small batches would gain little and could not keep up. They then get this much for each
-/// millisecond by which the last one was slow. Flash transfers it in less than that time, so large batches shrink again.
+/// Where commits are slow, small batches would gain little and could not keep up. Heavy flows then get this
+/// many slots for each millisecond by which the last commit was slow. Flash transfers them in less than that
+/// time, so large batches shrink again.
 const HEAVY_SLOTS_PER_MILLISECOND: u128 = 80;
 /// Even quick flash may take this long over a commit, when it is busy with reads and fills. Larger batches would not
 /// help then, and would need a write and a sync that each wait in that queue.
@@ -40,11 +42,11 @@ pub trait Waiting {
     fn slots(&self) -> u32;
 }
 
-/// What the next batch may take.
+/// The limits on what the next batch may take.
 #[derive(Clone, Copy)]
 pub struct Room {
     pub batch_slots: u32,
-    /// What the journal has free, and what it is meant to hold.
+    /// `free_slots` is what the journal has free, and `limit_slots` is its nominal size.
     pub free_slots: u32,
     pub limit_slots: u32,
 }
@@ -52,9 +54,10 @@ pub struct Room {
 struct PieceQueue<T> {
     flow: Flow,
     calls: VecDeque<T>,
-    /// Here and in the total, each call counts as one slot more, so that calls without slots are bounded too.
+    /// The slots that are waiting. Here and in the total, each call counts as one slot more, so that calls
+    /// without slots are bounded too.
     slots: u32,
-    /// When it was last given anything, or else began to wait.
+    /// When the piece last got slots into a batch, or else when it began to wait.
     served_at: Instant,
 }
 
@@ -134,7 +137,7 @@ impl<T: Waiting> AppendQueue<T> {
         for (_, piece) in order {
             let queue = self.pieces.get_mut(&piece).expect("it has just been listed");
             let given = self.given_slots.entry(queue.flow).or_default();
-            // A flood is heavy from its first append, before it has been given anything.
+            // Waiting slots count too, so that a flood is heavy from its first append.
             let is_heavy = *given + queue.slots >= HEAVY_SLOTS;
             if !is_heavy && piece.is_some() {
                 self.light_flow_seen_at = Some(now);
@@ -193,14 +196,15 @@ impl<T: Waiting> AppendQueue<T> {
 }
 
 impl<T: Waiting> PieceQueue<T> {
-    /// What waits counts like what has been given, or a flood that is kept waiting would soon pass for light. It halves
-    /// each second, so that light flows which keep the journal full cannot starve a large append.
+    /// Returns how many waiting slots count against the flow. Without this, a heavy flow that is kept waiting
+    /// would soon count as light. It halves each second, so that light flows which keep the journal full
+    /// cannot starve a large append.
     fn demand(&self, now: Instant) -> u32 {
         let halvings = (now - self.served_at).as_secs().min(31) as u32;
         self.slots.min(2 * HEAVY_SLOTS) >> halvings
     }
 
-    /// Returns how many slots were taken.
+    /// Offers up to `most` slots to `add`, and returns how many were taken.
     fn take(&mut self, most: u32, add: &mut impl FnMut(&mut T, u32) -> bool, finished: &mut Vec<T>) -> u32 {
         let mut taken = 0;
         while taken < most
@@ -225,8 +229,8 @@ impl<T: Waiting> PieceQueue<T> {
 /// How much of the journal a flow must leave free, given the `slots` that it has lately had and now wants.
 fn reserve_from(slots: u32, room: Room) -> u32 {
     let most = u64::from(room.limit_slots) * u64::from(RESERVED_PERCENT) / 100;
-    // A flood that is new to the node passes for light at first. In a small journal, that must end before it has taken
-    // half of the reserve.
+    // A heavy flow that is new to the node counts as light at first. In a small journal, that must end before
+    // it has taken half of the reserve.
     let heavy_slots = (most / 2).clamp(1, HEAVY_SLOTS.into());
     (most * u64::from(slots).min(heavy_slots) / heavy_slots) as u32
 }

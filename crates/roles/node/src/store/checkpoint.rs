@@ -17,12 +17,12 @@ use crate::format::{DeviceId, Frames, Table, TableBatch};
 /// Recovery reads all of an area, so the next generation begins once the batches take this much more than their snapshot.
 const MAX_EXCESS_BYTES: u64 = 1 << 20;
 
-/// Where a spindle's table goes on, and what it has.
+/// The position of the next write to a spindle's table, and the revisions that the table has.
 #[derive(Default)]
 pub struct TableCursor {
     generation: u64,
     area: usize,
-    /// Where the area's frames end. None if that is not certain, and so a snapshot must come next.
+    /// Where the area's frames end. It is None if that is not certain, and then a snapshot must come next.
     end_bytes: Option<u64>,
     snapshot_bytes: u64,
     covered_sequence: u64,
@@ -46,7 +46,8 @@ impl Store {
         }
     }
 
-    /// Returns the spindles whose tables have all that the catalog knew at the call.
+    /// Checkpoints every spindle, and returns those whose tables now have all that the catalog knew at the
+    /// call.
     pub(super) async fn checkpoint_all(&self, class: Class) -> Vec<DeviceId> {
         let disks = self.disks();
         let checkpoint = async |disk: &Rc<Disk>| self.checkpoint(disk, class).await.ok().map(|()| disk.id);
@@ -54,7 +55,8 @@ impl Store {
         join_all(spindles.map(checkpoint)).await.into_iter().flatten().collect()
     }
 
-    /// The metadata versions change all the time. They go to every table that is written anyway, and otherwise only to this one.
+    /// Returns the spindle whose table always gets the metadata versions. They change all the time, so other
+    /// tables get them only when they are written anyway.
     pub(super) fn label_device(&self) -> Option<DeviceId> {
         self.disks
             .borrow()

@@ -12,13 +12,15 @@ use weir_wire::node::Class;
 use super::Store;
 use crate::catalog::{JournalSlot, RESERVE_FROM_APPENDS};
 
-/// Appends share a commit with the slots of one step.
+/// The most slots that one step of compaction moves. It is small because appends share a commit with them.
 const STEP_SLOTS: u32 = 128;
-/// Once appends are about to run out of segments, it matters more to them that compaction keeps up.
+/// The larger step that is used once appends are about to run out of segments, when it matters more that
+/// compaction keeps up.
 const HURRIED_STEP_SLOTS: u32 = 384;
 /// Reading this much that is not needed costs flash about as much as another request.
 const MAX_GAP_BYTES: u64 = 12 << 10;
-/// A segment may hold only slots that the commit then releases. Appends may be waiting for the next one to be compacted.
+/// The pause after a step that found nothing to move, as when a segment holds only slots that the commit then
+/// releases. It is short because appends may be waiting for the next segment to be compacted.
 const PAUSE_WITHOUT_WORK: Duration = Duration::from_micros(100);
 const PAUSE_AFTER_SETBACK: Duration = Duration::from_millis(20);
 

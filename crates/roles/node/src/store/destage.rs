@@ -29,14 +29,16 @@ use super::{Store, spare};
 use crate::catalog::{MAX_STEP_SLOTS, Piece, shares_page};
 use crate::format::SaltedSlots;
 
-/// A round's slots stay in the journal until its sync ends, so it is kept short. But a sync costs a seek.
+/// The limits of a round, which is the destages that share one sync. Its slots stay in the journal until the
+/// sync ends, so it is kept short, but each sync costs a seek.
 const MAX_ROUND_PIECES: usize = 12;
 const MAX_ROUND_SLOTS: u32 = 2048;
 /// This many slots fill a whole number of pages.
 const ALIGNED_SLOTS: u32 = 256;
-/// The spindle goes on to the next round while a slow sync is under way.
+/// The most rounds that may wait for their syncs, so that the spindle can go on writing during a slow one.
 const UNSYNCED_ROUNDS: usize = 3;
-/// Any other piece's last slot is read back from its spindle.
+/// The most pieces whose last destaged slot is kept in memory. For any other, it is read back from the
+/// spindle.
 const MAX_KEPT_SLOTS: usize = 1024;
 
 /// One piece's part of a round.
@@ -49,7 +51,7 @@ struct Step {
 /// The slots of a step.
 struct Gathered {
     slots: SaltedSlots,
-    /// Those that are damaged are written as they are, and go on failing their checksums.
+    /// Whether all slots passed their checksums. Damaged ones are written as they are, and go on failing.
     are_intact: bool,
 }
 
@@ -162,7 +164,8 @@ impl Store {
         })
     }
 
-    /// Returns the runs that are in memory, and those that must be read. A journal in doubt is always asked itself.
+    /// Returns the runs that are in memory, and those that must be read. If the journal is unreliable, all
+    /// are read from it.
     fn sources_of(&self, piece: PieceId, indices: Range<u32>) -> (Vec<(u32, Bytes)>, Vec<Range<u32>>) {
         let catalog = self.catalog.borrow();
         let buffered = catalog.backlog.write_buffer.find(piece, indices.clone());
@@ -199,7 +202,8 @@ impl Store {
             let (done, copied) = oneshot::channel();
             self.commits.stage_rewrite_copy(RewriteCopy { piece, index, slot: slot.clone(), done });
             if copied.await.is_err() {
-                // Any other journal has room again soon, which costs less than the spare page does.
+                // A journal that is not overfull has room again soon, and waiting for that costs less than
+                // using the spare page.
                 let is_overfull = self.catalog.borrow().journal_is_overfull();
                 return if is_overfull { Ok((slot, true)) } else { Err(NodeError::Busy) };
             }
@@ -245,7 +249,8 @@ impl Store {
     }
 }
 
-/// A step that leaves slots behind anyway ends where a page does, so that the next needs no rewrite.
+/// Returns the slots of a piece's next destage. If it leaves slots behind anyway, it ends where a page does,
+/// so that the next needs no rewrite.
 fn slots_to_destage(piece: &Piece) -> Range<u32> {
     let end = piece.length.min(piece.destaged + MAX_STEP_SLOTS);
     let aligned_end = end - end % ALIGNED_SLOTS;

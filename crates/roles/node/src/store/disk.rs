@@ -15,11 +15,12 @@ use crate::format::{DeviceId, FlashGeometry, SpindleGeometry};
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
     Working,
-    /// The file system that it lies on is full.
+    /// The file system that the disk's file lies on is full.
     Full(String),
     ReadOnly(String),
     Failed(String),
-    /// It could not be read or formatted when the store was opened, so the catalog does not know all that is on it.
+    /// The disk could not be read or formatted when the store was opened, so the catalog does not know all
+    /// that is on it.
     Unusable(String),
     Missing,
 }
@@ -29,11 +30,11 @@ pub struct Disk {
     pub path: String,
     pub tier: Tier,
     pub size_bytes: u64,
-    /// None if it is missing.
+    /// This is None if the disk is missing.
     pub device: Option<Device>,
     pub condition: RefCell<Condition>,
     pub is_draining: Cell<bool>,
-    /// Set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
+    /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
     pub is_suspended: Cell<bool>,
     pub failures: Cell<u64>,
     /// What the device had written before this store was opened.
@@ -41,7 +42,7 @@ pub struct Disk {
     /// On a spindle, the pieces that are due to be destaged.
     pub destage_queue: RefCell<VecDeque<PieceId>>,
     pub table: Mutex<TableCursor>,
-    /// Held while the spindle's spare page is in use.
+    /// This is held while the spindle's spare page is in use.
     pub spare_page: Mutex<()>,
     pub checkpoint_is_due: Cell<bool>,
     /// Wakes the disk's tasks.
@@ -49,8 +50,8 @@ pub struct Disk {
     pub tasks: RefCell<Vec<Task>>,
 }
 
-/// The right to write to a disk until its next failure. A failure may lose whatever has not been synced, so a sync
-/// vouches for earlier writes only if the same permit is still valid after it.
+/// The right to write to a disk until its next failure. A failure may lose whatever has not been synced, so a
+/// sync makes earlier writes durable only if the same permit is still valid after it.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub struct WritePermit(u64);
 
@@ -102,12 +103,13 @@ impl Disk {
         matches!(*self.condition.borrow(), Condition::Working | Condition::Full(_) | Condition::ReadOnly(_))
     }
 
-    /// Whether recovery has read it.
+    /// Whether recovery has read the disk.
     pub fn is_loaded(&self) -> bool {
         !matches!(*self.condition.borrow(), Condition::Unusable(_) | Condition::Missing)
     }
 
-    /// A device that has failed is still tried. It refuses at once if it is of no use.
+    /// Returns the device for a read. One that has failed is still tried, since it refuses at once if it is
+    /// of no use.
     pub fn for_reading(&self) -> io::Result<&Device> {
         self.device.as_ref().filter(|_| self.is_loaded()).ok_or_else(out_of_service)
     }

@@ -21,14 +21,14 @@ const DRAIN_POLL: Duration = Duration::from_millis(100);
 
 pub struct DiskInfo {
     pub path: String,
-    /// From its label.
+    /// The identity in the disk's label.
     pub identity: u64,
     pub tier: Tier,
-    /// None if it is missing.
+    /// This is None if the disk is missing.
     pub device: Option<Device>,
     pub state: DiskState,
     pub size_bytes: u64,
-    /// What pieces or the journal take. A draining disk can be removed once this is zero.
+    /// The bytes that pieces or the journal take. A draining disk can be removed once this is zero.
     pub used_bytes: u64,
 }
 
@@ -46,7 +46,7 @@ pub struct Capacity {
 pub struct CacheRegion {
     pub device: Device,
     pub bytes: Range<u64>,
-    /// Drawn at random when the device was formatted.
+    /// The device's identity, which was drawn at random when it was formatted.
     pub identity: u64,
 }
 
@@ -77,7 +77,8 @@ impl Store {
         self.disks.borrow().iter().map(info).collect()
     }
 
-    /// A node without any spindle in service is in [trouble](Store::trouble), and reports the size that it had.
+    /// Adds up the disks in service. A node without any spindle in service is in [trouble](Store::trouble),
+    /// and reports the size that it had.
     pub fn capacity(&self) -> Capacity {
         let disks = self.disks.borrow();
         let is_in_service = |disk: &&Rc<Disk>| {
@@ -99,7 +100,7 @@ impl Store {
         }
     }
 
-    /// What this incarnation has written to spindles, and to flash.
+    /// Returns the bytes that this incarnation has written to spindles, and to flash.
     pub fn written_bytes(&self) -> (u64, u64) {
         self.disks
             .borrow()
@@ -115,14 +116,14 @@ impl Store {
         self.disks.borrow().iter().filter_map(region).collect()
     }
 
-    /// False while the node has no journal to put them in, or one that is blocked. It can still be read, and take
-    /// pieces in one go.
+    /// Whether the node takes appends. It does not while it has no journal, or a blocked one, but it still
+    /// serves reads and puts.
     pub fn takes_appends(&self) -> bool {
         self.journal().is_some_and(|journal| journal.is_working() && !journal.is_draining.get())
             && !self.catalog.borrow().journal_is_blocked()
     }
 
-    /// Why the node can store nothing at all.
+    /// Returns the reason why the node can store nothing at all, if that is so.
     pub fn trouble(&self) -> Option<String> {
         let mut trouble = Some("it has no spindle".to_owned());
         for disk in self.disks.borrow().iter() {
@@ -176,8 +177,9 @@ impl Store {
         self.save_membership().await
     }
 
-    /// A draining spindle gets no new pieces, and the controller moves the others. A draining flash device is no longer
-    /// used as a cache, and gives up the journal as soon as that is empty.
+    /// Starts or stops draining a disk. A draining spindle gets no new pieces, and the controller moves the
+    /// others. A draining flash device is no longer used as a cache, and gives up the journal as soon as that
+    /// is empty.
     pub async fn set_draining(&self, path: &str, draining: bool) -> Result<(), DiskError> {
         let disk = self.disk_at(path)?;
         disk.is_draining.set(draining);
@@ -345,7 +347,8 @@ impl Store {
         self.change_members(|members| members.retain(|member| member.device != disk.id));
     }
 
-    /// A member that was missing at the start has turned up. Only recovery can merge what it holds with the rest.
+    /// Reattaches a member that was missing at the start. This stops the store, because only recovery can
+    /// merge what the disk holds with the rest.
     fn take_back(&self, device: Device, id: DeviceId) -> Result<(), DiskError> {
         let path = device.config().path.clone();
         let absent = self.disk_with(id).filter(|disk| disk.permit().is_err());
@@ -360,7 +363,8 @@ impl Store {
         Ok(())
     }
 
-    /// From now on, the node cannot say of any earlier piece that it is as long as it was.
+    /// Notes that data may have been lost. From now on, the node cannot promise that any earlier piece is as
+    /// long as it was.
     fn note_loss(&self) {
         self.membership.borrow_mut().intact_incarnations.clear();
         self.inventory_version.update(|version| version + 1);
@@ -375,7 +379,7 @@ impl Store {
         self.review_disks();
     }
 
-    /// Saves it on every device that keeps it, so that it survives the loss of any.
+    /// Saves the membership on every device that keeps it, so that it survives the loss of any.
     async fn save_membership(&self) -> Result<(), DiskError> {
         self.checkpoint_all(Class::Client).await;
         let is_saved = self.commit().await.is_ok() && self.phase.get() != Phase::Stopped;
@@ -386,7 +390,8 @@ impl Store {
         self.membership.borrow().members.iter().any(|member| member.device == disk.id)
     }
 
-    /// A missing disk's path may have gone to another. It is the one that is out of service that is meant then.
+    /// Finds a disk by its path. If a missing disk's path has gone to another, this returns the one that is
+    /// out of service.
     fn disk_at(&self, path: &str) -> Result<Rc<Disk>, DiskError> {
         let found =
             self.disks().into_iter().filter(|disk| disk.path == path).min_by_key(|disk| disk.is_working());

@@ -98,8 +98,8 @@ impl Store {
         device.read(Class::Client, 0, PAGE_BYTES).await.map(drop)
     }
 
-    /// Has the store opened anew once a device that it could not use at its start can be read, and written too unless
-    /// it holds something already.
+    /// Waits until a device that was unusable at the start can be read, and also written if it is blank. Then
+    /// it stops the store, so that a new one is opened with the device.
     async fn wait_until_usable(&self, device: &Device) {
         loop {
             self.host.sleep(CHECK_EVERY).await;

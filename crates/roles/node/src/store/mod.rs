@@ -1,10 +1,10 @@
-//! The open store: one incarnation's I/O around the [`Catalog`].
+//! The store does the I/O for the [`Catalog`], during one incarnation of the node.
 //!
-//! Appends and changed records are committed to the journal on flash. Later the slots are destaged to a spindle, and
-//! the records are checkpointed to that spindle's table. What a reply vouches for is durable.
+//! Appends and changed records are committed to the journal on flash. Later the slots are destaged to a
+//! spindle, and the records are checkpointed to that spindle's table. Whatever a reply confirms is durable.
 //!
-//! Each device fails alone. The catalog in memory stays the authority, so a device that works again is simply used
-//! again, and nothing on it is given up until an operator removes or replaces it.
+//! Each device fails alone. The catalog in memory stays the authority, so a device that works again is simply
+//! used again, and nothing on it is given up until an operator removes or replaces it.
 
 mod append;
 mod append_queue;
@@ -49,17 +49,18 @@ use crate::catalog::{Catalog, JournalSlot};
 use crate::format::{Membership, Salt, SaltedSlots, SavedMetadataVersions};
 use crate::metadata_versions::MetadataVersions;
 
-/// How often work that nobody waits for is looked for.
+/// How often old slots are destaged and changed records are checkpointed.
 const TIDY_EVERY: Duration = Duration::from_secs(3);
-/// Beyond this many slots in reads, or in puts, under way, the node says that it is busy. Repair may have half of
-/// this for each spindle, if that is more.
+/// When reads, or puts, have more than this many slots in flight, the node answers that it is busy. Repair
+/// may have half of this for each spindle, if that is more.
 const MAX_PENDING_SLOTS: u32 = 32 << 10;
 const SMALL_READ_SLOTS: u32 = 32;
 
-/// Is told what happens to pieces, in the same step in which it happens.
+/// An observer is told what happens to pieces, in the same step in which it happens.
 pub trait Observer {
-    /// The `kept` ones of these slots are leaving the journal for a spindle. This is said when their write begins, so
-    /// that hot ones can be in the cache by the time that it ends, and again then, for any that were read meanwhile.
+    /// The `kept` ones of these slots are leaving the journal for a spindle. This is called when their write
+    /// begins, so that hot ones can be in the cache by the time that it ends. It is called again then, for
+    /// any that were read meanwhile.
     fn destaging(self: Rc<Self>, slots: &SaltedSlots, kept: Range<u32>);
     fn deleted(self: Rc<Self>, piece: PieceId);
 }
@@ -69,7 +70,7 @@ pub struct Store {
     /// The identity that the node's devices share.
     pub disk: DiskId,
     pub incarnation: Incarnation,
-    /// Raised when a disk is added or removed, fails, or works again.
+    /// This is raised when a disk is added or removed, fails, or works again.
     pub disks_changed: Signal,
     disks: RefCell<Vec<Rc<Disk>>>,
     membership: RefCell<Membership>,
@@ -86,7 +87,7 @@ pub struct Store {
     metadata_versions: Cell<SavedMetadataVersions>,
     phase: Cell<Phase>,
     inventory_version: Cell<u64>,
-    /// What was written to disks that have been removed since: to spindles, and to flash.
+    /// The bytes that were written to spindles, and to flash devices, that have since been removed.
     formerly_written_bytes: Cell<(u64, u64)>,
     observer: RefCell<Option<Weak<dyn Observer>>>,
     tasks: RefCell<Vec<Task>>,
@@ -133,12 +134,13 @@ impl Store {
         self.phase.get() == Phase::Reconciled
     }
 
-    /// Calls that have arrived since the heartbeat was sent may have brought a newer metadata version, which is nothing
-    /// against the answer. Returns whether the answer was believed.
+    /// Applies the controller's reply to a heartbeat, and returns whether it was accepted. The reply is
+    /// compared with what the heartbeat carried, because later calls may have brought a newer metadata
+    /// version.
     pub fn heartbeat_reply(&self, heartbeat_reply: HeartbeatReply, heartbeat: &Heartbeat) -> bool {
         let is_believed = heartbeat.seen.is_none_or(|seen| heartbeat_reply.metadata_version.follows(seen));
         if is_believed {
-            // The first makes room for the metadata version that is replaced.
+            // Dropping these first makes room for the metadata version that is replaced.
             self.change_metadata_versions(|metadata_versions| {
                 metadata_versions.forget_vouched(&heartbeat.relayed)
             });
@@ -157,7 +159,8 @@ impl Store {
         is_believed
     }
 
-    /// Changes whenever pieces have gone or come back with a disk, so that the controller takes a new inventory.
+    /// Returns a number that changes whenever pieces have gone or come back with a disk, so that the
+    /// controller takes a new inventory.
     pub fn inventory_version(&self) -> u64 {
         self.inventory_version.get()
     }
@@ -253,7 +256,7 @@ struct Pending {
     other: Rc<Cell<u32>>,
 }
 
-/// Counts as under way until it is dropped.
+/// An admitted call, whose slots count as in flight until this is dropped.
 struct Admitted {
     count: Rc<Cell<u32>>,
     slots: u32,

@@ -19,9 +19,9 @@ use crate::catalog::Piece;
 use crate::format::{PAGE, SaltedSlots, SavedPage, padding_after};
 
 pub struct PageWrite {
-    /// Bytes of the spindle's data pages.
+    /// The ranges to write, as byte offsets into the spindle's data pages.
     places: SmallVec<[Range<u64>; 1]>,
-    /// What the first page holds already.
+    /// The bytes that the first page already holds.
     shared: Bytes,
     runs: Vec<Bytes>,
 }
@@ -52,7 +52,7 @@ impl PageWrite {
         Self { places: piece.locate(start - start % PAGE..end).collect(), shared, runs }
     }
 
-    /// What must be saved elsewhere while the first page is written again.
+    /// Returns what must be saved elsewhere while the first page is written again.
     pub fn first_page(&self) -> SavedPage {
         SavedPage { page: self.places[0].start / PAGE, start: self.shared.clone() }
     }

@@ -1,4 +1,5 @@
-//! Pieces that are made in one go. They bypass the journal, and get a record only when all of them is synced.
+//! Handles puts, which write a whole piece in order. They bypass the journal, and the piece gets a record
+//! only when all of it is synced.
 
 use std::rc::Rc;
 
@@ -14,9 +15,9 @@ use crate::format::SaltedSlots;
 
 /// What is remembered of a piece between its parts.
 pub struct PutProgress {
-    /// None if its spindle was not writable when the piece began.
+    /// This is None if the spindle was not writable when the piece began.
     permit: Option<WritePermit>,
-    /// Its last page is written with the next part.
+    /// The last slot so far, whose last page is written with the next part.
     last_slot: Bytes,
 }
 
@@ -29,7 +30,8 @@ struct Part {
 }
 
 impl Store {
-    /// Decides at once, so that parts keep their order however their writes overtake each other. Returns what it has written.
+    /// Writes one part of a piece, and returns the slots that it wrote. The part is accepted at once, so that
+    /// parts keep their order even if their writes overtake each other.
     pub fn put(
         self: &Rc<Self>,
         put: Put,

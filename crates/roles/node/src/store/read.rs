@@ -1,5 +1,5 @@
-//! Reads. They take no locks: a slot that moves or dies during a read fails its salted checksum, and the read
-//! looks again.
+//! Reads slots from the journal and the spindles. Reads take no locks: a slot that moves or is deleted during
+//! a read fails its salted checksum, and the read looks it up again.
 
 use std::io;
 use std::ops::Range;
@@ -19,17 +19,17 @@ use super::disk::Disk;
 use crate::format::Address;
 use crate::reads::first_damaged;
 
-/// Plain slots, as a device has them.
+/// Slots that have been read from a device, with the salt removed.
 pub(super) struct Fetched {
     pub slots: Bytes,
-    /// The index of the first that fails its checksum.
+    /// The index of the first slot that fails its checksum.
     pub damaged: Option<u32>,
 }
 
 /// Where some of the bytes of a read lie.
 #[derive(Clone)]
 pub(super) struct Part {
-    /// None for a slot that the journal has lost. It reads as zeros, which no checksum passes.
+    /// This is None for a slot that the journal has lost. It reads as zeros, which no checksum passes.
     pub disk: Option<Rc<Disk>>,
     offset: u64,
     bytes: usize,
@@ -56,7 +56,8 @@ impl Store {
         damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
     }
 
-    /// Waits as a read of flash would. A node without flash reads a spindle.
+    /// Answers a probe with a real read of flash, so that it waits as a client's would. A node without flash
+    /// reads a spindle.
     pub async fn probe_reading(&self) -> Result<(), NodeError> {
         let readable = self.disks().into_iter().filter(|disk| disk.is_readable());
         let disk = readable.min_by_key(|disk| disk.tier == Tier::Slow).ok_or(NodeError::DiskFailed)?;
@@ -64,7 +65,8 @@ impl Store {
         read.await.map(drop).map_err(|_| NodeError::DiskFailed)
     }
 
-    /// A slot counts as damaged once it has failed its checksum twice in the same place. Its piece is then marked.
+    /// Reads slots, and reports any damage beside them. A slot counts as damaged once it has failed its
+    /// checksum twice in the same place. Its piece is then marked.
     pub(super) async fn fetch(
         &self,
         piece: PieceId,
@@ -135,7 +137,8 @@ impl Store {
         Ok(plan)
     }
 
-    /// A reader who is told that every copy is absent takes its data to be lost, and one on a missing disk is not.
+    /// Returns the error for an unknown piece. A reader who is told that every copy is absent takes its data
+    /// to be lost, so the node says so only if the piece cannot be on a missing disk.
     fn explain_absence(&self) -> NodeError {
         let has_read_all = !self.lacks_journal() && !self.catalog.borrow().space.has_unloaded_spindle();
         if self.is_reconciled() && has_read_all { NodeError::Absent } else { NodeError::Unknown }

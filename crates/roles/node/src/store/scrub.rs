@@ -1,4 +1,4 @@
-//! Reads stored slots for the sake of their checksums.
+//! Scrubbing, which reads stored slots in order to verify their checksums.
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -13,11 +13,11 @@ use weir_wire::node::{Class, NodeError, Scrub, Scrubbed};
 use super::Store;
 
 const STEP_SLOTS: u32 = 256;
-/// On a fast device, nothing else would make a scrub give up the thread.
+/// The pause between steps. On a fast device, nothing else would make a scrub give up the thread.
 const PAUSE: Duration = Duration::from_micros(100);
 const MAX_PIECES_PER_CALL: usize = 4096;
 const CHECKS_AFTER_START: usize = 8;
-/// Each of these tries twice.
+/// How often a verification fetches slots before it blames a bad sector. Each fetch tries twice.
 const FETCH_ATTEMPTS: u32 = 8;
 
 impl Store {
@@ -40,12 +40,13 @@ impl Store {
     /// or a drive that ignores syncs would have. So those few seconds of writes are read back after each start.
     pub(super) async fn verify_recently_written(self: Rc<Self>, written: Vec<(PieceId, Range<u32>)>) {
         let checks = futures::stream::iter(written).map(|(piece, slots)| self.scrub_slots(piece, slots));
-        // A disk that cannot be read is reported as such.
+        // Errors are ignored here, because a disk that cannot be read is reported anyway.
         checks.buffer_unordered(CHECKS_AFTER_START).count().await;
     }
 
-    /// Marks the piece as damaged if these slots fail their checksums or lie on a bad sector. Returns whether they are
-    /// intact. A device that reads nothing at all says nothing about any piece, and is an error.
+    /// Marks the piece as damaged if these slots fail their checksums or lie on a bad sector. Returns whether
+    /// they are intact. If the device cannot be read at all, that says nothing about the piece, and is an
+    /// error.
     pub(super) async fn verify(
         &self,
         piece: PieceId,
@@ -67,7 +68,8 @@ impl Store {
         Ok(false)
     }
 
-    /// What lies on a device that has failed is left out. The controller knows of that already.
+    /// Chooses the pieces for one call, and where the next should resume. Slots on a failed device are left
+    /// out, since the controller already knows of them.
     fn next_to_scrub(&self, scrub: Scrub) -> (Vec<(PieceId, u32)>, Option<PieceId>) {
         let (catalog, mut pieces, mut bytes) = (self.catalog.borrow(), Vec::new(), 0);
         for (id, piece) in catalog.pieces_after(scrub.after) {
@@ -84,7 +86,7 @@ impl Store {
 
     async fn scrub_slots(&self, piece: PieceId, slots: Range<u32>) -> Result<(), NodeError> {
         for at in slots.clone().step_by(STEP_SLOTS as usize) {
-            // Damage has been noted, and a piece that has been deleted or cut needs no more.
+            // The piece is damaged, which has been noted, or it has been deleted or shortened.
             if !self.verify(piece, at..slots.end.min(at + STEP_SLOTS), Class::Scrub).await? {
                 break;
             }

@@ -1,4 +1,4 @@
-//! What the controller asks of the store: its inventory, and to seal and delete.
+//! Handles the controller's calls to list, seal and delete pieces.
 
 use std::rc::Rc;
 
@@ -19,7 +19,8 @@ impl Store {
         })
     }
 
-    /// The metadata version is judged on arrival, before a later call can bring a newer one.
+    /// Seals and deletes pieces, and returns those that could not be sealed whole. The metadata version is
+    /// checked on arrival, before a later call can bring a newer one.
     pub fn settle(
         self: &Rc<Self>,
         settle: SealAndDelete,
@@ -29,7 +30,8 @@ impl Store {
         async move {
             allowed?;
             if !settle.delete.is_empty() && !store.metadata_versions_are_saved() {
-                // An older store would count on these pieces. It must be refused from the moment that they go.
+                // An older metadata store would count on these pieces, so the version that refuses it is
+                // saved before they are deleted.
                 store.commit().await?;
             }
             store.seal_and_delete(settle).await

@@ -1,4 +1,4 @@
-//! The writes to the spindles that each piece has under way. Its space is not reused until they end.
+//! Counts each piece's writes in flight to its spindle. Its space is not reused until they end.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -13,7 +13,7 @@ pub struct Writes {
     ended: Signal,
 }
 
-/// Counts as a write until it is dropped.
+/// A write counts as in flight until this is dropped.
 pub struct Writing {
     writes: Rc<Writes>,
     piece: PieceId,

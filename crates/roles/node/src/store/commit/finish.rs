@@ -1,4 +1,5 @@
-//! What follows a commit: its answers if it is durable, putting things back if it is not, and making room for the next.
+//! The steps after a commit: answering its calls if it is durable, undoing it if it is not, and making room
+//! for the next.
 
 use std::collections::BTreeMap;
 use std::io;

@@ -25,15 +25,16 @@ use crate::format::Frames;
 
 #[derive(Default)]
 pub struct Commits {
-    /// Held during a commit, and while the journal is being changed in any other way.
+    /// This is held during a commit, and while the journal is being changed in any other way.
     pub lock: Mutex<()>,
     pub membership_is_unlogged: Cell<bool>,
-    /// Raised after each commit, and when the journal's device fails or works again.
+    /// This is raised after each commit, and when the journal's device fails or works again.
     pub ended: Signal,
     appends: RefCell<AppendQueue<StagedCall>>,
     /// Slots that compaction has read. Those that the next commit has no room for are dropped.
     moves: RefCell<Vec<(JournalSlot, Bytes)>>,
-    /// So are these, and their destages are tried again.
+    /// Copies that destages are waiting for. Those that the next commit has no room for are dropped, and
+    /// their destages are tried again.
     rewrites: RefCell<Vec<RewriteCopy>>,
     is_asked: Cell<bool>,
     /// Whether the next commit's records will free a segment.
@@ -43,10 +44,10 @@ pub struct Commits {
     ended_count: Cell<u64>,
     last_durable_count: Cell<u64>,
     saved_metadata_versions_revision: Cell<u64>,
-    /// Of the last frame that was tried, and of the last that is durable.
+    /// The sequence of the last frame that was attempted. `durable_sequence` is that of the last durable one.
     last_sequence: Cell<u64>,
     durable_sequence: Cell<u64>,
-    /// The first frame that recovery found and could not be sure of.
+    /// The first frame that recovery found and that may not be durable.
     recovered_unconfirmed: Cell<u64>,
     /// The offsets and sizes of frames whose commit failed.
     failed_frames: RefCell<Vec<(u64, usize)>>,
@@ -137,7 +138,7 @@ impl Store {
             || !self.commits.appends.borrow().is_empty() && self.catalog.borrow().journal_is_blocked()
     }
 
-    /// To be called when the journal's device may have failed or come back.
+    /// Call this when the journal's device may have failed or come back.
     pub(super) fn journal_changed(&self) {
         // A commit that is under way does this itself when it ends.
         if self.is_journal_stopped() && self.commits.lock.try_lock().is_ok() {
@@ -166,7 +167,8 @@ impl Store {
         }
     }
 
-    /// Returns whether the metadata versions and all records are durable.
+    /// Writes one batch to the journal, and returns whether the metadata versions and all records are
+    /// durable.
     async fn commit_to_journal(&self) -> bool {
         let Some(journal) = self.journal() else { return false };
         let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) else {
@@ -191,7 +193,8 @@ impl Store {
         has_all_records
     }
 
-    /// The caller holds the lock. Returns whether the metadata versions, and the records of the spindles that work, are durable.
+    /// Commits by a checkpoint of every table. The caller must hold the lock. Returns whether the metadata
+    /// versions, and the records of the spindles that work, are durable.
     pub(super) async fn commit_to_tables(&self) -> bool {
         let (label_device, metadata_versions_revision) =
             (self.label_device(), self.metadata_versions.get().revision);

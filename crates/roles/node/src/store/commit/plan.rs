@@ -36,7 +36,7 @@ impl Store {
         commits.appends.borrow().can_go_on(room_in(segments), self.host.now()) && self.journal_is_writable()
     }
 
-    /// Returns None if the room that is left must be kept for compaction.
+    /// Builds the next batch. Returns None if the room that is left must be kept for compaction.
     pub(super) fn next_batch(&self) -> Option<(Batch, Contents)> {
         let (commits, mut catalog) = (&self.commits, self.catalog.borrow_mut());
         let (moves, rewrites) = (commits.moves.take(), commits.rewrites.take());

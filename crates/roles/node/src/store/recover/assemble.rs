@@ -32,7 +32,8 @@ pub struct Assembly {
     pub metadata_versions: SavedMetadataVersions,
 }
 
-/// Changes nothing if it refuses.
+/// Identifies the devices, formats the new ones, and reads the metadata of all. It changes nothing if it
+/// refuses to start.
 pub async fn assemble(
     host: &Host,
     devices: Vec<Device>,
@@ -79,8 +80,9 @@ pub async fn assemble(
     Ok(assembly)
 }
 
-/// The identity that most devices have. None if the node is new. A device of its own that no longer fits its label is
-/// probably a mistake in the configuration, and stops the start. With `format_foreign` it is only left out.
+/// Returns the node identity that most devices have, or None if the node is new. One of its devices that no
+/// longer fits its label is probably a mistake in the configuration, and stops the start. With
+/// `format_foreign` it is only left out.
 fn choose_node(
     devices: &[Device],
     identities: &[Identity],
@@ -109,7 +111,7 @@ async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskErr
     if let Some(geometry) = SpindleGeometry::of(label.size_bytes).filter(|_| label.tier == Tier::Slow)
         && let Err(error) = restore_saved_page(device, label.device, geometry).await
     {
-        // The check of a failed device tries again.
+        // The health check of a failed device will try the restore again.
         device.fail(&format!("its interrupted writes cannot be settled: {error}"));
     }
     Ok((Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working), metadata))
@@ -164,8 +166,9 @@ impl Assembly {
         self.disks.push(disk);
     }
 
-    /// A device becomes a member only once its label is durable. One that has a label and is no member may have been
-    /// formatted by a run that ended too soon, and its label may be only in its cache. So that is written again.
+    /// Writes the label again if the device is not a member yet, because it may become one only once its
+    /// label is durable. It may have been formatted by a run that ended too soon, which left the label only
+    /// in the device's cache.
     async fn secure_label(&mut self, label: Label) -> Result<(), (Device, DiskError)> {
         let is_member = self.membership.members.iter().any(|member| member.device == label.device);
         let place = self.disks.iter().position(|disk| disk.id == label.device).filter(|_| !is_member);
@@ -180,7 +183,8 @@ impl Assembly {
         Ok(())
     }
 
-    /// A member that is not here has been replaced if a new device has its path. Otherwise it is waited for.
+    /// Updates the membership from the devices that were found. An absent member has been replaced if a new
+    /// device has its path. Otherwise it counts as missing.
     fn update_members(&mut self, host: &Host, mut unusable: Vec<(Device, DiskError)>) {
         let membership = &mut self.membership;
         let is_new = |disk: &&Disk| membership.members.iter().all(|member| member.device != disk.id);

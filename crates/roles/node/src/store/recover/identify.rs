@@ -13,7 +13,8 @@ use super::load::read_persistently;
 use crate::format::{DeviceId, FlashGeometry, LABEL_BYTES, Label, LabelError, SpindleGeometry};
 use crate::store::disk::{Condition, Disk};
 
-/// File systems, partition tables and RAID sets all leave a mark within this much of one of a device's ends.
+/// File systems, partition tables and RAID sets all leave a signature within this many bytes of one of a
+/// device's ends.
 const SIGNATURE_BYTES: u64 = 1 << 20;
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -121,7 +122,7 @@ pub async fn identify(device: &Device) -> Identity {
     identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
 }
 
-/// Whether a device is still what its label says.
+/// Checks that a device still has the tier and the size that its label says.
 pub fn check_fit(device: &Device, label: &Label) -> Result<(), DiskError> {
     let path = device.config().path.clone();
     if label.tier != device.config().tier {
@@ -138,7 +139,8 @@ pub async fn write_label(device: &Device, label: Label) -> Result<(), DiskError>
     written.map_err(|error| DiskError::io(device, &error))
 }
 
-/// Only the label is written. Its new identity disowns every frame that the device holds.
+/// Formats a device by writing only its label. The new identity invalidates every frame that the device
+/// holds.
 pub async fn format(host: &Host, node: DiskId, device: Device) -> Result<Disk, DiskError> {
     let (tier, size_bytes) = (device.config().tier, device.size_bytes());
     let label = Label { node, device: DeviceId(host.random()), tier, size_bytes };

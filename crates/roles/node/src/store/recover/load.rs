@@ -73,14 +73,14 @@ pub struct JournalReader<'a> {
     pub geometry: FlashGeometry,
 }
 
-/// All that a journal holds but its slots, which may be too many to list.
+/// All that a journal holds except its slots, which may be too many to list.
 #[derive(Default)]
 pub struct JournalRecords {
     /// The segments that have frames, oldest first.
     pub segments: Vec<u32>,
     /// The newest change to each piece, with its segment.
     pub changes: FxHashMap<PieceId, (u32, LoggedChange)>,
-    /// The newest, with its segment.
+    /// The newest membership, with its segment.
     pub membership: Option<(u32, Membership)>,
     pub metadata_versions: SavedMetadataVersions,
     pub last_sequence: u64,
@@ -139,7 +139,8 @@ impl JournalReader<'_> {
         stream::iter(segments).map(read).buffered(SEGMENTS_AT_ONCE)
     }
 
-    /// A segment that has neither a summary nor a first frame is empty. One that has no valid summary must be scanned.
+    /// Returns a segment's summary, or None if it has no valid one and must be scanned. A segment that has
+    /// neither a summary nor a first frame is empty.
     async fn read_summary(self, segment: u32) -> io::Result<Option<SegmentContents>> {
         let FlashGeometry { summary_bytes, segment_bytes, .. } = self.geometry;
         if summary_bytes == 0 {

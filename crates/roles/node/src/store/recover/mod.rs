@@ -1,7 +1,8 @@
 //! Opens a store from whatever its devices hold.
 //!
-//! What can be read is not necessarily durable, since the last commit before the start may have failed. So the slots of
-//! that commit and every record are written again, to other places, before anything is vouched for.
+//! What can be read is not necessarily durable, since the last commit before the start may have failed. So
+//! the slots of that commit and every record are written again, to other places, before the node confirms
+//! anything.
 
 mod assemble;
 mod identify;
@@ -40,8 +41,8 @@ const RETRY_PAUSE: Duration = Duration::from_millis(200);
 const MAX_WAIT_FOR_WRITES: Duration = Duration::from_secs(2);
 
 impl Store {
-    /// Takes the devices that could be opened, in any order. Blank ones are formatted, and with `format_foreign` so are
-    /// those that hold something else.
+    /// Opens a store on these devices, which may be in any order. Blank ones are formatted, and with
+    /// `format_foreign` so are those that hold something else.
     pub async fn open(
         host: &Host,
         devices: Vec<Device>,
