@@ -18,7 +18,7 @@ use weir_core::slot::{SLOT_BYTES, bytes_of};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
 use weir_host::Instant;
 
-/// The one that a node runs with.
+/// The allocator that a node runs with.
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 

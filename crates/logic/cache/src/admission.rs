@@ -16,23 +16,23 @@ const WRITTEN_LEVEL: Level = -TICKS_PER_HALF_LIFE;
 const PREFETCHED_LEVEL: Level = -2 * TICKS_PER_HALF_LIFE;
 const OUT_OF_FAVOUR: Level = -2 * TICKS_PER_HALF_LIFE;
 
-/// Why slots are offered to the cache.
+/// Slots that are offered to the cache, by the reason why.
 #[derive(Clone, Copy)]
-pub enum Newcomer {
+pub enum Candidate {
     /// A client's read has missed them.
     Missed(Heat),
     /// They were being read before they were rewritten or moved, and their old version gives up its room.
     Carried(Heat),
     /// They were being read on a node that is unreachable.
-    TakenOver(Heat),
+    FromUnreachableNode(Heat),
     Written,
     Prefetched,
     /// They are part of a large write.
     Bulk,
 }
 
-impl Newcomer {
-    /// Returns the reason to admit newly written slots with this heat, or None if they are cold.
+impl Candidate {
+    /// Returns the candidate that newly written slots with this heat are, or None if they are cold.
     pub fn written_with(heat: Heat) -> Option<Self> {
         match heat {
             Heat::COLD => None,
@@ -44,7 +44,7 @@ impl Newcomer {
 
     pub fn origin(self) -> Origin {
         match self {
-            Self::Missed(_) | Self::Carried(_) | Self::TakenOver(_) => Origin::Read,
+            Self::Missed(_) | Self::Carried(_) | Self::FromUnreachableNode(_) => Origin::Read,
             Self::Written | Self::Bulk => Origin::Written,
             Self::Prefetched => Origin::Prefetched,
         }
@@ -52,7 +52,7 @@ impl Newcomer {
 
     pub fn level(self) -> Level {
         match self {
-            Self::Missed(heat) | Self::Carried(heat) | Self::TakenOver(heat) => {
+            Self::Missed(heat) | Self::Carried(heat) | Self::FromUnreachableNode(heat) => {
                 priority::level_of(heat.reads().into())
             }
             Self::Written | Self::Bulk => WRITTEN_LEVEL,
@@ -80,26 +80,28 @@ impl Rules<'_> {
     }
 
     /// Whether these slots must leave some free room for better ones.
-    pub fn leaves_room(self, newcomer: Newcomer) -> bool {
-        matches!(newcomer, Newcomer::Bulk) || self.is_unwanted(newcomer.origin())
+    pub fn leaves_room(self, candidate: Candidate) -> bool {
+        matches!(candidate, Candidate::Bulk) || self.is_unwanted(candidate.origin())
     }
 
-    pub fn may_evict(self, newcomer: Newcomer, victim: &Run) -> bool {
+    pub fn may_evict(self, candidate: Candidate, victim: &Run) -> bool {
         let victim_level = self.level_of(victim);
-        match newcomer {
-            Newcomer::Bulk => false,
-            Newcomer::Carried(_) => newcomer.level() > victim_level,
-            Newcomer::TakenOver(_) if self.probes.favours(Origin::Read) => newcomer.level() > victim_level,
-            _ if self.probes.favours(newcomer.origin()) => true,
-            Newcomer::Missed(heat) | Newcomer::TakenOver(heat) => {
+        match candidate {
+            Candidate::Bulk => false,
+            Candidate::Carried(_) => candidate.level() > victim_level,
+            Candidate::FromUnreachableNode(_) if self.probes.favours(Origin::Read) => {
+                candidate.level() > victim_level
+            }
+            _ if self.probes.favours(candidate.origin()) => true,
+            Candidate::Missed(heat) | Candidate::FromUnreachableNode(heat) => {
                 victim.origin != Origin::Read
                     || victim_level <= LOWEST_LEVEL
                     || f32::from(heat.reads()) > 2.0 * priority::reads_at(victim_level) + 2.0
             }
             // The victim must be older, or a few unread runs would replace each other for ever.
-            Newcomer::Written | Newcomer::Prefetched => {
+            Candidate::Written | Candidate::Prefetched => {
                 victim.origin != Origin::Read
-                    && victim.priority.level(self.now) < newcomer.level() - TICKS_PER_HALF_LIFE / 2
+                    && victim.priority.level(self.now) < candidate.level() - TICKS_PER_HALF_LIFE / 2
             }
         }
     }

@@ -7,7 +7,7 @@ use std::ops::Range;
 use rand::rngs::SmallRng;
 use weir_core::{Heat, PieceId, Promotion};
 
-use crate::admission::{Newcomer, Rules};
+use crate::admission::{Candidate, Rules};
 use crate::index::{Index, Runs};
 use crate::priority::{self, Clock, LOWEST_LEVEL, Priority, TICKS_PER_HALF_LIFE};
 use crate::probes::{Probes, VICTIM_PROBES_PER_TICK};
@@ -111,31 +111,31 @@ impl Cache {
 
     /// Decides what a read that has missed brings to flash.
     pub fn promote(&mut self, piece: PieceId, wanted: &Wanted, heat: Heat) -> Reserved {
-        let mut reserved = self.admit(piece, &wanted.granules, Newcomer::Missed(heat));
+        let mut reserved = self.admit(piece, &wanted.granules, Candidate::Missed(heat));
         if !wanted.prefetched.is_empty() {
-            reserved.extend(self.admit(piece, &wanted.prefetched, Newcomer::Prefetched));
+            reserved.extend(self.admit(piece, &wanted.prefetched, Candidate::Prefetched));
             reserved.sort_unstable_by_key(|run| run.first);
         }
         reserved
     }
 
-    /// Decides what to keep of slots that were hot on a node that is out of reach. Fetching them takes seeks, so under
+    /// Decides what to keep of slots that were hot on a node that is unreachable. Fetching them takes seeks, so under
     /// a flat load, where they are no better than what they would evict, it keeps none.
     pub fn take_over(&mut self, piece: PieceId, slots: Range<u32>, heat: Heat) -> Reserved {
-        self.admit(piece, &[slots], Newcomer::TakenOver(heat))
+        self.admit(piece, &[slots], Candidate::FromUnreachableNode(heat))
     }
 
     /// Decides what to keep of slots that were hot before they were rewritten. They need only be hotter than what
     /// they evict.
     pub fn rewarm(&mut self, piece: PieceId, wanted: &Wanted, heat: Heat) -> Reserved {
-        self.admit(piece, &wanted.granules, Newcomer::Carried(heat))
+        self.admit(piece, &wanted.granules, Candidate::Carried(heat))
     }
 
     /// Decides which to prefetch of the slot `first` and those `after` it, which are given as in a [`Promotion`].
     pub fn prefetch(&mut self, piece: PieceId, first: u32, after: u128, available: Range<u32>) -> Reserved {
         let neighbours = Promotion { after, granule_reach: (0, u8::MAX), ..Promotion::default() };
         let wanted = Wanted::new(&(first..first + 1), &neighbours, &available).granules;
-        self.admit(piece, &wanted, Newcomer::Prefetched)
+        self.admit(piece, &wanted, Candidate::Prefetched)
     }
 
     /// Decides which newly written slots to keep. There is a `heat` for each, from index `first` on.
@@ -144,8 +144,8 @@ impl Cache {
         for alike in heat.chunk_by(|one, other| one == other) {
             let slots = next..next + alike.len() as u32;
             next = slots.end;
-            if let Some(newcomer) = Newcomer::written_with(alike[0]) {
-                reserved.extend(self.admit(piece, &[slots], newcomer));
+            if let Some(candidate) = Candidate::written_with(alike[0]) {
+                reserved.extend(self.admit(piece, &[slots], candidate));
             }
         }
         reserved
@@ -215,17 +215,17 @@ impl Cache {
     }
 
     /// Reserves room for as much of `wanted` as is not here yet and deserves it.
-    fn admit(&mut self, piece: PieceId, wanted: &[Range<u32>], newcomer: Newcomer) -> Reserved {
+    fn admit(&mut self, piece: PieceId, wanted: &[Range<u32>], candidate: Candidate) -> Reserved {
         if self.is_restoring {
             return Reserved::new();
         }
-        let (missing, origin) = (self.missing(piece, wanted), newcomer.origin());
-        let reserved = self.reserve(piece, &missing, newcomer);
-        if newcomer.is_probed() {
-            missing.iter().for_each(|range| self.probes.note_newcomers(piece, range.clone(), origin));
+        let (missing, origin) = (self.missing(piece, wanted), candidate.origin());
+        let reserved = self.reserve(piece, &missing, candidate);
+        if candidate.is_probed() {
+            missing.iter().for_each(|range| self.probes.note_candidates(piece, range.clone(), origin));
             // A miss counts even if it is refused, or nothing would age while the cache is refusing all.
-            let slots = match newcomer {
-                Newcomer::Missed(_) => missing.iter().map(|range| range.end - range.start).sum(),
+            let slots = match candidate {
+                Candidate::Missed(_) => missing.iter().map(|range| range.end - range.start).sum(),
                 _ => reserved.iter().map(|run| run.slots).sum(),
             };
             self.pass_time(slots, origin);
@@ -234,13 +234,13 @@ impl Cache {
     }
 
     /// Reserves room for the `missing` slots, and stops at the first run for which there is none.
-    fn reserve(&mut self, piece: PieceId, missing: &[Range<u32>], newcomer: Newcomer) -> Reserved {
-        let (origin, priority) = (newcomer.origin(), Priority::new(newcomer.level(), self.clock.now));
+    fn reserve(&mut self, piece: PieceId, missing: &[Range<u32>], candidate: Candidate) -> Reserved {
+        let (origin, priority) = (candidate.origin(), Priority::new(candidate.level(), self.clock.now));
         let mut reserved = Reserved::new();
         for &Range { start: mut first, end } in missing {
             while first < end {
                 let slots = (end - first).min(MAX_RUN_SLOTS);
-                if !self.make_room(slots, newcomer) {
+                if !self.make_room(slots, candidate) {
                     return reserved;
                 }
                 let like = Run { piece, first, address: 0, slots, is_filling: true, origin, priority };
@@ -267,19 +267,19 @@ impl Cache {
         missing
     }
 
-    fn make_room(&mut self, slots: u32, newcomer: Newcomer) -> bool {
-        let is_read = newcomer.origin() == Origin::Read;
+    fn make_room(&mut self, slots: u32, candidate: Candidate) -> bool {
+        let is_read = candidate.origin() == Origin::Read;
         if self.filling_slots + slots > if is_read { MAX_FILLING_SLOTS } else { MAX_FILLING_SLOTS_FOR_UNREAD }
         {
             return false;
         }
         let rules = Rules { probes: &self.probes, now: self.clock.now };
-        let spared = if rules.leaves_room(newcomer) { self.slots / SLOTS_PER_RESERVED_SLOT } else { 0 };
+        let spared = if rules.leaves_room(candidate) { self.slots / SLOTS_PER_RESERVED_SLOT } else { 0 };
         let mut evicted = 0;
         // Room that these slots have made by eviction need not be left free.
         while self.index.room() < slots + if evicted < slots { spared } else { 0 } {
             let victim = self.victims.next(&self.index, |run| rules.level_of(run));
-            let Some(victim) = victim.filter(|victim| rules.may_evict(newcomer, victim)) else {
+            let Some(victim) = victim.filter(|victim| rules.may_evict(candidate, victim)) else {
                 return false;
             };
             self.index.remove(victim.piece, victim.indices());

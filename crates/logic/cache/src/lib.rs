@@ -3,9 +3,9 @@
 //! | Module | Holds |
 //! |---|---|
 //! | `cache` | A node's [`Cache`]: lookups, promotions and invalidations |
-//! | `admission`, `victims` | Which newcomers may evict, and what |
+//! | `admission`, `victims` | Which candidates may evict, and what |
 //! | `priority` | The one number that combines how often and how lately a run was read |
-//! | `probes` | The measurement of whether newcomers are read more than what they would evict |
+//! | `probes` | The measurement of whether candidates are read more than what they would evict |
 //! | `index`, `run`, `saved` | Where each cached slot is, in memory and in the pages that survive a restart |
 //! | `volume` | A gateway's side: recent reads, how much to prefetch, and sequential streams |
 //!

@@ -1,10 +1,10 @@
-//! Measures whether newcomers to the cache are read more than the runs that they would evict.
+//! Measures whether candidates to the cache are read more than the runs that they would evict.
 //!
 //! Admitting every miss and every write suits a guest that returns to what it has just used. Under a flat load, a
 //! loop or a stream of writes that nobody reads, it only wears flash out and pushes out better data. No fixed rule
 //! suits both, so the cache watches a sample of slots of each kind, whether or not it admitted them, and a sample
 //! of the coldest slots that it holds. Each kind's rate is the slots that were read, divided by how long they were
-//! watched. Newcomers of one origin are *favoured* unless their rate is shown to be no better than the victims'.
+//! watched. Candidates of one origin are *favoured* unless their rate is shown to be no better than the victims'.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
@@ -18,7 +18,7 @@ use crate::run::{Key, Origin};
 const PROBES: u32 = 1024;
 /// Each tick keeps this share of the evidence, which halves it while as many slots are offered as the cache holds.
 const KEPT_PER_TICK: f32 = 0.99;
-/// Newcomers must be read this much more often than victims to be worth the writes to flash.
+/// Candidates must be read this much more often than victims to be worth the writes to flash.
 const WORTHWHILE: f32 = 1.25;
 /// Misses are not worth admitting if hardly any is read again, even if no victim is either, as in a long
 /// loop. So the victims are credited with this many extra hits when they are compared with misses.
@@ -32,14 +32,14 @@ pub const VICTIM_PROBES_PER_TICK: u32 = (PROBES as f32 / WATCHED_SHARE) as u32 /
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
-    Newcomer(Origin),
+    Candidate(Origin),
     Victim,
 }
 
 pub struct Probes {
     /// Each probe's serial number, which tells it from an earlier probe of the same slot.
     watched: BTreeMap<(Key, Kind), u32>,
-    newcomers: [Group; Origin::ALL.len()],
+    candidates: [Group; Origin::ALL.len()],
     victims: Group,
     is_favoured: [bool; Origin::ALL.len()],
     /// The clients' reads so far. Exposure is counted in these, so a time without reads is no evidence.
@@ -64,7 +64,7 @@ struct Group {
 
 impl Probes {
     pub fn new(cache_slots: u32) -> Self {
-        // A newcomer is watched for about as long as it would stay, if it were admitted and never read.
+        // A candidate is watched for about as long as it would stay, if it were admitted and never read.
         let group = |origin| {
             let share_of_cache = match origin {
                 Origin::Read => WATCHED_SHARE,
@@ -78,7 +78,7 @@ impl Probes {
         };
         Self {
             watched: BTreeMap::new(),
-            newcomers: Origin::ALL.map(group),
+            candidates: Origin::ALL.map(group),
             victims: Group { max_probes: PROBES, ..Group::default() },
             is_favoured: [true; Origin::ALL.len()],
             reads: 0,
@@ -89,14 +89,14 @@ impl Probes {
         self.is_favoured[origin as usize]
     }
 
-    pub fn note_newcomers(&mut self, piece: PieceId, slots: Range<u32>, origin: Origin) {
-        let group = &mut self.newcomers[origin as usize];
+    pub fn note_candidates(&mut self, piece: PieceId, slots: Range<u32>, origin: Origin) {
+        let group = &mut self.candidates[origin as usize];
         let (mut index, stride) = (slots.start + group.slots_to_skip, group.stride);
         while index < slots.end {
-            self.watch((piece, index), Kind::Newcomer(origin));
+            self.watch((piece, index), Kind::Candidate(origin));
             index += stride;
         }
-        self.newcomers[origin as usize].slots_to_skip = index - slots.end;
+        self.candidates[origin as usize].slots_to_skip = index - slots.end;
     }
 
     pub fn note_victim(&mut self, key: Key) {
@@ -118,10 +118,10 @@ impl Probes {
     pub fn tick(&mut self) {
         self.victims.expose(self.reads);
         for ((group, is_favoured), origin) in
-            self.newcomers.iter_mut().zip(&mut self.is_favoured).zip(Origin::ALL)
+            self.candidates.iter_mut().zip(&mut self.is_favoured).zip(Origin::ALL)
         {
             group.expose(self.reads);
-            // If newcomers were just worthwhile, this share of all the hits would be theirs.
+            // If candidates were just worthwhile, this share of all the hits would be theirs.
             let weighted = WORTHWHILE * group.exposure;
             let share = weighted / (weighted + self.victims.exposure);
             let presumed = if origin == Origin::Read { PRESUMED_VICTIM_HITS } else { 0.0 };
@@ -130,9 +130,9 @@ impl Probes {
             if excess.abs() > 2.0 * deviation + 1.0 {
                 *is_favoured = excess > 0.0;
             }
-            group.fade();
+            group.decay();
         }
-        self.victims.fade();
+        self.victims.decay();
     }
 
     fn watch(&mut self, key: Key, kind: Kind) {
@@ -153,7 +153,7 @@ impl Probes {
     }
 
     fn end(&mut self, piece: PieceId, slots: Range<u32>, hits: f32) {
-        let first_kind = Kind::Newcomer(Origin::Read);
+        let first_kind = Kind::Candidate(Origin::Read);
         let keys = ((piece, slots.start), first_kind)..((piece, slots.end), first_kind);
         while let Some((&(key, kind), _)) = self.watched.range(keys.clone()).next() {
             self.watched.remove(&(key, kind));
@@ -167,7 +167,7 @@ impl Probes {
     /// slots it watches.
     fn group(&mut self, kind: Kind) -> &mut Group {
         let group = match kind {
-            Kind::Newcomer(origin) => &mut self.newcomers[origin as usize],
+            Kind::Candidate(origin) => &mut self.candidates[origin as usize],
             Kind::Victim => &mut self.victims,
         };
         group.expose(self.reads);
@@ -181,7 +181,7 @@ impl Group {
         self.exposed_until = reads;
     }
 
-    fn fade(&mut self) {
+    fn decay(&mut self) {
         self.hits *= KEPT_PER_TICK;
         self.exposure *= KEPT_PER_TICK;
     }

@@ -157,7 +157,7 @@ fn carried_heat_only_needs_to_be_higher_than_the_victims() {
 }
 
 #[test]
-fn a_read_counts_for_all_of_its_granule_but_not_for_strangers_in_between() {
+fn a_read_counts_for_all_of_its_granule_but_not_for_unrelated_slots_in_between() {
     let mut cache = full_of(Heat::of_reads(1), 1);
     [1, 3, 5].into_iter().for_each(|index| _ = cache.forget(PIECE, index..index + 1));
     let promotion =

@@ -70,8 +70,9 @@ impl Promotion {
     /// squeezed out.
     pub fn among(self, read: &Range<u32>, remains: impl Fn(u32) -> bool) -> Self {
         let remains_before = |nth: u32| read.start.checked_sub(nth + 1).is_some_and(&remains);
-        let (before, reach_before) = close_up(self.before.into(), self.granule_reach.0, remains_before);
-        let (after, reach_after) = close_up(self.after, self.granule_reach.1, |nth| remains(read.end + nth));
+        let (before, reach_before) = remove_gaps(self.before.into(), self.granule_reach.0, remains_before);
+        let (after, reach_after) =
+            remove_gaps(self.after, self.granule_reach.1, |nth| remains(read.end + nth));
         Self { before: before as u32, after, granule_reach: (reach_before, reach_after), ..self }
     }
 
@@ -88,7 +89,7 @@ impl Promotion {
 }
 
 /// Takes the bits and the reach of one side of a read, and removes the positions for which `remains` is false.
-fn close_up(bits: u128, reach: u8, remains: impl Fn(u32) -> bool) -> (u128, u8) {
+fn remove_gaps(bits: u128, reach: u8, remains: impl Fn(u32) -> bool) -> (u128, u8) {
     let remaining = (0..u128::BITS - bits.leading_zeros()).filter(|&nth| remains(nth));
     let closed_up = remaining.zip(0..).map(|(old, new)| (bits >> old & 1) << new).sum();
     (closed_up, (0..reach).filter(|&nth| remains(nth.into())).count() as u8)

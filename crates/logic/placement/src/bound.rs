@@ -74,7 +74,7 @@ mod tests {
     }
 
     #[test]
-    fn the_bound_counts_only_what_has_distinct_homes_and_room_to_rebuild() {
+    fn the_bound_counts_only_what_has_distinct_domains_and_room_to_rebuild() {
         let [single, double] = ["4+1", "4+2"].map(|text| Scheme::Stripe(stripe(text)));
         let schemes = [Scheme::Copies(2), Scheme::Copies(3), single, double];
         assert_eq!(schemes.map(|scheme| bound_bytes(&LOPSIDED, scheme)), [20, 13, 32, 26]);

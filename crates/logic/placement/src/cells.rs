@@ -41,17 +41,17 @@ pub fn assign_cells(nodes: &[Candidate<'_>], cells: NonZeroU16) -> Result<Vec<Ce
         }
     }
 
-    let mut deck: Vec<_> = domains.into_iter().collect();
-    deck.sort_by_key(|&(_, (bytes, cell))| (cell.is_none(), Reverse(bytes)));
-    let mut hands: Vec<_> = (0..cells.get()).map(|cell| (0_usize, 0_u64, CellId(cell))).collect();
-    let mut homes = BTreeMap::new();
-    for (domain, (bytes, cell)) in deck {
-        let home = cell.unwrap_or_else(|| hands.iter().min().expect("there is a cell").2);
-        let (count, held_bytes, _) = &mut hands[usize::from(home.0)];
+    let mut largest_first: Vec<_> = domains.into_iter().collect();
+    largest_first.sort_by_key(|&(_, (bytes, cell))| (cell.is_none(), Reverse(bytes)));
+    let mut cell_totals: Vec<_> = (0..cells.get()).map(|cell| (0_usize, 0_u64, CellId(cell))).collect();
+    let mut assigned = BTreeMap::new();
+    for (domain, (bytes, cell)) in largest_first {
+        let chosen = cell.unwrap_or_else(|| cell_totals.iter().min().expect("there is a cell").2);
+        let (count, held_bytes, _) = &mut cell_totals[usize::from(chosen.0)];
         (*count, *held_bytes) = (*count + 1, held_bytes.saturating_add(bytes));
-        homes.insert(domain, home);
+        assigned.insert(domain, chosen);
     }
-    Ok(nodes.iter().map(|node| homes[node.domain]).collect())
+    Ok(nodes.iter().map(|node| assigned[node.domain]).collect())
 }
 
 #[cfg(test)]

@@ -30,7 +30,7 @@ pub use admission::{Guarded, Mode, Refusal, Request};
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
 pub use plan::{Plan, SchemePlan};
-pub use rebalance::{Movable, Shift};
+pub use rebalance::{Movable, PieceMove};
 pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use reserves::{Reserves, less_block_maps, less_copied_leaves};
 pub use shares::Share;

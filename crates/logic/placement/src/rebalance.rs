@@ -27,7 +27,7 @@ pub struct Movable {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Shift {
+pub struct PieceMove {
     /// The extent's position among the movable ones.
     pub extent: usize,
     pub from: NodeId,
@@ -61,7 +61,7 @@ impl SpaceMap {
         guarded: &[Guarded],
         movable: &[Movable],
         most: usize,
-    ) -> Vec<Shift> {
+    ) -> Vec<PieceMove> {
         let free = |space_map: &Self| {
             guarded.iter().map(|kept| space_map.free_bytes(kept.scheme)).collect::<Vec<_>>()
         };
@@ -72,25 +72,25 @@ impl SpaceMap {
             free(space_map).iter().zip(least).all(|(is, least)| is >= least)
         };
 
-        let (mut shifts, mut worth_making) = (Vec::new(), 0);
+        let (mut moves, mut worth_making) = (Vec::new(), 0);
         let (mut failures, mut moved_bytes, mut aimed) = (0, 0, aimed_before);
         let mut tightest = Headroom::now(self).tightest(scheme.width());
         for (index, extent) in movable.iter().enumerate() {
-            if shifts.len() == most || failures == MAX_FAILED_TRIALS {
+            if moves.len() == most || failures == MAX_FAILED_TRIALS {
                 break;
             }
-            let Some(shift) = self.shift_into(&tightest, index, extent) else { continue };
-            self.rehearse(shift, extent);
-            shifts.push(shift);
+            let Some(piece_move) = self.move_into(&tightest, index, extent) else { continue };
+            self.apply_move(piece_move, extent);
+            moves.push(piece_move);
             let aimed_now = self.free_bytes(scheme);
             let is_harmless = aimed_now >= aimed
                 && is_at_least(self, &free_before)
-                && self.while_moving(&shifts, movable, |space_map| {
+                && self.while_moving(&moves, movable, |space_map| {
                     space_map.deficit_bytes() == 0 && is_at_least(space_map, &floors)
                 });
             if !is_harmless {
-                shifts.pop();
-                self.take_back(shift, extent);
+                moves.pop();
+                self.undo(piece_move, extent);
                 failures += 1;
                 continue;
             }
@@ -100,14 +100,14 @@ impl SpaceMap {
             if aimed_now > aimed
                 && (aimed_now - aimed_before) as f64 * 2.0 * scheme.expansion() >= moved_bytes as f64
             {
-                worth_making = shifts.len();
+                worth_making = moves.len();
             }
             aimed = aimed_now;
             tightest = Headroom::now(self).tightest(scheme.width());
         }
-        shifts.iter().for_each(|&shift| self.take_back(shift, &movable[shift.extent]));
-        shifts.truncate(worth_making);
-        shifts
+        moves.iter().for_each(|&piece_move| self.undo(piece_move, &movable[piece_move.extent]));
+        moves.truncate(worth_making);
+        moves
     }
 
     /// How many pieces of an extent could each raise the slack of `set`, by moving into it.
@@ -117,7 +117,7 @@ impl SpaceMap {
     }
 
     /// Proposes a move from the extent's fullest node outside `set` to the freest node inside it.
-    fn shift_into(&self, set: &DomainSet, index: usize, extent: &Movable) -> Option<Shift> {
+    fn move_into(&self, set: &DomainSet, index: usize, extent: &Movable) -> Option<PieceMove> {
         if self.useful_moves(&extent.nodes, set) == 0 {
             return None;
         }
@@ -126,33 +126,37 @@ impl SpaceMap {
         let from = extent.nodes.iter().copied().filter(|&node| !is_inside(node)).min_by_key(free_bytes)?;
         let able = |&node: &NodeId| is_inside(node) && self.can_take(node, extent.piece_bytes, &extent.nodes);
         let to = self.members().map(|(node, _)| node).filter(able).max_by_key(free_bytes)?;
-        Some(Shift { extent: index, from, to })
+        Some(PieceMove { extent: index, from, to })
     }
 
-    fn rehearse(&mut self, shift: Shift, extent: &Movable) {
-        self.rehome(extent.nodes.clone(), shift.applied_to(&extent.nodes), extent.piece_bytes);
+    fn apply_move(&mut self, piece_move: PieceMove, extent: &Movable) {
+        self.move_extent(extent.nodes.clone(), piece_move.applied_to(&extent.nodes), extent.piece_bytes);
     }
 
-    fn take_back(&mut self, shift: Shift, extent: &Movable) {
-        self.rehome(shift.applied_to(&extent.nodes), extent.nodes.clone(), extent.piece_bytes);
+    fn undo(&mut self, piece_move: PieceMove, extent: &Movable) {
+        self.move_extent(piece_move.applied_to(&extent.nodes), extent.nodes.clone(), extent.piece_bytes);
     }
 
-    /// Checks a condition on the space map while the old pieces of the planned `shifts` are still on their
+    /// Checks a condition on the space map while the old pieces of the planned `moves` are still on their
     /// nodes.
     fn while_moving(
         &mut self,
-        shifts: &[Shift],
+        moves: &[PieceMove],
         movable: &[Movable],
         holds: impl FnOnce(&Self) -> bool,
     ) -> bool {
-        shifts.iter().for_each(|shift| self.add_loose(shift.from, movable[shift.extent].piece_bytes));
+        moves
+            .iter()
+            .for_each(|piece_move| self.add_loose(piece_move.from, movable[piece_move.extent].piece_bytes));
         let verdict = holds(self);
-        shifts.iter().for_each(|shift| self.remove_loose(shift.from, movable[shift.extent].piece_bytes));
+        moves.iter().for_each(|piece_move| {
+            self.remove_loose(piece_move.from, movable[piece_move.extent].piece_bytes)
+        });
         verdict
     }
 }
 
-impl Shift {
+impl PieceMove {
     pub fn applied_to(self, nodes: &[NodeId]) -> Nodes {
         nodes.iter().map(|&node| if node == self.from { self.to } else { node }).collect()
     }

@@ -48,7 +48,7 @@ mod tests {
     use crate::{NodeSpec, Standing};
 
     #[test]
-    fn the_shares_add_up_to_the_breakdown_and_only_the_giants_domain_is_stranded() {
+    fn the_shares_add_up_to_the_breakdown_and_only_the_oversized_domain_is_stranded() {
         let mut space_map = SpaceMap::new(0);
         let nodes = [(30, "giant"), (18, "giant"), (8, "a"), (8, "b"), (4, "c"), (4, "d"), (4, "e")];
         for (node, (gib, domain)) in (0..).map(NodeId).zip(nodes) {

@@ -76,11 +76,11 @@ impl Device {
         match DirectRequest::try_issue(&self.0.dispatcher, Op::Read, who.class, bytes, start) {
             Some(read) => read.await,
             // It is boxed so that the futures of all the reads that do not wait stay small.
-            None => Box::pin(self.read_in_turn(who, wanted)).await,
+            None => Box::pin(self.read_queued(who, wanted)).await,
         }
     }
 
-    async fn read_in_turn(&self, who: Priority, wanted: Range<u64>) -> io::Result<BytesMut> {
+    async fn read_queued(&self, who: Priority, wanted: Range<u64>) -> io::Result<BytesMut> {
         let dispatcher = &self.0.dispatcher;
         let sectors = covering(wanted.start, (wanted.end - wanted.start) as usize, dispatcher.sector_bytes);
         let mut op = Op::Read;
@@ -88,7 +88,7 @@ impl Device {
             match dispatcher.request(op, who, sectors.clone(), wanted.clone(), Vec::new()).await {
                 Outcome::Done(bytes) => return Ok(bytes),
                 Outcome::Failed(error) => return Err(error),
-                Outcome::FailedInCompany => op = Op::LoneRead,
+                Outcome::MergedReadFailed => op = Op::UnmergedRead,
             }
         }
     }
@@ -242,7 +242,7 @@ impl Device {
         match self.0.dispatcher.request(op, who, range, 0..0, parts).await {
             Outcome::Done(_) => Ok(()),
             Outcome::Failed(error) => Err(error),
-            Outcome::FailedInCompany => {
+            Outcome::MergedReadFailed => {
                 unreachable!("a failed write fails the device, and discards are not merged")
             }
         }

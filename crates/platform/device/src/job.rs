@@ -16,7 +16,7 @@ pub enum Outcome {
     Done(BytesMut),
     Failed(io::Error),
     /// A read was merged with others and failed. The fault may lie outside its own range.
-    FailedInCompany,
+    MergedReadFailed,
 }
 
 /// A transfer's buffers and waiters. Dropping it tells the waiters that the device has failed.
@@ -25,7 +25,7 @@ pub struct Job {
     /// The part of a write that has not been issued.
     unwritten: VecDeque<Bytes>,
     /// The part of a read's buffer that has not been issued.
-    room: BytesMut,
+    buffer: BytesMut,
     /// The parts that have come back, by offset.
     filled: SmallVec<[(u64, BytesMut); 1]>,
     error: Option<io::Error>,
@@ -58,7 +58,7 @@ impl Job {
         let job = Self {
             waiters,
             unwritten: data.into(),
-            room: BytesMut::new(),
+            buffer: BytesMut::new(),
             filled: SmallVec::new(),
             error: None,
         };
@@ -67,15 +67,15 @@ impl Job {
 
     /// Returns the buffer for one slice of a read. All slices fill parts of one buffer, so that they can be
     /// joined without a copy.
-    pub fn room_for(&mut self, slice: &Slice) -> BytesMut {
+    pub fn buffer_for(&mut self, slice: &Slice) -> BytesMut {
         if slice.range.start == slice.whole.start {
-            self.room = aligned_buffer((slice.whole.end - slice.whole.start) as usize);
+            self.buffer = aligned_buffer((slice.whole.end - slice.whole.start) as usize);
         }
         if slice.range.end == slice.whole.end {
-            return std::mem::take(&mut self.room);
+            return std::mem::take(&mut self.buffer);
         }
-        let rest = self.room.split_off(slice.transferred_bytes() as usize);
-        std::mem::replace(&mut self.room, rest)
+        let rest = self.buffer.split_off(slice.transferred_bytes() as usize);
+        std::mem::replace(&mut self.buffer, rest)
     }
 
     pub fn data_for(&mut self, slice: &Slice) -> Vec<Bytes> {
@@ -103,7 +103,7 @@ impl Job {
             let within = || (wanted.start - offset) as usize..(wanted.end - offset) as usize;
             let _ = done.send(match self.error.take_if(|_| is_alone) {
                 Some(error) => Outcome::Failed(error),
-                None if self.error.is_some() => Outcome::FailedInCompany,
+                None if self.error.is_some() => Outcome::MergedReadFailed,
                 None if wanted.is_empty() => Outcome::Done(BytesMut::new()),
                 None if is_alone => {
                     Outcome::Done(trim(std::mem::take(&mut all), within().start, within().len()))

@@ -57,7 +57,7 @@ struct Timeline {
 
 impl Timeline {
     /// Returns when the access completes, with the latency that a fault has `added`.
-    fn book(&mut self, access: Access, added: Duration, now: Instant) -> Instant {
+    fn schedule(&mut self, access: Access, added: Duration, now: Instant) -> Instant {
         let time_for =
             |amount: u64, per_second| Duration::from_nanos((amount * 1_000_000_000).div_ceil(per_second));
         let (occupied, latency) = match self.model {
@@ -100,10 +100,9 @@ impl StandIn {
             return start();
         }
         let now = self.host.now();
-        let end = self
-            .timeline
-            .as_ref()
-            .map_or(now + added_latency, |timeline| timeline.borrow_mut().book(access, added_latency, now));
+        let end = self.timeline.as_ref().map_or(now + added_latency, |timeline| {
+            timeline.borrow_mut().schedule(access, added_latency, now)
+        });
         let (real, modelled) = (start(), self.host.sleep_until(end));
         Box::pin(async move {
             // Waiting in this order wakes the loop's task once if the device below is the faster.
@@ -164,7 +163,7 @@ mod tests {
         let mut spindle = timeline(StandInModel::Spindle);
         let mut micros = |offset, bytes, flushes| {
             let before = spindle.free_at;
-            (spindle.book(Access { offset, bytes, flushes }, Duration::ZERO, before) - before).as_micros()
+            (spindle.schedule(Access { offset, bytes, flushes }, Duration::ZERO, before) - before).as_micros()
         };
         assert!((12_000..=24_000).contains(&micros(Some(0), 1_800_000, false)));
         assert_eq!(micros(Some(1_800_000), 1_800_000, false), 10_000);
@@ -178,7 +177,7 @@ mod tests {
         for (requests, bytes) in [(80_000, 4096), (1_000, 500_000)] {
             let mut flash = timeline(StandInModel::Flash { iops: 80_000, bytes_per_second: 500_000_000 });
             let access = Access { offset: Some(0), bytes, flushes: false };
-            let end = (0..requests).map(|_| flash.book(access, Duration::ZERO, Instant(0))).max();
+            let end = (0..requests).map(|_| flash.schedule(access, Duration::ZERO, Instant(0))).max();
             assert_eq!(end, Some(Instant(1_000_100_000)));
         }
     }

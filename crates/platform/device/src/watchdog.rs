@@ -63,5 +63,5 @@ async fn check_after_read_errors(device: &Dispatcher) {
 async fn probe(device: &Dispatcher, class: Class, number: u64) -> Outcome {
     let page = PAGE_BYTES as u64;
     let offset = device.size_bytes / page * number / PROBES * page;
-    device.request(Op::LoneRead, class.into(), offset..offset + page, 0..0, Vec::new()).await
+    device.request(Op::UnmergedRead, class.into(), offset..offset + page, 0..0, Vec::new()).await
 }

@@ -11,7 +11,7 @@ use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Put};
 
 use crate::compute::Compute;
 use crate::contents::Contents;
-use crate::heat::Warmth;
+use crate::heat::CarriedHeat;
 use crate::source::Reader;
 use crate::{Shared, target};
 
@@ -34,10 +34,10 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let mut next = made.try_next().await?;
     // The heat is taken only after the first read, since a job that cannot read should leave the old pieces'
     // cache alone.
-    let warmth = Warmth::take(shared, build, &contents, &reader).await;
+    let carried_heat = CarriedHeat::take(shared, build, &contents, &reader).await;
     let capacity_slots = build.scheme.piece_slots(contents.slots());
     while let Some(row) = next {
-        let written = write(shared, build, capacity_slots, &warmth, row);
+        let written = write(shared, build, capacity_slots, &carried_heat, row);
         ((), next) = try_join(written, made.try_next()).await?;
     }
     Ok(())
@@ -106,7 +106,7 @@ async fn write(
     shared: &Shared,
     build: &Build,
     capacity_slots: u32,
-    warmth: &Warmth,
+    carried_heat: &CarriedHeat,
     row: Units,
 ) -> Result<(), JobError> {
     let puts = build.targets.iter().zip(row.units).map(|(target, unit)| {
@@ -116,7 +116,7 @@ async fn write(
             at: row.piece_slots.start,
             last: row.piece_slots.end == capacity_slots,
             class: build.class,
-            heat: warmth.of(target.index.into(), row.piece_slots.clone()),
+            heat: carried_heat.of(target.index.into(), row.piece_slots.clone()),
         };
         target::put(shared, target, put, unit)
     });

@@ -13,8 +13,8 @@ use weir_core::slot::{self, SLOT_BYTES};
 use weir_host::{Host, Instant};
 use weir_wire::node::JobError;
 
-const TURN: Duration = Duration::from_micros(150);
-const REST: Duration = Duration::from_micros(20);
+const TIME_SLICE: Duration = Duration::from_micros(150);
+const PAUSE: Duration = Duration::from_micros(20);
 /// How many slots are processed between two looks at the clock, which takes some tens of microseconds.
 const SLICE_SLOTS: usize = 32;
 
@@ -26,23 +26,23 @@ pub struct Compute {
 #[derive(Clone, Copy)]
 enum Phase {
     Working { until: Instant },
-    Resting { until: Instant },
+    Paused { until: Instant },
 }
 
 impl Compute {
     pub fn new(host: &Host) -> Self {
-        Self { host: host.clone(), phase: Cell::new(Phase::Resting { until: host.now() }) }
+        Self { host: host.clone(), phase: Cell::new(Phase::Paused { until: host.now() }) }
     }
 
     /// Waits until the jobs may use the thread.
-    pub async fn turn(&self) {
+    pub async fn wait_for_time_slice(&self) {
         loop {
             let now = self.host.now();
             match self.phase.get() {
                 Phase::Working { until } if now < until => return,
-                Phase::Working { .. } => self.phase.set(Phase::Resting { until: now + REST }),
-                Phase::Resting { until } if now < until => self.host.sleep_until(until).await,
-                Phase::Resting { .. } => return self.phase.set(Phase::Working { until: now + TURN }),
+                Phase::Working { .. } => self.phase.set(Phase::Paused { until: now + PAUSE }),
+                Phase::Paused { until } if now < until => self.host.sleep_until(until).await,
+                Phase::Paused { .. } => return self.phase.set(Phase::Working { until: now + TIME_SLICE }),
             }
         }
     }
@@ -50,7 +50,7 @@ impl Compute {
     /// Like [`slot::first_damaged`], but in time slices.
     pub async fn first_damaged(&self, slots: &[u8]) -> Option<u32> {
         for slice in slices(slots.len(), SLICE_SLOTS) {
-            self.turn().await;
+            self.wait_for_time_slice().await;
             if let Some(within) = slot::first_damaged(&slots[slice.clone()]) {
                 return Some((slice.start / SLOT_BYTES + within) as u32);
             }
@@ -65,7 +65,7 @@ impl Compute {
         }
         let mut whole = BytesMut::with_capacity(parts.iter().map(Bytes::len).sum());
         for slice in parts.iter().flat_map(|part| part.chunks(SLICE_SLOTS * SLOT_BYTES)) {
-            self.turn().await;
+            self.wait_for_time_slice().await;
             whole.extend_from_slice(slice);
         }
         whole.freeze()
@@ -108,7 +108,7 @@ impl Compute {
         wanted: usize,
         slice: Range<usize>,
     ) -> Result<Bytes, JobError> {
-        self.turn().await;
+        self.wait_for_time_slice().await;
         let have: Vec<_> = have.iter().map(|(piece, slots)| (*piece, slots.slice(slice.clone()))).collect();
         weir_erasure::rebuild(stripe, &have, wanted).map_err(|error| {
             tracing::error!(%error, "slots that had been verified cannot be decoded");

@@ -14,40 +14,41 @@ use crate::contents::Contents;
 use crate::source::Reader;
 
 /// Heat only saves time, so it is not waited for long, and a failure to get it is ignored.
-const LIMIT: Duration = Duration::from_millis(500);
-const SLOTS_PER_TURN: usize = 1024;
+const TIMEOUT: Duration = Duration::from_millis(500);
+const SLOTS_PER_TIME_SLICE: usize = 1024;
 
 /// The heat of each new piece's slots, as far as the last that is not cold. All copies share the first list.
-pub struct Warmth {
+pub struct CarriedHeat {
     scheme: Scheme,
     slots: u32,
     pieces: Vec<Vec<Heat>>,
 }
 
-impl Warmth {
+impl CarriedHeat {
     pub async fn take(shared: &Shared, build: &Build, contents: &Contents, reader: &Reader<'_>) -> Self {
         let ask = async |(node, piece): (usize, usize)| {
             let call = TakeHeat { piece: build.source.pieces[piece].0 };
-            let answer = shared.peers.call(reader.prompt_address(node)?, &call, Bytes::new(), LIMIT).await;
+            let answer =
+                shared.peers.call(reader.responsive_address(node)?, &call, Bytes::new(), TIMEOUT).await;
             Some((piece, answer.ok()?.0))
         };
         let pieces = vec![Vec::new(); build.scheme.data_pieces()];
-        let mut warmth = Self { scheme: build.scheme, slots: contents.slots(), pieces };
+        let mut carried_heat = Self { scheme: build.scheme, slots: contents.slots(), pieces };
         let mut hottest = Heat::COLD;
-        for (piece, warm) in join_all(questions(build).into_iter().map(ask)).await.into_iter().flatten() {
-            for slice in warm.chunks(SLOTS_PER_TURN) {
-                shared.compute.turn().await;
+        for (piece, warm) in join_all(heat_sources(build).into_iter().map(ask)).await.into_iter().flatten() {
+            for slice in warm.chunks(SLOTS_PER_TIME_SLICE) {
+                shared.compute.wait_for_time_slice().await;
                 for &(at, heat) in slice {
                     if let Some(slot) = old_slot(build, piece, at).and_then(|old| contents.new_place(old)) {
-                        warmth.raise(slot, heat);
+                        carried_heat.raise(slot, heat);
                         hottest = hottest.max(heat);
                     }
                 }
             }
         }
         // Every reader of the extent needs its bitmap first.
-        (0..contents.bitmap_slots()).for_each(|slot| warmth.raise(slot, hottest));
-        warmth
+        (0..contents.bitmap_slots()).for_each(|slot| carried_heat.raise(slot, hottest));
+        carried_heat
     }
 
     /// Returns the heat as a `Put` carries it: one entry for each slot, or none if all are cold.
@@ -74,7 +75,7 @@ impl Warmth {
 
 /// Lists which node to ask about which piece, both by position in the old layout. Only pieces that are going
 /// away are asked about, since the asking marks their slots for eviction.
-fn questions(build: &Build) -> Vec<(usize, usize)> {
+fn heat_sources(build: &Build) -> Vec<(usize, usize)> {
     let old = build.source.scheme;
     let replaced = build.targets.iter().map(|target| usize::from(target.index));
     match old {

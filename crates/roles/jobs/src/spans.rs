@@ -27,7 +27,7 @@ pub async fn read(
 ) -> Result<Vec<Bytes>, JobError> {
     let reader = Reader::for_flow(shared, source, read.class, read.flow);
     let (Scheme::Stripe(stripe), None) = (source.scheme, &source.pieces[place].1) else {
-        let mut copies = reader.offered_places();
+        let mut copies = reader.readable_places();
         copies.retain(|&other| other == place || matches!(source.scheme, Scheme::Copies(_)));
         // The piece itself comes first, because clients are reading it too, and their reads can share the
         // seek.
@@ -35,7 +35,7 @@ pub async fn read(
         return Ok(read_enough(shared, (&reader, read.flow), copies, 1, spans).await?.remove(0).1);
     };
     let have =
-        read_enough(shared, (&reader, read.flow), reader.offered_places(), stripe.data(), spans).await?;
+        read_enough(shared, (&reader, read.flow), reader.readable_places(), stripe.data(), spans).await?;
     let decode = async |nth: usize| {
         let have: Vec<_> = have.iter().map(|(peer, spans)| (*peer, spans[nth].clone())).collect();
         shared.compute.rebuild(stripe, &have, place).await

@@ -10,7 +10,7 @@ use crate::Shared;
 
 /// This timeout is for a node that answers pings while its disk hangs. A frozen node breaks its link much
 /// sooner.
-const LIMIT: Duration = Duration::from_secs(30);
+const TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_secs(3) };
 const MAX_REFUSALS: u32 = 8;
 
@@ -19,7 +19,7 @@ const MAX_REFUSALS: u32 = 8;
 pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Result<(), JobError> {
     let mut refusals = 0;
     let why = loop {
-        match shared.peers.call(&target.address, &put, slots.clone(), LIMIT).await {
+        match shared.peers.call(&target.address, &put, slots.clone(), TIMEOUT).await {
             Ok((Ok(()), _)) => return Ok(()),
             Ok((Err(NodeError::Busy), _)) if refusals < MAX_REFUSALS => {
                 shared.host.sleep(BACKOFF.after(refusals)).await;

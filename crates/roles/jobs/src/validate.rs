@@ -11,8 +11,8 @@ pub fn build(build: &Build) -> Result<(), NodeError> {
     let Build { source, selection, scheme, targets, .. } = build;
     let indexes = targets.iter().map(|target| usize::from(target.index));
     let pieces = source.pieces.iter().map(|&(piece, _)| piece).chain(targets.iter().map(|new| new.piece));
-    let valid = is_sound(source)
-        && selection.as_ref().is_none_or(|selection| suits(selection, source))
+    let valid = is_valid_source(source)
+        && selection.as_ref().is_none_or(|selection| is_valid_selection(selection, source))
         && !targets.is_empty()
         && indexes.clone().all(|index| index < scheme.width())
         && are_distinct(indexes)
@@ -23,7 +23,7 @@ pub fn build(build: &Build) -> Result<(), NodeError> {
 
 pub fn check_parity(check: &CheckParity) -> Result<Stripe, NodeError> {
     match check.source.scheme {
-        Scheme::Stripe(stripe) if is_sound(&check.source) => Ok(stripe),
+        Scheme::Stripe(stripe) if is_valid_source(&check.source) => Ok(stripe),
         _ => Err(NodeError::Invalid),
     }
 }
@@ -31,16 +31,16 @@ pub fn check_parity(check: &CheckParity) -> Result<Stripe, NodeError> {
 /// Returns the place of a piece in the source's layout.
 pub fn place_of(source: &Source, piece: PieceId) -> Result<usize, NodeError> {
     let place = source.pieces.iter().position(|&(other, _)| other == piece);
-    place.filter(|_| is_sound(source)).ok_or(NodeError::Invalid)
+    place.filter(|_| is_valid_source(source)).ok_or(NodeError::Invalid)
 }
 
-fn is_sound(source: &Source) -> bool {
+fn is_valid_source(source: &Source) -> bool {
     (1..=MAX_EXTENT_SLOTS).contains(&source.slots)
         && !source.pieces.is_empty()
         && source.pieces.len() == source.scheme.width()
 }
 
-fn suits(Selection { live, is_source_squeezed }: &Selection, source: &Source) -> bool {
+fn is_valid_selection(Selection { live, is_source_squeezed }: &Selection, source: &Source) -> bool {
     let is_shorter = live.stored_slots() < source.slots;
     is_shorter && (*is_source_squeezed || live.original_slots() == source.slots)
 }

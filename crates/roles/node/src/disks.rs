@@ -24,7 +24,7 @@ pub struct Disks {
     configs: Vec<DeviceConfig>,
     added_latency: Cell<Duration>,
     /// Commands run one at a time, so that a repeated command finds the first one done.
-    turn: tokio::sync::Mutex<()>,
+    command_lock: tokio::sync::Mutex<()>,
     /// Each device's utilization, keyed by [`Device::opening`].
     usage: RefCell<FxHashMap<u64, Usage>>,
 }
@@ -39,32 +39,32 @@ struct Usage {
 
 impl Disks {
     pub fn new(host: &Host, devices: Rc<dyn Devices>, configs: Vec<DeviceConfig>) -> Self {
-        let (added_latency, turn, usage) = Default::default();
-        Self { host: host.clone(), devices, configs, added_latency, turn, usage }
+        let (added_latency, command_lock, usage) = Default::default();
+        Self { host: host.clone(), devices, configs, added_latency, command_lock, usage }
     }
 
     /// Opens the configured disks. A node starts without those that cannot be opened, unless that is all of
     /// them.
     pub async fn open_all(&self) -> Result<Vec<Device>, StartError> {
-        let (mut opened, mut complaint) = (Vec::new(), "a node needs disks".to_owned());
+        let (mut opened, mut last_error) = (Vec::new(), "a node needs disks".to_owned());
         let outcomes = join_all(self.configs.iter().map(|config| self.open(config.clone()))).await;
         for (config, outcome) in self.configs.iter().zip(outcomes) {
             match outcome {
                 Ok(device) => opened.push(device),
                 Err(error) => {
-                    complaint = format!("cannot open {}: {error}", config.path);
-                    tracing::error!("{complaint}");
+                    last_error = format!("cannot open {}: {error}", config.path);
+                    tracing::error!("{last_error}");
                 }
             }
         }
-        if opened.is_empty() { Err(StartError::Config(complaint)) } else { Ok(opened) }
+        if opened.is_empty() { Err(StartError::Config(last_error)) } else { Ok(opened) }
     }
 
     /// Looks for the disks that the store remembers and lacks: those that were added while the node ran, those that
     /// have been plugged in since it started, and those that were closed for an addition that then failed. A blank disk
     /// at such a path takes the old one's place.
     pub async fn look_for_missing(&self, store: &Rc<Store>) {
-        let _turn = self.turn.lock().await;
+        let _guard = self.command_lock.lock().await;
         let is_lacking = |disk: &DiskInfo| disk.device.as_ref().is_none_or(Device::is_closed);
         for disk in store.disk_infos().into_iter().filter(is_lacking) {
             if let Err(why) = self.add(store, &disk.path, disk.tier, None, false).await {
@@ -78,7 +78,7 @@ impl Disks {
         store: &Rc<Store>,
         DiskCommand { path, action }: DiskCommand,
     ) -> Result<(), String> {
-        let _turn = self.turn.lock().await;
+        let _guard = self.command_lock.lock().await;
         tracing::info!(disk = path, ?action, "an operator's command");
         let known: Vec<_> = store.disk_infos().into_iter().filter(|disk| disk.path == path).collect();
         let outcome =

@@ -14,36 +14,36 @@ use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::rpc::Link;
 use weir_wire::status::NodeLoad;
 
-use crate::load::{Reading, counters};
+use crate::load::{CounterSample, counters};
 use crate::store::{Capacity, Store};
 use crate::{Config, Node};
 
 /// If a controller takes longer to answer, the next one is tried.
-const ANSWER_LIMIT: Duration = Duration::from_millis(500);
+const REPLY_TIMEOUT: Duration = Duration::from_millis(500);
 /// While the node is not reconciled, or no controller answers, it sends its first few heartbeats at this
 /// interval.
 const FIRST_HEARTBEAT_INTERVAL: Duration = Duration::from_millis(50);
-const EAGER_BEATS: u32 = 40;
+const FAST_HEARTBEATS: u32 = 40;
 const HELLOS_PER_CONNECTION: u32 = 10;
 const MAX_DAMAGED: usize = 4096;
 const LOAD_WINDOW: Duration = Duration::from_secs(2);
 /// A node counts as ready for this long after a reply, so that it stays ready through a controller failover.
-const REPLY_COUNTS_FOR: Duration = Duration::from_secs(10);
+const READY_AFTER_REPLY_FOR: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
-pub struct LastBeat {
+pub struct LastHeartbeat {
     load: NodeLoad,
     answered_at: Option<Instant>,
     refusal: Option<Refusal>,
 }
 
 pub fn health_report(node: &Node) -> HealthReport {
-    let (store, last) = (node.store(), node.last_beat.borrow());
+    let (store, last) = (node.store(), node.last_heartbeat.borrow());
     let not_ready_reason = if let Some(trouble) = store.trouble() {
         Some(format!("it can store nothing: {trouble}"))
     } else if let Some(refusal) = &last.refusal {
         Some(format!("the controller refuses it: {refusal}"))
-    } else if last.answered_at.is_none_or(|at| node.host.now() - at > REPLY_COUNTS_FOR) {
+    } else if last.answered_at.is_none_or(|at| node.host.now() - at > READY_AFTER_REPLY_FOR) {
         Some("no controller answers it".into())
     } else {
         (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
@@ -64,7 +64,7 @@ async fn say_hello_for_ever(host: Host, controller: String, name: String) {
     }
 }
 
-pub async fn beat_for_ever(node: Rc<Node>) {
+pub async fn send_for_ever(node: Rc<Node>) {
     let (host, config) = (&node.host, &node.config);
     let controllers = Controllers::new(host, &config.controllers);
     let greet = |controller: &String| {
@@ -72,14 +72,14 @@ pub async fn beat_for_ever(node: Rc<Node>) {
     };
     let _hellos: Vec<_> =
         config.controllers.iter().filter(|_| config.controllers.len() > 1).map(greet).collect();
-    let (mut earlier, mut rates) = (Reading::of(&node, &node.store()), NodeLoad::default());
-    let (mut setbacks, mut first_reply) = (0, None::<(Incarnation, Instant)>);
+    let (mut earlier, mut rates) = (CounterSample::of(&node, &node.store()), NodeLoad::default());
+    let (mut retries, mut first_reply) = (0, None::<(Incarnation, Instant)>);
     let mut last_term_nonce = None;
     loop {
         let store = node.store();
-        let reading = Reading::of(&node, &store);
-        if reading.at - earlier.at >= LOAD_WINDOW {
-            (rates, earlier) = (reading.rates_since(&earlier), reading);
+        let sample = CounterSample::of(&node, &store);
+        if sample.at - earlier.at >= LOAD_WINDOW {
+            (rates, earlier) = (sample.rates_since(&earlier), sample);
         }
         first_reply.take_if(|(incarnation, _)| *incarnation != store.incarnation);
         let reported = (store.inventory_version(), store.takes_appends());
@@ -89,8 +89,8 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             incarnation: store.incarnation,
             seen: store.metadata_versions().seen,
             relayed: store.metadata_versions().relayed().collect(),
-            answered_for: first_reply.map_or(Duration::ZERO, |(_, at)| reading.at - at),
-            counters: reading.counters,
+            answered_for: first_reply.map_or(Duration::ZERO, |(_, at)| sample.at - at),
+            counters: sample.counters,
             load: NodeLoad {
                 cached_bytes: node.cache.cached_bytes(),
                 undestaged_bytes: store.undestaged_bytes(),
@@ -101,40 +101,43 @@ pub async fn beat_for_ever(node: Rc<Node>) {
             disks: node.disks.report(&store),
         };
 
-        node.last_beat.borrow_mut().load = heartbeat.load;
-        let mut is_settled = false;
-        match controllers.try_each(&heartbeat, ANSWER_LIMIT).await {
+        node.last_heartbeat.borrow_mut().load = heartbeat.load;
+        let mut is_confirmed = false;
+        match controllers.try_each(&heartbeat, REPLY_TIMEOUT).await {
             Ok(Ok(heartbeat_reply)) => {
                 store.heartbeat_reply(heartbeat_reply, &heartbeat);
-                node.last_beat.replace(LastBeat {
+                node.last_heartbeat.replace(LastHeartbeat {
                     load: heartbeat.load,
-                    answered_at: Some(reading.at),
+                    answered_at: Some(sample.at),
                     refusal: None,
                 });
                 first_reply.get_or_insert((store.incarnation, host.now()));
                 // A new controller waits to hear its own metadata version back.
-                is_settled = heartbeat
+                is_confirmed = heartbeat
                     .seen
                     .is_some_and(|seen| seen.term_nonce == heartbeat_reply.metadata_version.term_nonce);
                 if last_term_nonce.replace(heartbeat_reply.metadata_version.term_nonce)
                     != Some(heartbeat_reply.metadata_version.term_nonce)
                 {
-                    setbacks = 0;
+                    retries = 0;
                 }
             }
-            Ok(Err(refusal)) if node.last_beat.borrow().refusal.as_ref() != Some(&refusal) => {
+            Ok(Err(refusal)) if node.last_heartbeat.borrow().refusal.as_ref() != Some(&refusal) => {
                 tracing::error!(%refusal, "the controller refuses this node");
-                node.last_beat.borrow_mut().refusal = Some(refusal);
+                node.last_heartbeat.borrow_mut().refusal = Some(refusal);
             }
             Ok(Err(_)) => {}
             Err(unreachable) => tracing::debug!(%unreachable),
         }
-        setbacks = if is_settled && store.is_reconciled() { 0 } else { (setbacks + 1).min(EAGER_BEATS) };
-        let pause =
-            if (1..EAGER_BEATS).contains(&setbacks) { FIRST_HEARTBEAT_INTERVAL } else { HEARTBEAT_INTERVAL };
+        retries = if is_confirmed && store.is_reconciled() { 0 } else { (retries + 1).min(FAST_HEARTBEATS) };
+        let pause = if (1..FAST_HEARTBEATS).contains(&retries) {
+            FIRST_HEARTBEAT_INTERVAL
+        } else {
+            HEARTBEAT_INTERVAL
+        };
         // A disk that has failed is reported at once.
         let has_news = || (store.inventory_version(), store.takes_appends()) != reported;
-        select(pin!(host.sleep_until(reading.at + pause)), pin!(store.disks_changed.until(has_news))).await;
+        select(pin!(host.sleep_until(sample.at + pause)), pin!(store.disks_changed.until(has_news))).await;
     }
 }
 

@@ -12,7 +12,7 @@ use weir_wire::rpc::{Call, Responder};
 
 const MAX_RUNNING: usize = 32;
 const MAX_ADMITTED: usize = 1024;
-const CALLER_CHECK: Duration = Duration::from_millis(250);
+const CALLER_CHECK_INTERVAL: Duration = Duration::from_millis(250);
 
 pub struct JobQueue {
     host: Host,
@@ -36,12 +36,12 @@ impl JobQueue {
         self.admitted.update(|count| count + 1);
         let outcome = {
             let job = async {
-                let _turn = self.running.acquire().await;
+                let _guard = self.running.acquire().await;
                 job.await
             };
             let abandoned = async {
                 while !responder.caller_is_gone() {
-                    self.host.sleep(CALLER_CHECK).await;
+                    self.host.sleep(CALLER_CHECK_INTERVAL).await;
                 }
             };
             match select(pin!(job), pin!(abandoned)).await {

@@ -7,7 +7,7 @@
 //! | `store` | The I/O around it: commit, destage, checkpoint, read, recovery, and disks that fail |
 //! | `cache` | Second copies of hot slots on flash, above the store |
 //! | `reads` | Reads, from the cache or the store |
-//! | `rewarm` | Taking over the hot slots of a node that is out of reach |
+//! | `rewarm` | Taking over the hot slots of a node that is unreachable |
 
 mod cache;
 mod catalog;
@@ -39,7 +39,7 @@ use weir_wire::rpc;
 
 use crate::cache::FlashCache;
 use crate::disks::Disks;
-use crate::heartbeat::LastBeat;
+use crate::heartbeat::LastHeartbeat;
 use crate::jobs::JobQueue;
 use crate::store::Store;
 
@@ -59,7 +59,7 @@ struct Node {
     job_queue: JobQueue,
     /// How many slots the calls to rewarm are fetching now.
     rewarming_slots: Cell<u32>,
-    last_beat: RefCell<LastBeat>,
+    last_heartbeat: RefCell<LastHeartbeat>,
 }
 
 impl Node {
@@ -105,14 +105,14 @@ pub async fn run_monitored(
         repair_queue: JobQueue::new(&host),
         job_queue: JobQueue::new(&host),
         rewarming_slots: Cell::new(0),
-        last_beat: RefCell::default(),
+        last_heartbeat: RefCell::default(),
     });
     let monitored = node.clone();
     monitor.attach(move || heartbeat::health_report(&monitored));
     let serving = node.clone();
     let _server =
         host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, slots| serving.handle(call, slots)));
-    let _heartbeat = host.spawn_scoped(heartbeat::beat_for_ever(node.clone()));
+    let _heartbeat = host.spawn_scoped(heartbeat::send_for_ever(node.clone()));
     loop {
         let store = node.store();
         tracing::info!(disk = %store.disk, incarnation = %store.incarnation, "serving");

@@ -11,7 +11,7 @@ use crate::cache::FlashCache;
 use crate::store::Store;
 
 #[derive(Clone, Copy)]
-pub struct Reading {
+pub struct CounterSample {
     pub at: Instant,
     pub counters: Counters,
     /// The busy times are means over the devices of each tier.
@@ -31,7 +31,7 @@ pub fn counters(store: &Store, cache: &FlashCache) -> Counters {
     }
 }
 
-impl Reading {
+impl CounterSample {
     pub fn of(node: &Node, store: &Store) -> Self {
         let devices: Vec<_> = store.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
         let mean_busy = |tier| {
@@ -47,7 +47,7 @@ impl Reading {
         }
     }
 
-    pub fn rates_since(&self, earlier: &Reading) -> NodeLoad {
+    pub fn rates_since(&self, earlier: &CounterSample) -> NodeLoad {
         let (window, counted) = (self.at - earlier.at, self.counters.since(earlier.counters));
         let reads = (counted.flash_hits + counted.flash_misses) as f32;
         // The subtraction saturates because a mean falls when a disk is added.

@@ -56,7 +56,7 @@ impl MetadataVersions {
 
     /// Records a metadata version for the rollback quorum. It refuses while another term is known here,
     /// because the caller's store may have lost that term.
-    pub fn witness(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+    pub fn record(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
         if self
             .seen
             .into_iter()
@@ -70,10 +70,10 @@ impl MetadataVersions {
 
     /// Drops the relayed versions that a controller has validated, and those that `seen` covers in its own
     /// term.
-    pub fn forget_vouched(&mut self, vouched: &[MetadataVersion]) {
+    pub fn forget_validated(&mut self, validated: &[MetadataVersion]) {
         for relayed in &mut self.relayed {
             relayed.take_if(|metadata_version| {
-                vouched.iter().chain(&self.seen).any(|&known| covers(known, *metadata_version))
+                validated.iter().chain(&self.seen).any(|&known| covers(known, *metadata_version))
             });
         }
     }
@@ -112,19 +112,19 @@ mod tests {
             .into_iter()
             .for_each(|s| metadata_versions.relay(s).unwrap());
         metadata_versions.see(metadata_version(2, 9)).unwrap();
-        metadata_versions.forget_vouched(&[metadata_version(1, 6)]);
+        metadata_versions.forget_validated(&[metadata_version(1, 6)]);
         assert!(metadata_versions.relayed().eq([metadata_version(1, 7)]));
     }
 
     #[test]
-    fn a_new_term_nonce_erases_no_other_and_gets_no_witness_until_it_has_vouched_for_that() {
+    fn a_new_term_erases_no_other_and_is_not_recorded_until_it_has_validated_that_one() {
         let mut metadata_versions =
             MetadataVersions { seen: Some(metadata_version(1, 5)), ..MetadataVersions::default() };
         metadata_versions.see(metadata_version(2, 9)).unwrap();
         assert!(metadata_versions.relayed().eq([metadata_version(1, 5)]));
-        assert_eq!(metadata_versions.witness(metadata_version(2, 10)), Err(NodeError::StaleStore));
-        metadata_versions.forget_vouched(&[metadata_version(1, 5)]);
-        assert_eq!(metadata_versions.witness(metadata_version(2, 10)), Ok(()));
+        assert_eq!(metadata_versions.record(metadata_version(2, 10)), Err(NodeError::StaleStore));
+        metadata_versions.forget_validated(&[metadata_version(1, 5)]);
+        assert_eq!(metadata_versions.record(metadata_version(2, 10)), Ok(()));
     }
 
     #[test]

@@ -10,7 +10,7 @@ use weir_wire::rpc::{Call, Responder};
 
 use crate::Node;
 use crate::reads::Reader;
-use crate::store::Appender;
+use crate::store::AppendResponder;
 
 impl Node {
     pub fn handle(self: &Rc<Self>, call: NodeCall, payload: BytesMut) {
@@ -20,10 +20,10 @@ impl Node {
                 if append.heat.len() == slot::count(&payload) as usize {
                     self.cache.note_appended(append.piece, append.at, &append.heat);
                 }
-                store.append(&append, payload, Appender::Append(responder))
+                store.append(&append, payload, AppendResponder::Append(responder))
             }
-            NodeCall::Mend(mend, responder) => store.mend(mend, payload, Appender::Mend(responder)),
-            NodeCall::Probe(Probe::Append, responder) => store.probe(Appender::Probe(responder)),
+            NodeCall::Mend(mend, responder) => store.mend(mend, payload, AppendResponder::Mend(responder)),
+            NodeCall::Probe(Probe::Append, responder) => store.probe(AppendResponder::Probe(responder)),
             NodeCall::Probe(Probe::Read, responder) => {
                 self.answer_later(responder, async move { store.probe_reading().await })
             }
@@ -73,11 +73,13 @@ impl Node {
             }
             NodeCall::ListHeat(list, responder) => responder.reply(self.cache.list_heat(list.piece)),
             NodeCall::TakeHeat(take, responder) => responder.reply(self.cache.take_heat(take.piece)),
-            NodeCall::RecordMetadataVersion(witness, responder) => {
-                responder.reply(store.witness(witness.metadata_version))
+            NodeCall::RecordMetadataVersion(call, responder) => {
+                responder.reply(store.record_metadata_version(call.metadata_version))
             }
             NodeCall::Inventory(inventory, responder) => responder.reply(store.inventory(inventory)),
-            NodeCall::SealAndDelete(settle, responder) => self.answer_later(responder, store.settle(settle)),
+            NodeCall::SealAndDelete(call, responder) => {
+                self.answer_later(responder, store.seal_and_delete(call))
+            }
             NodeCall::Scrub(scrub, responder) => {
                 self.host.spawn(async move { node.job_queue.run(responder, store.scrub(scrub)).await });
             }

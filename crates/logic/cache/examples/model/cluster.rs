@@ -9,7 +9,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_cache::volume::{
-    Counted, Locality, ReadCounts, Sweeps, heat_to_write, is_bulk, prefetches_for, promotion_for,
+    Counted, Locality, ReadCounts, Streams, heat_to_write, is_bulk, prefetches_for, promotion_for,
 };
 use weir_cache::{Cache, Reserved, Wanted};
 use weir_core::{Heat, PieceId, Promotion, VolumeId};
@@ -53,7 +53,7 @@ struct Volume {
     map: Vec<Option<Location>>,
     open_extent: Option<usize>,
     locality: Locality,
-    sweeps: Sweeps<()>,
+    streams: Streams<()>,
 }
 
 struct Cluster {
@@ -217,7 +217,7 @@ impl Cluster {
             window = Some(ahead.start..ahead.end.min(end));
             Some(())
         };
-        let accesses = match state.sweeps.follow(&blocks, self.now, open) {
+        let accesses = match state.streams.follow(&blocks, self.now, open) {
             // A reader that keeps up with read-ahead waits for about one window in two.
             Some(claim) if !claim.is_empty() => window
                 .filter(|_| self.rng.random())

@@ -15,7 +15,7 @@ const BLOCKS_PER_MIB: u64 = 256;
 
 /// The requests of a main job.
 struct Mix {
-    /// In blocks. Each is as likely as the others.
+    /// The sizes of requests, in blocks. Each is as likely as the others.
     sizes: &'static [u64],
     /// Popularity is by groups of this many blocks.
     group_blocks: u64,
@@ -55,7 +55,7 @@ pub fn named(name: &str) -> Option<Load> {
         "loop" => Box::new(|nth| read(nth % set)),
         // The hot set is replaced three times over while it is counted.
         "drift" => Box::new(|nth| read(rng.sample(zipf) as u64 + set * 40 - nth * set / 50_000)),
-        // Every fourth request belongs to a sweep of all the data, in requests of 64 KiB.
+        // Every fourth request belongs to a sequential read of all the data, in requests of 64 KiB.
         "sweeps" | "backup" => Box::new(|nth| match nth % 4 {
             0 => at(nth * 4, 16, name == "backup"),
             _ => read(rng.sample(zipf) as u64),

@@ -17,7 +17,7 @@ use std::time::Duration;
 
 use clap::Parser;
 
-/// Of flash. The rest is the journal.
+/// The cache's share of flash. The rest is the journal.
 const CACHE_SHARE: f64 = 0.83;
 
 #[derive(Parser)]

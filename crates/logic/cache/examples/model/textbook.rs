@@ -203,7 +203,7 @@ struct TinyLfu {
     window_room: usize,
     step: isize,
     accesses: usize,
-    /// In this period of climbing and in the one before.
+    /// The hits in this period of climbing, and in the one before.
     hits: (usize, usize),
 }
 

@@ -1,4 +1,4 @@
-//! A real disk's trace as a load. Its footprint is 1.3 times flash, and its 4 MiB stretches are dealt to volumes.
+//! A real disk's trace as a load. Its footprint is 1.3 times flash, and its 4 MiB stretches are divided among volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::process::Command;

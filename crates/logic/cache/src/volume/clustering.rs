@@ -22,15 +22,15 @@ const PRESUMED_READS: f32 = 32.0;
 
 /// For each doubling, how much more often a neighbour had been read than a distant granule.
 #[derive(Clone, Copy, Default)]
-pub struct Evidence([Tally; DOUBLINGS]);
+pub struct Evidence([DecayingMean; DOUBLINGS]);
 
 #[derive(Clone, Copy, Default)]
-struct Tally {
+struct DecayingMean {
     excess: f32,
     reads: f32,
 }
 
-impl Tally {
+impl DecayingMean {
     fn add(&mut self, excess: f32, memory: f32) {
         let kept = 1.0 - 1.0 / memory;
         (self.excess, self.reads) = (self.excess * kept + excess, self.reads * kept + 1.0);
@@ -69,7 +69,7 @@ impl Clustering {
                 all.add(excess, MEMORY.1);
             }
         }
-        let tallies = self.evidence.0.iter().zip(all.0);
-        self.doublings = tallies.take_while(|(own, all)| own.mean(all.mean(0.0)) > WORTHWHILE).count() as u32;
+        let means = self.evidence.0.iter().zip(all.0);
+        self.doublings = means.take_while(|(own, all)| own.mean(all.mean(0.0)) > WORTHWHILE).count() as u32;
     }
 }

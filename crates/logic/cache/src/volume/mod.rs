@@ -12,7 +12,7 @@ use std::ops::Range;
 pub use locality::{Counted, Locality, Prefetch};
 pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
 pub use read_counts::ReadCounts;
-pub use streams::{Claim, Stride, Sweeps};
+pub use streams::{ReadAheadHits, Streams, Stride};
 use weir_core::Heat;
 
 /// A granule is 32 KiB. Reads are counted by the granule, and a miss promotes at least its granule, since a

@@ -9,12 +9,12 @@ use weir_host::Instant;
 /// The most streams that are tracked at once in one volume.
 const MAX_STREAMS: usize = 4;
 /// A stream counts as sequential once it is this long, and has had at least [`MIN_STREAM_REQUESTS`] requests.
-const SWEEP_BLOCKS: u64 = 128;
-const SWEEP_REQUESTS: u32 = 4;
+const MIN_STREAM_BLOCKS: u64 = 128;
+const MIN_STREAM_REQUESTS: u32 = 4;
 /// A stream's rate is sampled over this many blocks. One that reads them within [`FAST_SAMPLE_TIME`], which
 /// is 320 MiB/s, is not waiting for seeks.
-const LAP_BLOCKS: u64 = 4096;
-const FAST_LAP: Duration = Duration::from_millis(50);
+const SAMPLE_BLOCKS: u64 = 4096;
+const FAST_SAMPLE_TIME: Duration = Duration::from_millis(50);
 /// The first window begins this far ahead. It takes as long as the slowest of its seeks, so the reader should not
 /// wait for it at once, least of all for blocks that are on flash.
 const HEAD_START_BLOCKS: u64 = 128;
@@ -42,7 +42,7 @@ impl Stride {
 }
 
 /// The sequential readers of one volume. `W` is a handle to a window of blocks that is being read ahead.
-pub struct Sweeps<W> {
+pub struct Streams<W> {
     /// The stream that was most recently continued is last.
     streams: Vec<Stream<W>>,
 }
@@ -52,7 +52,7 @@ struct Stream<W> {
     requests: u32,
     continued_at: Instant,
     /// When and at which block the current sample of the rate began.
-    lap: (Instant, u64),
+    sample_start: (Instant, u64),
     stride: Stride,
     /// The windows, in order. Each is dropped once the stream has passed it.
     windows: Vec<(Range<u64>, W)>,
@@ -60,15 +60,15 @@ struct Stream<W> {
 
 /// The windows that together hold all of a read, each with the blocks that it supplies. It is empty if they
 /// do not hold all.
-pub type Claim<W> = SmallVec<[(Range<u64>, W); 2]>;
+pub type ReadAheadHits<W> = SmallVec<[(Range<u64>, W); 2]>;
 
-impl<W> Default for Sweeps<W> {
+impl<W> Default for Streams<W> {
     fn default() -> Self {
         Self { streams: Vec::new() }
     }
 }
 
-impl<W: Clone> Sweeps<W> {
+impl<W: Clone> Streams<W> {
     /// Tracks a read, and returns None unless it is part of a sequential stream. Calls `read_ahead` if a
     /// further window is due.
     pub fn follow(
@@ -76,7 +76,7 @@ impl<W: Clone> Sweeps<W> {
         blocks: &Range<u64>,
         now: Instant,
         read_ahead: impl FnOnce(Range<u64>, Stride) -> Option<W>,
-    ) -> Option<Claim<W>> {
+    ) -> Option<ReadAheadHits<W>> {
         let Some(found) = self.streams.iter().position(|stream| stream.is_continued_by(blocks)) else {
             // A reader that has been fast, and now jumps, is likely to be as fast where it lands.
             let has_jumped = self.streams.last().is_some_and(|last| last.has_just_been_fast(now));
@@ -94,7 +94,7 @@ impl<W: Clone> Sweeps<W> {
         let stream = self.streams.last_mut().expect("one was found");
         let next_start = blocks.end - (stream.blocks.end - blocks.start);
         stream.continue_to(blocks.end, now);
-        if stream.requests < SWEEP_REQUESTS || stream.length() < SWEEP_BLOCKS {
+        if stream.requests < MIN_STREAM_REQUESTS || stream.length() < MIN_STREAM_BLOCKS {
             return None;
         }
         let claim = stream.claim(blocks, next_start);
@@ -113,8 +113,8 @@ impl<W: Clone> Sweeps<W> {
 
 impl<W: Clone> Stream<W> {
     fn starting_with(blocks: Range<u64>, stride: Stride, now: Instant) -> Self {
-        let lap = (now, blocks.start);
-        Self { blocks, requests: 1, continued_at: now, lap, stride, windows: Vec::new() }
+        let sample_start = (now, blocks.start);
+        Self { blocks, requests: 1, continued_at: now, sample_start, stride, windows: Vec::new() }
     }
 
     fn length(&self) -> u64 {
@@ -124,7 +124,9 @@ impl<W: Clone> Stream<W> {
     /// Whether the stream has just been fast. A stride that it only took over from an earlier stream does not
     /// count.
     fn has_just_been_fast(&self, now: Instant) -> bool {
-        self.stride == Stride::FAST && self.length() > LAP_BLOCKS && now - self.continued_at < FAST_LAP
+        self.stride == Stride::FAST
+            && self.length() > SAMPLE_BLOCKS
+            && now - self.continued_at < FAST_SAMPLE_TIME
     }
 
     /// Whether a read continues the stream. On a disk whose partitions are not aligned, each request begins
@@ -135,24 +137,24 @@ impl<W: Clone> Stream<W> {
 
     fn continue_to(&mut self, end: u64, now: Instant) {
         (self.blocks.end, self.requests, self.continued_at) = (end, self.requests.saturating_add(1), now);
-        if end - self.lap.1 >= LAP_BLOCKS {
-            let is_fast = now - self.lap.0 < FAST_LAP;
+        if end - self.sample_start.1 >= SAMPLE_BLOCKS {
+            let is_fast = now - self.sample_start.0 < FAST_SAMPLE_TIME;
             self.stride = if is_fast { Stride::FAST } else { Stride::SLOW };
-            self.lap = (now, end);
+            self.sample_start = (now, end);
         }
     }
 
     /// Returns the windows for a read, and drops those before `next_start`, where the next read is expected
     /// to begin.
-    fn claim(&mut self, blocks: &Range<u64>, next_start: u64) -> Claim<W> {
+    fn claim(&mut self, blocks: &Range<u64>, next_start: u64) -> ReadAheadHits<W> {
         let share = |(held, window): &(Range<u64>, W)| {
             let share = held.start.max(blocks.start)..held.end.min(blocks.end);
             (!share.is_empty()).then(|| (share, window.clone()))
         };
-        let claim: Claim<W> = self.windows.iter().filter_map(share).collect();
+        let claim: ReadAheadHits<W> = self.windows.iter().filter_map(share).collect();
         self.windows.retain(|(held, _)| held.end > next_start);
         let claimed: u64 = claim.iter().map(|(share, _)| share.end - share.start).sum();
-        if claimed == blocks.end - blocks.start { claim } else { Claim::new() }
+        if claimed == blocks.end - blocks.start { claim } else { ReadAheadHits::new() }
     }
 
     fn window_due_after(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
@@ -167,9 +169,9 @@ impl<W: Clone> Stream<W> {
 mod tests {
     use super::*;
 
-    /// The windows that a sweep opens, and how many of its requests they serve.
-    fn sweep(request_blocks: u64, between: Duration) -> (Vec<Range<u64>>, usize) {
-        let (mut sweeps, mut windows, mut served) = (Sweeps::default(), Vec::new(), 0);
+    /// The windows that a sequential reader opens, and how many of its requests they serve.
+    fn read_sequentially(request_blocks: u64, between: Duration) -> (Vec<Range<u64>>, usize) {
+        let (mut streams, mut windows, mut served) = (Streams::default(), Vec::new(), 0);
         for step in 0..200 {
             let (blocks, now) =
                 (step * request_blocks..(step + 1) * request_blocks, Instant(0) + between * step as u32);
@@ -177,30 +179,30 @@ mod tests {
                 windows.push(window.clone());
                 Some(window)
             };
-            let claim = sweeps.follow(&blocks, now, open).unwrap_or_default();
+            let claim = streams.follow(&blocks, now, open).unwrap_or_default();
             assert!(
                 claim.iter().all(|(share, window)| window.start <= share.start && share.end <= window.end)
             );
             assert!(claim.is_empty() || claim.iter().flat_map(|(share, _)| share.clone()).eq(blocks));
             served += usize::from(!claim.is_empty());
             let stray = 900_000 + step * 7;
-            assert!(sweeps.follow(&(stray..stray + 1), now, |_, _| None).is_none());
+            assert!(streams.follow(&(stray..stray + 1), now, |_, _| None).is_none());
         }
         (windows, served)
     }
 
     #[test]
-    fn a_sweep_is_noticed_among_random_reads_and_each_block_is_read_ahead_once() {
-        let (windows, served) = sweep(17, Duration::from_millis(1));
+    fn a_stream_is_noticed_among_random_reads_and_each_block_is_read_ahead_once() {
+        let (windows, served) = read_sequentially(17, Duration::from_millis(1));
         assert!(windows.is_sorted_by(|one, next| one.end == next.start));
         assert_eq!((windows[0].start, served), (8 * 17 + HEAD_START_BLOCKS, 184));
     }
 
     #[test]
-    fn a_sweep_whose_requests_share_their_first_and_last_blocks_is_read_ahead_of() {
-        let mut sweeps = Sweeps::default();
+    fn a_stream_whose_requests_share_their_first_and_last_blocks_gets_read_ahead() {
+        let mut streams = Streams::default();
         let mut is_served = |step: &u64| {
-            let claim = sweeps.follow(&(step * 16..step * 16 + 17), Instant(0), |_, _| Some(()));
+            let claim = streams.follow(&(step * 16..step * 16 + 17), Instant(0), |_, _| Some(()));
             claim.is_some_and(|claim| !claim.is_empty())
         };
         assert_eq!((0..200).filter(|step| is_served(step)).count(), 183);
@@ -208,17 +210,17 @@ mod tests {
 
     #[test]
     fn large_requests_are_read_ahead_of_only_while_they_come_fast() {
-        assert_eq!(sweep(256, Duration::from_millis(6)), (Vec::new(), 0));
-        assert_eq!(sweep(256, Duration::from_millis(1)).1, 183);
+        assert_eq!(read_sequentially(256, Duration::from_millis(6)), (Vec::new(), 0));
+        assert_eq!(read_sequentially(256, Duration::from_millis(1)).1, 183);
     }
 
     #[test]
     fn a_fast_reader_is_read_further_ahead_of_as_it_goes_on_and_again_at_once_after_one_jump() {
-        let mut sweeps = Sweeps::default();
+        let mut streams = Streams::default();
         let mut most_ahead = |first: u64, requests: u64| {
             let ahead_of = |step: u64| {
                 let (blocks, mut ahead) = (first + step * 256..first + (step + 1) * 256, 0);
-                sweeps.follow(&blocks, Instant(0), |window, _| {
+                streams.follow(&blocks, Instant(0), |window, _| {
                     ahead = window.start - blocks.end;
                     Some(())
                 });

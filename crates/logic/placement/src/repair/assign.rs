@@ -19,12 +19,12 @@ pub(super) fn assign(space_map: &SpaceMap, damage: &[Damage]) -> Vec<Nodes> {
     let mut assignment = Assignment::new(space_map, damage);
     for (extent, Damage { missing, .. }) in damage.iter().enumerate() {
         for _ in 0..*missing {
-            if !assignment.home_one_piece(extent) {
+            if !assignment.assign_one_piece(extent) {
                 break;
             }
         }
     }
-    assignment.homes
+    assignment.assigned
 }
 
 struct Target {
@@ -43,7 +43,7 @@ struct Bin {
     /// The extents that have been given a piece here.
     extents: Vec<usize>,
     /// For each domain, how many of those pieces may not move there.
-    barred: Vec<isize>,
+    excluded: Vec<isize>,
     /// Where the last look for a movable piece ended.
     cursor: usize,
     /// Room that new extents could never use, because their other pieces would find no room elsewhere.
@@ -60,7 +60,7 @@ struct Assignment<'a> {
     targets: Vec<Target>,
     /// There is one for each domain.
     bins: Vec<Bin>,
-    homes: Vec<Nodes>,
+    assigned: Vec<Nodes>,
 }
 
 impl<'a> Assignment<'a> {
@@ -71,7 +71,7 @@ impl<'a> Assignment<'a> {
         cap_by_spindles(&mut shares, accepting.iter().map(|(_, account)| account.spindles.into()));
 
         let domains = space_map.domain_count();
-        let mut bins = vec![Bin { barred: vec![0; domains], ..Bin::default() }; domains];
+        let mut bins = vec![Bin { excluded: vec![0; domains], ..Bin::default() }; domains];
         let mut targets = Vec::new();
         for ((node, account), share) in accepting.into_iter().zip(shares) {
             bins[account.domain].targets.push(targets.len());
@@ -96,11 +96,11 @@ impl<'a> Assignment<'a> {
             held_back_bytes: space_map.held_back_bytes(),
             targets,
             bins,
-            homes: vec![Nodes::new(); damage.len()],
+            assigned: vec![Nodes::new(); damage.len()],
         }
     }
 
-    fn home_one_piece(&mut self, extent: usize) -> bool {
+    fn assign_one_piece(&mut self, extent: usize) -> bool {
         // Each push takes a piece further from the domains in which room is needed, so pushes are bounded.
         // Two lost pieces of one extent can upset that order, hence the explicit limit.
         for _ in 0..=self.damage.len() * self.bins.len() {
@@ -116,7 +116,7 @@ impl<'a> Assignment<'a> {
     }
 
     fn domains_taken(&self, extent: usize) -> DomainSet {
-        let nodes = self.damage[extent].siblings.iter().chain(&self.homes[extent]);
+        let nodes = self.damage[extent].siblings.iter().chain(&self.assigned[extent]);
         nodes.map(|&node| self.space_map.domain_of(node)).collect()
     }
 
@@ -145,7 +145,7 @@ impl<'a> Assignment<'a> {
         let mut queue = VecDeque::from(seen.clone());
         while let Some(from) = queue.pop_front() {
             let bin = &self.bins[from];
-            for to in unseen.extract_if(.., |to| bin.barred[*to] < bin.extents.len() as isize) {
+            for to in unseen.extract_if(.., |to| bin.excluded[*to] < bin.extents.len() as isize) {
                 let freest = self.bins[to].targets.iter().max_by_key(|&&at| self.targets[at].free_bytes);
                 if let Some(&at) =
                     freest.filter(|&&at| self.targets[at].free_bytes >= self.largest_piece_bytes)
@@ -169,7 +169,7 @@ impl<'a> Assignment<'a> {
         let position = position.expect("fewer pieces are barred than are here");
         self.bins[from].cursor = position;
         let extent = self.bins[from].extents.swap_remove(position);
-        self.take_back(extent, from);
+        self.undo(extent, from);
         self.give(extent, target);
     }
 
@@ -182,34 +182,36 @@ impl<'a> Assignment<'a> {
         let bin = &mut self.bins[target.domain];
         bin.surplus_bytes = bin.surplus_bytes.saturating_sub(piece_bytes);
         bin.extents.push(extent);
-        self.edit_homes(extent, |homes| homes.push(node));
+        self.edit_assigned(extent, |assigned| assigned.push(node));
     }
 
-    fn take_back(&mut self, extent: usize, domain: Domain) {
+    fn undo(&mut self, extent: usize, domain: Domain) {
         let piece_bytes = self.damage[extent].piece_bytes;
-        let holder =
-            self.bins[domain].targets.iter().find(|&&at| self.homes[extent].contains(&self.targets[at].node));
+        let holder = self.bins[domain]
+            .targets
+            .iter()
+            .find(|&&at| self.assigned[extent].contains(&self.targets[at].node));
         let target = &mut self.targets[*holder.expect("the extent has a piece in this domain")];
         target.free_bytes += piece_bytes;
         target.given_bytes -= piece_bytes;
         let node = target.node;
-        self.edit_homes(extent, |homes| homes.retain(|home| *home != node));
+        self.edit_assigned(extent, |assigned| assigned.retain(|other| *other != node));
     }
 
-    /// Keeps `barred` true for all of the extent's new pieces, since each bars the others from its domain.
-    fn edit_homes(&mut self, extent: usize, edit: impl FnOnce(&mut Nodes)) {
-        self.count_barred(extent, -1);
-        edit(&mut self.homes[extent]);
-        self.count_barred(extent, 1);
+    /// Keeps `excluded` true for all of the extent's new pieces, since each bars the others from its domain.
+    fn edit_assigned(&mut self, extent: usize, edit: impl FnOnce(&mut Nodes)) {
+        self.count_excluded(extent, -1);
+        edit(&mut self.assigned[extent]);
+        self.count_excluded(extent, 1);
     }
 
-    fn count_barred(&mut self, extent: usize, change: isize) {
+    fn count_excluded(&mut self, extent: usize, change: isize) {
         let mut taken = self.domains_taken(extent);
         taken.sort_unstable();
         taken.dedup();
-        for &home in &self.homes[extent] {
-            let barred = &mut self.bins[self.space_map.domain_of(home)].barred;
-            taken.iter().for_each(|&domain| barred[domain] += change);
+        for &node in &self.assigned[extent] {
+            let excluded = &mut self.bins[self.space_map.domain_of(node)].excluded;
+            taken.iter().for_each(|&domain| excluded[domain] += change);
         }
     }
 }

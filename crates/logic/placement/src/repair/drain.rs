@@ -8,7 +8,7 @@ use crate::{Nodes, Refusal, SpaceMap, Standing};
 
 /// The drain itself takes the extents in another order than its dry run, so it shares them out a little
 /// differently. To allow for that, a dry run holds back this many largest pieces on each node instead of one.
-const PIECES_HELD_BACK_IN_REHEARSAL: u64 = 4;
+const PIECES_HELD_BACK_IN_DRY_RUN: u64 = 4;
 
 impl SpaceMap {
     /// Whether the other members could take all that `node` holds, and keep their headroom.
@@ -24,12 +24,12 @@ impl SpaceMap {
         if Headroom::new(self, WhatIf { without: &[node], ..WhatIf::default() }).deficit_bytes() == 0 {
             return Ok(());
         }
-        let mut rehearsal = self.clone();
-        staying.into_iter().for_each(|member| rehearsal.set_standing(member, Standing::Accepting));
-        rehearsal.set_standing(node, Standing::Gone);
-        let stranded_bytes = rehearsal.rebuild_everything();
-        let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_REHEARSAL);
-        let afterwards = Headroom::new(&rehearsal, WhatIf { piece_bytes, loose: true, ..WhatIf::default() });
+        let mut dry_run = self.clone();
+        staying.into_iter().for_each(|member| dry_run.set_standing(member, Standing::Accepting));
+        dry_run.set_standing(node, Standing::Gone);
+        let stranded_bytes = dry_run.rebuild_everything();
+        let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_DRY_RUN);
+        let afterwards = Headroom::new(&dry_run, WhatIf { piece_bytes, loose: true, ..WhatIf::default() });
         match stranded_bytes.max(afterwards.deficit_bytes()) {
             0 => Ok(()),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
@@ -46,13 +46,13 @@ impl SpaceMap {
         if excess_bytes > free_bytes {
             return Err(Refusal::NoHeadroom { short_bytes: excess_bytes - free_bytes });
         }
-        let mut rehearsal = self.clone();
-        rehearsal.accounts[node.0 as usize].capacity_bytes = account.capacity_bytes.saturating_sub(bytes);
+        let mut dry_run = self.clone();
+        dry_run.accounts[node.0 as usize].capacity_bytes = account.capacity_bytes.saturating_sub(bytes);
         for (member, other) in others().filter(|_| excess_bytes > 0) {
             let share = u128::from(excess_bytes) * u128::from(other.free_bytes()) / u128::from(free_bytes);
-            rehearsal.add_loose(member, share as u64);
+            dry_run.add_loose(member, share as u64);
         }
-        match Headroom::now(&rehearsal).deficit_bytes() {
+        match Headroom::now(&dry_run).deficit_bytes() {
             0 => Ok(()),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
         }
@@ -62,7 +62,7 @@ impl SpaceMap {
     /// for dry runs, because the space map then no longer knows its extents by the nodes that they were added
     /// with.
     pub fn rebuild_everything(&mut self) -> u64 {
-        let mut old_homes = Vec::new();
+        let mut old_nodes = Vec::new();
         let mut damage = Vec::new();
         for (nodes, group) in &self.groups {
             let siblings: Nodes = nodes.iter().copied().filter(|&node| self.is_member(node)).collect();
@@ -71,18 +71,18 @@ impl SpaceMap {
             // average.
             for index in (0..group.extents).take_while(|_| missing > 0) {
                 let piece_bytes = (group.piece_bytes + index) / group.extents;
-                old_homes.push(nodes.clone());
+                old_nodes.push(nodes.clone());
                 damage.push(Damage { piece_bytes, siblings: siblings.clone(), missing });
             }
         }
         let plan = self.plan_repair(&damage);
         let mut stranded_bytes = 0;
-        for ((old, extent), mut new) in old_homes.into_iter().zip(damage).zip(plan.targets) {
+        for ((old, extent), mut new) in old_nodes.into_iter().zip(damage).zip(plan.targets) {
             if new.len() < extent.missing {
                 stranded_bytes += extent.piece_bytes;
             } else {
                 new.extend(extent.siblings);
-                self.rehome(old, new, extent.piece_bytes);
+                self.move_extent(old, new, extent.piece_bytes);
             }
         }
         stranded_bytes

@@ -14,7 +14,7 @@ use weir_core::{NodeId, Scheme, Urgency};
 /// less than [`Urgency::floor`].
 const PROMISED_PART_OF_SHARE: f64 = 2.0 / 3.0;
 /// The last job may have to share a spindle with this many others.
-const RIVALS_OF_THE_LAST_JOB: f64 = 3.0;
+const JOBS_BESIDE_THE_LAST: f64 = 3.0;
 
 /// What the hardware is assumed to be capable of.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -149,7 +149,7 @@ impl Rebuild {
     /// node is left to do the work.
     pub fn promise(&self) -> Duration {
         let spindles = self.spindle_seconds(|time| time.at_share) / PROMISED_PART_OF_SHARE;
-        let last_job = (1.0 + RIVALS_OF_THE_LAST_JOB) * self.longest_write.at_share;
+        let last_job = (1.0 + JOBS_BESIDE_THE_LAST) * self.longest_write.at_share;
         duration(spindles.max(self.network_seconds()) + last_job)
     }
 
@@ -221,7 +221,7 @@ mod tests {
     }
 
     #[test]
-    fn nothing_takes_no_time_and_nobody_takes_for_ever() {
+    fn an_empty_rebuild_takes_no_time_and_one_without_survivors_never_ends() {
         assert_eq!(fleet().promise(), Duration::ZERO);
         let nobody = Rebuild::new(RepairModel::default(), []);
         assert_eq!(losing_stripes(nobody, Urgency::Normal, None).promise(), Duration::MAX);

@@ -90,8 +90,8 @@ pub struct SpaceMap {
     domains: BTreeMap<String, Domain>,
     demand: Demand,
     largest_piece_bytes: u64,
-    piece_sizes: Tally<u64>,
-    widths: Tally<usize>,
+    piece_sizes: Multiset<u64>,
+    widths: Multiset<usize>,
 }
 
 impl SpaceMap {
@@ -105,8 +105,8 @@ impl SpaceMap {
             domains: BTreeMap::new(),
             demand,
             largest_piece_bytes,
-            piece_sizes: Tally::default(),
-            widths: Tally::default(),
+            piece_sizes: Multiset::default(),
+            widths: Multiset::default(),
         }
     }
 
@@ -241,7 +241,7 @@ impl SpaceMap {
     }
 
     /// Moves one of the extents on `from` to as many other nodes.
-    pub(crate) fn rehome(&mut self, from: Nodes, to: Nodes, piece_bytes: u64) {
+    pub(crate) fn move_extent(&mut self, from: Nodes, to: Nodes, piece_bytes: u64) {
         let extent = Group { extents: 1, piece_bytes };
         self.remove_group(sorted(from), extent);
         self.add_group(sorted(to), extent);
@@ -300,9 +300,9 @@ fn sorted(nodes: impl IntoIterator<Item = NodeId>) -> Nodes {
 
 /// A multiset that knows its largest member.
 #[derive(Clone, Debug, Default)]
-struct Tally<T>(BTreeMap<T, u64>);
+struct Multiset<T>(BTreeMap<T, u64>);
 
-impl<T: Copy + Default + Ord> Tally<T> {
+impl<T: Copy + Default + Ord> Multiset<T> {
     fn insert(&mut self, value: T) {
         *self.0.entry(value).or_default() += 1;
     }

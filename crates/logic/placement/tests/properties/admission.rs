@@ -8,7 +8,7 @@ use crate::model::{Cluster, any_scheme, any_shape, scheme, spec};
 
 const LARGEST: u64 = 7;
 
-/// One step of a history that no placer would choose: random homes, deletions, loose bytes and new labels.
+/// One step of a history that no placer would choose: random nodes, deletions, loose bytes and new labels.
 fn stir(cluster: &mut Cluster) -> Result<(), TestCaseError> {
     let count = cluster.nodes.len();
     let node = cluster.rng.random_range(0..count);
@@ -30,13 +30,13 @@ fn stir(cluster: &mut Cluster) -> Result<(), TestCaseError> {
                 (cluster.rng.random_range(2..=6), cluster.rng.random_range(1..=LARGEST));
             let nodes: Nodes = (0..count as u32).map(NodeId).choose_multiple(&mut cluster.rng, width).into();
             let verdict = cluster.space_map.admit(&nodes, piece_bytes, Mode::KeepHeadroom);
-            let upkeep = cluster.space_map.admit(&nodes, piece_bytes, Mode::RoomOnly);
+            let background = cluster.space_map.admit(&nodes, piece_bytes, Mode::RoomOnly);
 
             cluster.add(nodes.clone(), piece_bytes);
             let frees = cluster.frees();
             let fits = cluster.mask(&nodes).count_ones() as usize == nodes.len()
                 && nodes.iter().all(|node| frees[node.0 as usize] >= 0);
-            prop_assert_eq!(upkeep.is_ok(), fits);
+            prop_assert_eq!(background.is_ok(), fits);
             match cluster.deficit() {
                 _ if !fits => prop_assert!(verdict.is_err()),
                 0 => prop_assert_eq!(verdict, Ok(())),
@@ -127,7 +127,7 @@ fn a_paused_node_takes_nothing_and_still_counts() {
 }
 
 #[test]
-fn once_a_loss_has_broken_the_headroom_only_upkeep_is_placed() {
+fn once_a_loss_has_broken_the_headroom_only_background_work_is_placed() {
     let mut cluster = Cluster::of_sizes(&[100; 4], 1, 1);
     (0..80).for_each(|_| cluster.write(scheme("2"), 1).unwrap());
     assert!(cluster.space_map.keeps_headroom_after_largest_loss());
@@ -137,8 +137,8 @@ fn once_a_loss_has_broken_the_headroom_only_upkeep_is_placed() {
     cluster.lose(|node| node == NodeId(0));
     assert!(cluster.space_map.deficit_bytes() > 0);
     assert!(matches!(cluster.write(scheme("2"), 1), Err(Refusal::NoHeadroom { .. })));
-    let upkeep = Request { mode: Mode::RoomOnly, ..Request::new(scheme("2"), 1) };
-    assert!(!cluster.space_map.place(upkeep, &mut cluster.rng).unwrap().contains(&NodeId(0)));
+    let background = Request { mode: Mode::RoomOnly, ..Request::new(scheme("2"), 1) };
+    assert!(!cluster.space_map.place(background, &mut cluster.rng).unwrap().contains(&NodeId(0)));
 }
 
 #[test]

@@ -26,7 +26,7 @@ pub fn any_shape() -> impl Strategy<Value = Vec<(u64, usize)>> {
 #[derive(Clone)]
 pub struct Cluster {
     pub space_map: SpaceMap,
-    /// Capacity and domain.
+    /// Each node's capacity and domain.
     pub nodes: Vec<(u64, usize)>,
     pub extents: Vec<(Nodes, u64)>,
     pub loose: Vec<u64>,
@@ -98,7 +98,7 @@ impl Cluster {
         nodes.iter().fold(0, |mask, &node| mask | 1 << self.domain(node))
     }
 
-    /// Negative on a node that is overfull.
+    /// This is negative on a node that is overfull.
     pub fn frees(&self) -> Vec<i64> {
         let mut frees: Vec<_> =
             self.nodes.iter().zip(&self.loose).map(|(node, &loose)| node.0 as i64 - loose as i64).collect();
@@ -131,7 +131,7 @@ pub fn spec(capacity_bytes: u64, domain: usize) -> NodeSpec {
     NodeSpec { capacity_bytes, domain: domain.to_string(), spindles: 1, standing: Standing::Accepting }
 }
 
-/// The most of these pieces that can be given homes, if all have size one: a textbook matching.
+/// The most of these pieces that can be given targets, if all have size one: a textbook matching.
 pub fn most_rebuildable(cluster: &Cluster, damage: &[Damage], frees: &[i64]) -> usize {
     fn seat(
         piece: usize,

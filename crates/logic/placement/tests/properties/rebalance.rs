@@ -8,7 +8,7 @@ use weir_placement::{Guarded, Movable, NodeSpec, Request, SpaceMap, Standing, bo
 
 const PIECE: u64 = 1000;
 
-/// As shares of the bound.
+/// Fills are given as shares of the bound.
 #[derive(Debug)]
 struct Outcome {
     holds_before: f64,
@@ -46,23 +46,23 @@ fn grow(old: &[u64], new: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Outcome
         extents.shuffle(rng);
         let free_before = space_map.free_bytes(scheme);
         let promised = space_map.rebalancing_gain_bytes(scheme, &extents, 1);
-        let shifts = space_map.plan_rebalancing(scheme, &[Guarded { scheme, floor_bytes: 0 }], &extents, 64);
+        let planned = space_map.plan_rebalancing(scheme, &[Guarded { scheme, floor_bytes: 0 }], &extents, 64);
         assert_eq!(space_map.free_bytes(scheme), free_before, "planning changes nothing");
-        if shifts.is_empty() {
+        if planned.is_empty() {
             return Outcome { holds_before, holds_after: holds(&space_map), moves };
         }
-        for shift in &shifts {
-            let nodes = &mut extents[shift.extent].nodes;
-            assert!(space_map.can_take(shift.to, PIECE, nodes));
+        for piece_move in &planned {
+            let nodes = &mut extents[piece_move.extent].nodes;
+            assert!(space_map.can_take(piece_move.to, PIECE, nodes));
             space_map.remove(nodes.clone(), PIECE);
-            *nodes = shift.applied_to(nodes);
+            *nodes = piece_move.applied_to(nodes);
             space_map.add(nodes.clone(), PIECE);
-            space_map.add_loose(shift.from, PIECE);
+            space_map.add_loose(piece_move.from, PIECE);
             assert_eq!(space_map.deficit_bytes(), 0);
         }
-        shifts.iter().for_each(|shift| space_map.remove_loose(shift.from, PIECE));
+        planned.iter().for_each(|piece_move| space_map.remove_loose(piece_move.from, PIECE));
         assert!(space_map.free_bytes(scheme) > free_before && promised > 0, "every plan gains");
-        moves += shifts.len();
+        moves += planned.len();
     }
 }
 

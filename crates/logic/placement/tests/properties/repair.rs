@@ -6,7 +6,7 @@ use weir_placement::{Damage, Mode, Nodes, Refusal};
 
 use crate::model::{Cluster, any_shape, most_rebuildable, scheme};
 
-/// Admits random homes until hardly any are left: far tighter than the placer would leave it.
+/// Admits random nodes until hardly any are left: far tighter than the placer would leave it.
 fn cram(cluster: &mut Cluster, largest_piece: u64) {
     for _ in 0..1500 {
         let (width, piece_bytes) =
@@ -87,7 +87,7 @@ proptest! {
 }
 
 #[test]
-fn a_drain_whose_rehearsal_only_just_keeps_the_headroom_is_not_trusted_to() {
+fn a_drain_whose_dry_run_only_just_keeps_the_headroom_is_refused() {
     let mut cluster = Cluster::of_sizes(&[48, 52, 38, 15, 32, 15], 1, 3545984658293019555);
     while cluster.write(scheme("3"), 1).is_ok() {}
     let mut allowed = 0;

@@ -111,7 +111,7 @@ impl Dispatcher {
     fn lane_for(&self, op: Op, class: Class) -> usize {
         match (self.tier, op, class) {
             (Tier::Slow, ..) => 0,
-            (_, Op::Read | Op::LoneRead, Class::Client) => CLIENT_READS,
+            (_, Op::Read | Op::UnmergedRead, Class::Client) => CLIENT_READS,
             // All syncs go to one scheduler, which lets them share.
             (_, Op::Sync, _) | (.., Class::Client) => CLIENT_WRITES,
             _ => BACKGROUND,
@@ -192,11 +192,11 @@ impl Dispatcher {
         let (offset, bytes) = (slice.range.start, slice.range.end - slice.range.start);
         let no_data = |completion| Either::Right(TryFutureExt::map_ok(completion, |()| BytesMut::new()));
         let completion = match slice.op {
-            Op::Read | Op::LoneRead if slice.range == slice.whole => {
+            Op::Read | Op::UnmergedRead if slice.range == slice.whole => {
                 Either::Left(target.read(offset, bytes as usize))
             }
-            Op::Read | Op::LoneRead => {
-                Either::Left(target.read_into(offset, bytes as usize, job.room_for(&slice)))
+            Op::Read | Op::UnmergedRead => {
+                Either::Left(target.read_into(offset, bytes as usize, job.buffer_for(&slice)))
             }
             Op::Write => no_data(target.write(offset, job.data_for(&slice), Durability::AtNextSync)),
             Op::DurableWrite => no_data(target.write(offset, job.data_for(&slice), Durability::OnCompletion)),
@@ -233,9 +233,9 @@ impl Dispatcher {
         stats.requests += 1;
         match (op, result) {
             (Op::Discard, _) => {}
-            (Op::Read | Op::LoneRead, Ok(_)) => stats.read_bytes += bytes,
+            (Op::Read | Op::UnmergedRead, Ok(_)) => stats.read_bytes += bytes,
             (_, Ok(_)) => stats.written_bytes += bytes,
-            (Op::Read | Op::LoneRead, Err(_)) => {
+            (Op::Read | Op::UnmergedRead, Err(_)) => {
                 errors.update(|errors| ErrorCounts { read: errors.read + 1, ..errors });
                 self.health.changed.raise();
             }

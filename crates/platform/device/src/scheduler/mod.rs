@@ -25,7 +25,7 @@ use weir_host::Instant;
 use weir_wire::node::{Class, Flow};
 
 use self::queue::{Position, Queue};
-use self::shares::{CLASSES, Shares, Turn};
+use self::shares::{CLASSES, Grant, Shares};
 pub use self::window::Limits;
 use self::window::Window;
 
@@ -57,7 +57,7 @@ impl From<Class> for Priority {
 pub enum Op {
     Read,
     /// A read that is merged with no other, so that an error is known to lie in its own range.
-    LoneRead,
+    UnmergedRead,
     Write,
     DurableWrite,
     Sync,
@@ -78,7 +78,7 @@ pub struct Slice {
     /// The range of the whole transfer.
     pub whole: Range<u64>,
     transfer: usize,
-    turn: Turn,
+    grant: Grant,
     issued_at: Instant,
     /// Whether this slice begins where the one before it ended.
     is_sequential: bool,
@@ -195,7 +195,7 @@ impl<J: Merge> Scheduler<J> {
         let service = self.window.complete(bytes, issued_at, now);
         self.window.learn_read_time(bytes, issued_at, now);
         if self.has_waiting() {
-            self.shares.charge(Turn::CLIENT, service, |class| !self.queues[class as usize].is_empty());
+            self.shares.charge(Grant::CLIENT, service, |class| !self.queues[class as usize].is_empty());
         }
     }
 
@@ -205,11 +205,11 @@ impl<J: Merge> Scheduler<J> {
             return None;
         }
         let holder = self.unfinished.map(|id| self.transfers[id].class);
-        let mut turn = self.shares.choose(|class| !self.queues[class as usize].is_empty(), holder)?;
+        let mut grant = self.shares.choose(|class| !self.queues[class as usize].is_empty(), holder)?;
         let is_seek_bound = self.window.is_seek_bound();
         let id = match self.unfinished {
-            Some(id) if holder == Some(turn.class) && is_seek_bound => id,
-            _ => self.queues[turn.class as usize].first(now),
+            Some(id) if holder == Some(grant.class) && is_seek_bound => id,
+            _ => self.queues[grant.class as usize].first(now),
         };
         let Transfer { position, ref range, .. } = self.transfers[id];
         let is_sequential = self.head.is_some() && self.head == position.offset;
@@ -217,13 +217,13 @@ impl<J: Merge> Scheduler<J> {
             return None;
         }
         let is_started = position.offset.is_some_and(|offset| offset > range.start);
-        turn.is_resumed = is_started && !is_sequential && is_seek_bound;
-        self.shares.begin(turn);
-        self.queues[turn.class as usize].remove(position);
+        grant.is_resumed = is_started && !is_sequential && is_seek_bound;
+        self.shares.begin(grant);
+        self.queues[grant.class as usize].remove(position);
         if !is_started {
             self.merge_neighbours(id, is_seek_bound, is_sequential);
         }
-        let slice = self.cut_slice(id, turn, is_sequential, now);
+        let slice = self.cut_slice(id, grant, is_sequential, now);
         Some((slice, &mut self.transfers[id].job))
     }
 
@@ -234,14 +234,14 @@ impl<J: Merge> Scheduler<J> {
     /// Returns the job if this was the last of its slices to complete.
     pub fn complete(&mut self, slice: &Slice, now: Instant) -> Option<J> {
         let service = self.window.complete(slice.transferred_bytes(), slice.issued_at, now);
-        if (slice.op, slice.turn.class) == (Op::Read, Class::Client) && !slice.is_sequential {
+        if (slice.op, slice.grant.class) == (Op::Read, Class::Client) && !slice.is_sequential {
             self.window.learn_read_time(slice.transferred_bytes(), slice.issued_at, now);
         }
         if self.may_try_depths(now) {
             let seek_bytes = if slice.is_sequential { 0 } else { SEEK_COST_BYTES };
             self.window.learn_depth(seek_bytes + slice.transferred_bytes(), service);
         }
-        self.shares.charge(slice.turn, service, |class| !self.queues[class as usize].is_empty());
+        self.shares.charge(slice.grant, service, |class| !self.queues[class as usize].is_empty());
         if slice.op == Op::Sync {
             self.is_syncing = false;
             self.next_sync.into_iter().for_each(|id| self.enqueue(id));
@@ -325,20 +325,21 @@ impl<J: Merge> Scheduler<J> {
     }
 
     /// Takes the next slice of a transfer that is in no queue, and queues the rest.
-    fn cut_slice(&mut self, id: usize, turn: Turn, is_sequential: bool, now: Instant) -> Slice {
+    fn cut_slice(&mut self, id: usize, grant: Grant, is_sequential: bool, now: Instant) -> Slice {
         let transfer = &mut self.transfers[id];
         let (op, whole) = (transfer.op, transfer.range.clone());
         let start = transfer.position.offset.unwrap_or(whole.start);
         let end = if op == Op::Discard { whole.end } else { whole.end.min(start + SLICE_BYTES) };
         transfer.slices_in_flight += 1;
-        transfer.position = self.queues[turn.class as usize].advance(transfer.position, end - start);
+        transfer.position = self.queues[grant.class as usize].advance(transfer.position, end - start);
         self.head = transfer.position.offset;
         self.unfinished = (end < whole.end).then_some(id);
         self.unfinished.into_iter().for_each(|id| self.enqueue(id));
         if op == Op::Sync {
             (self.next_sync, self.is_syncing) = (None, true);
         }
-        let slice = Slice { op, range: start..end, whole, transfer: id, turn, issued_at: now, is_sequential };
+        let slice =
+            Slice { op, range: start..end, whole, transfer: id, grant, issued_at: now, is_sequential };
         self.window.issue(slice.transferred_bytes());
         slice
     }

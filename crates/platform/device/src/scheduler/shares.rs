@@ -24,11 +24,11 @@ pub const CLASSES: [Class; 7] = [
 const MAX_BACKGROUND_SHARE: f32 = 0.85;
 /// Destaging keeps up to this share even during a repair, because a full journal stops clients' writes, and
 /// their reads wait behind those.
-const SURE_DESTAGE_SHARE: f32 = 0.35;
+const MIN_DESTAGE_SHARE: f32 = 0.35;
 
 /// The class that gets the next slice, and on what terms.
 #[derive(Clone, Copy, Debug)]
-pub struct Turn {
+pub struct Grant {
     pub class: Class,
     /// Whether background work is using its guaranteed share to go ahead of waiting clients.
     is_guaranteed: bool,
@@ -36,7 +36,7 @@ pub struct Turn {
     pub is_resumed: bool,
 }
 
-impl Turn {
+impl Grant {
     pub const CLIENT: Self = Self { class: Class::Client, is_guaranteed: false, is_resumed: false };
 }
 
@@ -65,11 +65,11 @@ impl Shares {
 
     /// Chooses the class of the next slice. `holder` is the class whose transfer the device is in the middle
     /// of.
-    pub fn choose(&self, waits: impl Fn(Class) -> bool, holder: Option<Class>) -> Option<Turn> {
-        let turn = |class, is_guaranteed| Some(Turn { class, is_guaranteed, is_resumed: false });
+    pub fn choose(&self, waits: impl Fn(Class) -> bool, holder: Option<Class>) -> Option<Grant> {
+        let grant = |class, is_guaranteed| Some(Grant { class, is_guaranteed, is_resumed: false });
         // Interrupting a client's transfer would cost one more seek, and background work is owed the time anyway.
         if holder == Some(Class::Client) && self.owed_by_clients < 2.0 * self.grace {
-            return Some(Turn::CLIENT);
+            return Some(Grant::CLIENT);
         }
         let clients_wait = waits(Class::Client);
         let background = || CLASSES[1..].iter().copied().filter(|&class| waits(class));
@@ -78,14 +78,14 @@ impl Shares {
         let most_owed = || background().rev().max_by(|&one, &other| owed(one).total_cmp(&owed(other)));
         if !clients_wait {
             let overdue = || most_owed().filter(|&class| owed(class) >= self.grace);
-            return turn(holder.or_else(overdue).or_else(|| background().next())?, false);
+            return grant(holder.or_else(overdue).or_else(|| background().next())?, false);
         }
         // A seek is paid for once for each transfer, so a turn that is guaranteed may overdraw a little to finish one.
         let may_finish = self.last_was_guaranteed && self.owed_by_clients > -self.grace / 2.0;
         let is_overdue = self.is_background_overdue();
         match holder.filter(|_| may_finish || is_overdue).or_else(|| is_overdue.then(most_owed)?) {
-            Some(class) => turn(class, true),
-            None => Some(Turn::CLIENT),
+            Some(class) => grant(class, true),
+            None => Some(Grant::CLIENT),
         }
     }
 
@@ -94,26 +94,26 @@ impl Shares {
         self.owed_by_clients >= self.grace
     }
 
-    pub fn begin(&mut self, turn: Turn) {
-        self.last_was_guaranteed = turn.is_guaranteed;
+    pub fn begin(&mut self, grant: Grant) {
+        self.last_was_guaranteed = grant.is_guaranteed;
     }
 
     /// Accounts for the time that the device spent on a slice.
-    pub fn charge(&mut self, turn: Turn, service: Duration, waits: impl Fn(Class) -> bool) {
+    pub fn charge(&mut self, grant: Grant, service: Duration, waits: impl Fn(Class) -> bool) {
         let service = service.as_secs_f32();
-        let shares = self.shares(|class| class == turn.class || waits(class));
+        let shares = self.shares(|class| class == grant.class || waits(class));
         self.owed.iter_mut().zip(shares).for_each(|(owed, share)| *owed += share * service);
         self.owed_by_clients += shares.iter().sum::<f32>() * service;
         // The clients caused the seek of a resumed slice. Were it charged to the background work, frequent
         // interruptions would use up its share while it transferred next to nothing.
-        if turn.class == Class::Client || turn.is_resumed && !turn.is_guaranteed {
+        if grant.class == Class::Client || grant.is_resumed && !grant.is_guaranteed {
             return;
         }
         // Time that nobody else wanted is free: it pays off debts, but creates none.
-        let owed = &mut self.owed[turn.class as usize];
+        let owed = &mut self.owed[grant.class as usize];
         *owed = (*owed - service).max(0.0);
         self.owed_by_clients -=
-            if turn.is_guaranteed { service } else { service.min(self.owed_by_clients.max(0.0)) };
+            if grant.is_guaranteed { service } else { service.min(self.owed_by_clients.max(0.0)) };
     }
 
     /// Returns the share that each class is guaranteed, given which of them are active.
@@ -130,7 +130,7 @@ impl Shares {
         let mut shares = CLASSES.map(|class| if is_active(class) { wanted(class) } else { 0.0 });
         // Repair beside a full journal would leave clients too little. Destaging then gives up the last of its share,
         // and after that cleaning and encoding give way.
-        for (class, least) in [(Class::Destage, SURE_DESTAGE_SHARE), (Class::Gc, 0.0)] {
+        for (class, least) in [(Class::Destage, MIN_DESTAGE_SHARE), (Class::Gc, 0.0)] {
             let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
             shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
         }

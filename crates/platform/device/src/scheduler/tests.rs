@@ -49,7 +49,7 @@ impl Bench {
         self.scheduler.push(op, who.into(), offset..offset + bytes, vec![name], self.now);
     }
 
-    /// Far from all earlier requests.
+    /// The request lies far from all earlier ones.
     fn read_somewhere(&mut self, who: impl Into<Priority>, bytes: u64, name: u64) {
         self.last_offset += 100 * MIB;
         self.push(Op::Read, who, self.last_offset, bytes, name);
@@ -69,8 +69,8 @@ impl Bench {
         let service =
             seek + Duration::from_secs_f64(slice.transferred_bytes() as f64 / self.bytes_per_second);
         (self.head, self.now) = (slice.range.end, self.now + service);
-        self.time[slice.turn.class as usize] += service;
-        self.bytes[slice.turn.class as usize] += slice.transferred_bytes();
+        self.time[slice.grant.class as usize] += service;
+        self.bytes[slice.grant.class as usize] += slice.transferred_bytes();
         self.scheduler.complete(&slice, self.now).unwrap_or_default()
     }
 
@@ -174,7 +174,7 @@ fn nearby_reads_share_a_seek_but_writes_only_if_they_are_adjacent() {
     for (name, offset) in [(1, 10 * MIB), (2, 50 * MIB), (3, 10 * MIB + 500_000), (4, 10 * MIB - 8192)] {
         bench.push(Op::Read, Class::Client, offset, 4096, name);
     }
-    bench.push(Op::LoneRead, Class::Client, 10 * MIB, 4096, 5);
+    bench.push(Op::UnmergedRead, Class::Client, 10 * MIB, 4096, 5);
     assert_eq!(bench.finish(), [vec![1, 4, 3], vec![2], vec![5]]);
 
     for (name, offset) in [(1, 0), (2, 3 * 4096), (3, 4096)] {
@@ -199,7 +199,7 @@ fn a_flow_with_a_long_queue_does_not_hold_up_another() {
 }
 
 #[test]
-fn a_quiet_flow_goes_ahead_of_a_crowd_of_busy_ones_but_cannot_starve_them() {
+fn a_quiet_flow_goes_ahead_of_many_busy_ones_but_cannot_starve_them() {
     let (mut bench, client) =
         (Bench::spindle(), |id, is_quiet| Priority { class: Class::Client, flow: Flow { id, is_quiet } });
     (1..=40).for_each(|id| bench.read_somewhere(client(id, false), 4096, 1));

@@ -9,7 +9,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use tokio::sync::OwnedSemaphorePermit;
-use weir_cache::volume::{Claim, Stride, Sweeps};
+use weir_cache::volume::{ReadAheadHits, Streams, Stride};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Signal;
 
@@ -20,7 +20,7 @@ use crate::extents::Location;
 /// This is 256 MiB, for all the volumes that share the budget.
 pub const MAX_BLOCKS_AHEAD: usize = 1 << 16;
 
-pub type ReadAhead = RefCell<Sweeps<Rc<Window>>>;
+pub type ReadAhead = RefCell<Streams<Rc<Window>>>;
 
 pub struct Window {
     first_block: u64,
@@ -38,7 +38,7 @@ struct Prefetched {
 
 impl Reader {
     /// Returns none unless the read is part of a sweep.
-    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
+    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<ReadAheadHits<Rc<Window>>> {
         let open = |ahead: Range<u64>, stride| {
             self.open_window(ahead.start..ahead.end.min(self.ownership.blocks()), stride)
         };
@@ -88,7 +88,7 @@ impl Reader {
     }
 
     /// Returns none if any of the blocks was not read after all, or has been rewritten or moved since.
-    pub(super) async fn take_prefetched(&self, claim: Claim<Rc<Window>>) -> Option<Parts> {
+    pub(super) async fn take_prefetched(&self, claim: ReadAheadHits<Rc<Window>>) -> Option<Parts> {
         let mut parts = Parts::new();
         for (share, window) in claim {
             window.ended.until(|| window.blocks.borrow().is_some()).await;

@@ -74,7 +74,11 @@ pub struct Candidate {
 
 /// Chooses the pieces to read for `wanted`: those pieces themselves if they are healthy, and otherwise the
 /// best ones to copy or decode from. Of equal candidates, the first is taken.
-pub fn any_way(scheme: Scheme, wanted: &[usize], mut candidates: Vec<Candidate>) -> Option<Vec<Candidate>> {
+pub fn best_sources(
+    scheme: Scheme,
+    wanted: &[usize],
+    mut candidates: Vec<Candidate>,
+) -> Option<Vec<Candidate>> {
     let themselves = as_stored(wanted, &candidates).filter(|_| matches!(scheme, Scheme::Stripe(_)));
     let are_healthy =
         themselves.as_ref().is_some_and(|own| own.iter().all(|candidate| candidate.failures == 0));

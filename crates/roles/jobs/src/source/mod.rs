@@ -21,9 +21,9 @@ use crate::Shared;
 use crate::peers::PeerError;
 
 /// The timeout of a first read, after which another piece is tried.
-const FIRST_LIMIT: Duration = Duration::from_secs(3);
+const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
 /// The timeout when there is no better piece to try.
-const LAST_LIMIT: Duration = Duration::from_secs(30);
+const LAST_TIMEOUT: Duration = Duration::from_secs(30);
 const BACKOFF: Backoff = Backoff { first: Duration::from_millis(10), longest: Duration::from_secs(3) };
 /// The job moves on to the next piece after this many slots. It is large because a read that continues the
 /// last one costs no seek.
@@ -36,7 +36,7 @@ pub struct Reader<'a> {
     flow: Flow,
     states: RefCell<Vec<PieceState>>,
     /// The piece to start with. It is drawn at random, which spreads jobs over the pieces.
-    first_turn: usize,
+    first_piece: usize,
 }
 
 /// Slots that have been read from one piece.
@@ -69,8 +69,8 @@ impl<'a> Reader<'a> {
             state
         };
         let states = source.pieces.iter().map(state).collect();
-        let first_turn = (shared.host.random() % source.pieces.len() as u64) as usize;
-        Self { shared, source, class, flow, states: RefCell::new(states), first_turn }
+        let first_piece = (shared.host.random() % source.pieces.len() as u64) as usize;
+        Self { shared, source, class, flow, states: RefCell::new(states), first_piece }
     }
 
     /// Reads slots of the extent, whatever its scheme.
@@ -93,8 +93,10 @@ impl<'a> Reader<'a> {
 
     /// Reads the same range of each of the `wanted` pieces, decoding it where it cannot be copied.
     pub async fn pieces(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
-        self.assemble(wanted, range, |candidates| choice::any_way(self.source.scheme, wanted, candidates))
-            .await
+        self.assemble(wanted, range, |candidates| {
+            choice::best_sources(self.source.scheme, wanted, candidates)
+        })
+        .await
     }
 
     /// Like [`Self::pieces`], but reads only the `wanted` pieces themselves.
@@ -103,7 +105,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns the positions of the pieces that may be read, in the order in which to ask them.
-    pub fn offered_places(&self) -> Vec<usize> {
+    pub fn readable_places(&self) -> Vec<usize> {
         let mut candidates =
             self.candidates(&Vec::from_iter(self.source.pieces.iter().map(|_| None)), &(0..1));
         candidates.sort_by_key(|candidate| candidate.failures);
@@ -111,7 +113,7 @@ impl<'a> Reader<'a> {
     }
 
     /// Returns the address of a piece's node, unless it has been slow to answer or cannot be called directly.
-    pub fn prompt_address(&self, piece: usize) -> Option<&'a str> {
+    pub fn responsive_address(&self, piece: usize) -> Option<&'a str> {
         self.source.pieces[piece].1.as_deref().filter(|address| !self.shared.peers.is_avoided(address))
     }
 
@@ -154,7 +156,7 @@ impl<'a> Reader<'a> {
 
     fn candidates(&self, buffered: &[Option<Run>], range: &Range<u32>) -> Vec<Candidate> {
         let states = self.states.borrow();
-        let turn = self.first_turn + (range.start / STRETCH_SLOTS) as usize;
+        let turn = self.first_piece + (range.start / STRETCH_SLOTS) as usize;
         let candidate = |piece: usize| match &buffered[piece] {
             Some(run) if run.end() > range.start => {
                 Candidate { piece, failures: 0, reach: run.end(), buffered: true }
@@ -200,12 +202,12 @@ impl<'a> Reader<'a> {
         let (limit, if_late) = if candidate.failures == 0 {
             // Giving up on a piece that nothing can replace would only have a busy disk read it twice.
             (
-                if offered > self.source.scheme.data_pieces() { FIRST_LIMIT } else { LAST_LIMIT },
+                if offered > self.source.scheme.data_pieces() { FIRST_TIMEOUT } else { LAST_TIMEOUT },
                 ReadError::Slow,
             )
         } else {
             host.sleep(BACKOFF.after(candidate.failures)).await;
-            (LAST_LIMIT, ReadError::Gone)
+            (LAST_TIMEOUT, ReadError::Gone)
         };
         let count = range.end - range.start;
         let read =

@@ -17,7 +17,7 @@ pub struct FakeNode {
     unfinished: BTreeMap<PieceId, Vec<u8>>,
     pub heat: BTreeMap<PieceId, Vec<(u32, Heat)>>,
     pub reads: usize,
-    /// The next reads and puts get these.
+    /// The next reads and puts get these answers.
     pub refusals: Vec<NodeError>,
     /// Returns damaged slots as if they were good, as a bad network card would.
     pub is_careless: bool,

@@ -40,7 +40,7 @@ fn a_frozen_source_is_passed_over() {
 }
 
 #[test]
-fn a_source_that_stays_busy_or_talks_nonsense_ends_the_job() {
+fn a_source_that_stays_busy_or_gives_invalid_answers_ends_the_job() {
     for answer in [NodeError::Busy, NodeError::Damaged { at: 10 }, NodeError::Short { slots: 10 }] {
         let mut cluster = Cluster::holding("2", 10);
         cluster.lose(1);

@@ -16,7 +16,7 @@ fn encoding_carries_the_heat_of_every_copy_to_where_its_slots_now_lie() {
 }
 
 #[test]
-fn a_rebuilt_piece_gets_the_heat_of_the_siblings_that_stood_in_for_it() {
+fn a_rebuilt_piece_gets_the_heat_of_the_nodes_that_cached_it_meanwhile() {
     let mut cluster = Cluster::holding("4+2", 100);
     cluster.lose(1);
     cluster

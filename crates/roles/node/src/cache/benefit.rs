@@ -50,7 +50,7 @@ impl Benefit {
     }
 
     /// Whether a miss may be promoted now.
-    pub fn take_turn_to_promote(&mut self, now: Instant) -> bool {
+    pub fn allow_promotion(&mut self, now: Instant) -> bool {
         let is_due = now >= self.next_promotion;
         if is_due {
             self.next_promotion = now + BETWEEN_PROMOTIONS;
@@ -71,7 +71,7 @@ mod tests {
                 now += Duration::from_millis(1);
                 benefit.note_read(1, false, Duration::from_micros(100));
                 benefit.note_read(1, true, Duration::from_micros(miss_micros));
-                benefit.take_turn_to_promote(now)
+                benefit.allow_promotion(now)
             };
             (0..reads).filter(is_promoted).count()
         };

@@ -16,7 +16,7 @@ const BURST: Duration = Duration::from_secs(1);
 #[derive(Default)]
 pub struct BulkBudget {
     /// The time at which the rate limit will have caught up with all that has been allowed so far.
-    paid_at: Instant,
+    next_free_at: Instant,
 }
 
 impl BulkBudget {
@@ -24,9 +24,9 @@ impl BulkBudget {
         if slots < BULK_SLOTS {
             return true;
         }
-        let is_allowed = self.paid_at < now + BURST;
+        let is_allowed = self.next_free_at < now + BURST;
         if is_allowed {
-            self.paid_at = self.paid_at.max(now) + TIME_PER_SLOT * slots;
+            self.next_free_at = self.next_free_at.max(now) + TIME_PER_SLOT * slots;
         }
         is_allowed
     }

@@ -5,11 +5,11 @@
 
 mod benefit;
 mod bulk_budget;
-mod journaled;
+mod fill;
+mod journal_heat;
 mod layout;
-mod saving;
+mod saved_index;
 mod shard;
-mod writing;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -21,7 +21,7 @@ use benefit::Benefit;
 use bulk_budget::BulkBudget;
 use bytes::Bytes;
 use futures::future::select;
-use journaled::JournaledHeat;
+use journal_heat::JournaledHeat;
 pub use shard::Shard;
 use weir_cache::Reserved;
 use weir_core::slot::{self, bytes_of};
@@ -32,7 +32,7 @@ use crate::format::SaltedSlots;
 use crate::store::{Observer, Store};
 
 /// How often the heat of appends that the store refused is dropped.
-const TIDY_EVERY: Duration = Duration::from_secs(30);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(30);
 
 pub struct FlashCache {
     host: Host,
@@ -76,7 +76,7 @@ impl FlashCache {
                 regions.len() != shards.len()
                     || !regions.iter().all(|region| shards.iter().any(|(shard, _)| shard.is_on(region)))
             };
-            let _ = self.host.timeout(TIDY_EVERY, store.disks_changed.until(has_changed)).await;
+            let _ = self.host.timeout(HOUSEKEEPING_INTERVAL, store.disks_changed.until(has_changed)).await;
             self.journaled.borrow_mut().retain(|piece| store.destaged_slots(piece).is_some());
         }
     }
@@ -99,8 +99,8 @@ impl FlashCache {
         if let [(only, _)] = &shards[..] {
             return Some(only.clone());
         }
-        let claims = shards.iter().map(|(shard, _)| (shard.claim_to(piece), shard));
-        claims.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, shard)| shard.clone())
+        let scores = shards.iter().map(|(shard, _)| (shard.rendezvous_score(piece), shard));
+        scores.max_by(|one, other| one.0.total_cmp(&other.0)).map(|(_, shard)| shard.clone())
     }
 
     pub fn cached_bytes(&self) -> u64 {

@@ -64,7 +64,7 @@ impl Shard {
 
     /// Returns this shard's score for a piece, which is cached in the shard with the highest. This is
     /// weighted rendezvous hashing.
-    pub(super) fn claim_to(&self, piece: PieceId) -> f64 {
+    pub(super) fn rendezvous_score(&self, piece: PieceId) -> f64 {
         let uniform = ((self.layout.hash_of(piece) >> 32) as f64 + 0.5) / (1u64 << 32) as f64;
         f64::from(self.layout.slots) / -uniform.ln()
     }

@@ -23,10 +23,10 @@ const HIGH_FILL: f32 = 0.68;
 /// Above this fill, a small piece that has been closed waits for its turn like any other, and shares a sync with them.
 const LOW_FILL: f32 = 0.5;
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
-const TIGHT_FILL: f32 = 0.9;
+const CRITICAL_FILL: f32 = 0.9;
 /// A piece is destaged along with the best one on its spindle if its score is at least this share of that
 /// one's.
-const COMPANION_SHARE: f32 = 0.4;
+const MIN_SCORE_SHARE: f32 = 0.4;
 /// The most pieces in a round that is meant to free space. None is freed until the round's sync, and a longer
 /// round would let a fast piece fill a small journal meanwhile.
 const MAX_PIECES_FOR_ROOM: usize = 5;
@@ -63,10 +63,10 @@ struct Tail {
 
 impl Tail {
     /// Returns the tail's score. The piece with the highest score is destaged first.
-    fn worth(&self, fill: f32, now: Instant) -> f32 {
+    fn score(&self, fill: f32, now: Instant) -> f32 {
         let age =
             (now - self.since).as_secs_f32().max(1e-9) * if self.may_grow { 1.0 } else { CLOSED_AGE_FACTOR };
-        self.addresses.len() as f32 * if fill > TIGHT_FILL { age.sqrt() } else { age }
+        self.addresses.len() as f32 * if fill > CRITICAL_FILL { age.sqrt() } else { age }
     }
 }
 
@@ -103,12 +103,12 @@ impl Backlog {
     }
 
     /// How many slots cannot be destaged, because their spindles are out of service.
-    pub fn stranded_slots(&self, space: &Space) -> u32 {
+    pub fn blocked_slots(&self, space: &Space) -> u32 {
         if space.has_only_writable_spindles() {
             return 0;
         }
-        let stranded = self.tails.values().filter(|tail| space.access(tail.spindle) < Access::Draining);
-        stranded.map(|tail| tail.addresses.len() as u32).sum()
+        let blocked = self.tails.values().filter(|tail| space.access(tail.spindle) < Access::Draining);
+        blocked.map(|tail| tail.addresses.len() as u32).sum()
     }
 
     /// Which of a piece's slots are in the journal, if any.
@@ -205,7 +205,7 @@ impl Backlog {
     }
 
     /// Notes that a piece's tail has grown, or that it cannot grow any more.
-    pub fn review(&mut self, piece: PieceId, may_grow: bool) {
+    pub fn update_readiness(&mut self, piece: PieceId, may_grow: bool) {
         let Some(tail) = self.tails.get_mut(&piece) else { return };
         tail.may_grow = may_grow;
         if !tail.is_ready && (!may_grow || tail.addresses.len() >= READY_SLOTS) {
@@ -223,7 +223,7 @@ impl Backlog {
     /// Notes that recovery has found all of a piece's tail.
     pub fn recovered(&mut self, piece: PieceId) {
         self.tails.get_mut(&piece).into_iter().for_each(|tail| tail.is_recovered = true);
-        self.review(piece, false);
+        self.update_readiness(piece, false);
     }
 
     pub fn max_age(&self) -> Duration {
@@ -268,14 +268,14 @@ impl Backlog {
     /// Frees journal space by scheduling a round of destages on each idle spindle. Choosing before a spindle
     /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
-        let needs_room = |backlog: &Self| fill > TIGHT_FILL || backlog.has_more_waiting_than(HIGH_FILL);
+        let needs_room = |backlog: &Self| fill > CRITICAL_FILL || backlog.has_more_waiting_than(HIGH_FILL);
         if !needs_room(self) || self.scheduled_pieces.len() >= space.writable_spindles() {
             return;
         }
         let on_idle_spindles =
             self.tails.iter().filter(|(_, tail)| !self.scheduled_pieces.contains_key(&tail.spindle));
         let mut ranked: Vec<_> =
-            on_idle_spindles.map(|(&piece, tail)| (tail.worth(fill, now), piece, tail.spindle)).collect();
+            on_idle_spindles.map(|(&piece, tail)| (tail.score(fill, now), piece, tail.spindle)).collect();
         ranked.sort_unstable_by(|one, other| other.0.total_cmp(&one.0).then(one.1.cmp(&other.1)));
         for (place, &(best, _, spindle)) in ranked.iter().enumerate() {
             if !needs_room(self) {
@@ -284,7 +284,7 @@ impl Backlog {
                 && space.access(spindle) >= Access::Draining
             {
                 // Each round ends with a sync, which costs a seek too. So the next best pieces are taken along.
-                let close = ranked[place..].iter().take_while(|(worth, ..)| *worth >= best * COMPANION_SHARE);
+                let close = ranked[place..].iter().take_while(|(score, ..)| *score >= best * MIN_SCORE_SHARE);
                 let round = close.filter(|(.., other)| *other == spindle).take(MAX_PIECES_FOR_ROOM);
                 round.for_each(|&(_, piece, _)| self.schedule(piece, space));
             }

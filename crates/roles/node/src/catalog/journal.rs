@@ -9,13 +9,13 @@ use weir_wire::node::JournalRoom;
 
 use super::backlog::Backlog;
 use super::segments::{Head, Segments};
-use super::{Catalog, EncodedFrame, State, Vacated, shares_page};
+use super::{Catalog, DeferredFrees, EncodedFrame, State, shares_page};
 use crate::format::{Address, DeviceId, Run, SegmentContents};
 
 /// Above this fill, destaging is falling behind.
-const CROWDED_FILL: f32 = 0.92;
+const CONGESTED_FILL: f32 = 0.92;
 /// With more of the journal taken by slots that cannot be destaged, an append might wait for room for ever.
-const MAX_STRANDED_PERCENT: u64 = 75;
+const MAX_BLOCKED_PERCENT: u64 = 75;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct JournalSlot {
@@ -37,15 +37,14 @@ impl Catalog {
     /// ends when such a spindle works again or is given up, or when its pieces have been rebuilt elsewhere
     /// and are deleted.
     pub fn journal_is_blocked(&self) -> bool {
-        let stranded = u64::from(self.backlog.stranded_slots(&self.space));
-        let is_blocked =
-            |it: &Segments| stranded * 100 > u64::from(it.nominal_slots()) * MAX_STRANDED_PERCENT;
+        let blocked = u64::from(self.backlog.blocked_slots(&self.space));
+        let is_blocked = |it: &Segments| blocked * 100 > u64::from(it.nominal_slots()) * MAX_BLOCKED_PERCENT;
         self.segments.as_ref().is_some_and(is_blocked)
     }
 
     pub fn journal_room(&self) -> JournalRoom {
         let is_crowded =
-            |segments: &Segments| segments.fill() > CROWDED_FILL && segments.is_short_of_segments();
+            |segments: &Segments| segments.fill() > CONGESTED_FILL && segments.is_short_of_segments();
         if self.segments.as_ref().is_some_and(is_crowded) { JournalRoom::Crowded } else { JournalRoom::Ample }
     }
 
@@ -81,7 +80,7 @@ impl Catalog {
             self.segments_mut().retain(id, first + nth, address.after(nth));
         }
         self.backlog.write_buffer.push(id, first, slot::slice(slots, 0, count));
-        self.backlog.review(id, may_grow);
+        self.backlog.update_readiness(id, may_grow);
     }
 
     /// Notes that compaction has made a durable copy of a slot, unless the slot has left the journal meanwhile.
@@ -124,7 +123,7 @@ impl Catalog {
         let (spindle, destaged, may_grow) = (piece.spindle, piece.destaged, piece.may_grow());
         let first_kept = destaged - u32::from(piece.rewriting);
         self.release_after_commit(spindle, |backlog| backlog.pop_destaged(id, first_kept, now));
-        self.backlog.review(id, may_grow);
+        self.backlog.update_readiness(id, may_grow);
         self.record(id);
         destaged - slots.start
     }
@@ -175,11 +174,11 @@ impl Catalog {
     }
 
     /// Gives up the journal, with any slots that are only there, and starts an empty one if there is a device for it.
-    pub fn replace_journal(&mut self, segments: Option<Segments>, vacated: &mut Vacated) {
+    pub fn replace_journal(&mut self, segments: Option<Segments>, deferred_frees: &mut DeferredFrees) {
         let short =
             self.pieces_after(None).filter(|(_, piece)| piece.has_record() && piece.destaged < piece.length);
         for id in short.map(|(id, _)| id).collect::<Vec<_>>() {
-            self.lose_tail(id, self.pieces[&id].destaged, vacated);
+            self.lose_tail(id, self.pieces[&id].destaged, deferred_frees);
         }
         self.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
         self.segments = segments;
@@ -195,14 +194,14 @@ impl Catalog {
     }
 
     /// Shortens a piece whose last slots are gone for good.
-    pub(super) fn lose_tail(&mut self, id: PieceId, length: u32, vacated: &mut Vacated) {
+    pub(super) fn lose_tail(&mut self, id: PieceId, length: u32, deferred_frees: &mut DeferredFrees) {
         self.mark_damaged(id, length);
         self.fence(id);
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here loses its tail");
         if piece.state != State::Sealed {
             (piece.length, piece.accepted) = (length, length);
-        } else if !self.is_frozen(&self.pieces[&id]) {
-            self.cut(id, length, vacated);
+        } else if !self.is_on_unloaded_spindle(&self.pieces[&id]) {
+            self.seal_at(id, length, deferred_frees);
         }
     }
 

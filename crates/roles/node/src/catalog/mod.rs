@@ -52,7 +52,7 @@ pub struct Catalog {
     /// This is None while the node has no journal, or the journal's device is missing.
     pub segments: Option<Segments>,
     /// This is set while the slots in the journal cannot be read, or are not known to be durable.
-    pub journal_is_in_doubt: bool,
+    pub journal_is_unreliable: bool,
     pub unsaved: Unsaved,
 }
 
@@ -60,7 +60,7 @@ pub struct Catalog {
 /// flight may still point at them.
 #[derive(Default)]
 #[must_use]
-pub struct Vacated(Vec<(DeviceId, Span)>);
+pub struct DeferredFrees(Vec<(DeviceId, Span)>);
 
 impl Catalog {
     pub fn piece(&self, id: PieceId) -> Option<&Piece> {
@@ -92,7 +92,7 @@ impl Catalog {
     pub fn available_slots(&self, piece: &Piece) -> u32 {
         match self.space.access(piece.spindle) {
             Access::Unloaded | Access::Unreadable => 0,
-            _ if self.journal_is_in_doubt => piece.destaged,
+            _ if self.journal_is_unreliable => piece.destaged,
             _ => piece.length,
         }
     }
@@ -177,44 +177,49 @@ impl Catalog {
     }
 
     /// Gives a record to a piece whose `slots` are all durable on its spindle.
-    pub fn finish_put(&mut self, id: PieceId, slots: u32, vacated: &mut Vacated) -> Result<(), NodeError> {
+    pub fn finish_put(
+        &mut self,
+        id: PieceId,
+        slots: u32,
+        deferred_frees: &mut DeferredFrees,
+    ) -> Result<(), NodeError> {
         let piece = self.pieces.get_mut(&id).filter(|piece| piece.state == State::Finishing);
         let piece = piece.ok_or(NodeError::Closed)?;
         (piece.destaged, piece.length) = (slots, slots);
-        self.cut(id, slots, vacated);
+        self.seal_at(id, slots, deferred_frees);
         Ok(())
     }
 
     /// Seals a piece at `slots`, or at its own length if that is less. Returns whether it has all of those
     /// slots intact.
-    pub fn seal(&mut self, id: PieceId, slots: u32, vacated: &mut Vacated) -> bool {
+    pub fn seal(&mut self, id: PieceId, slots: u32, deferred_frees: &mut DeferredFrees) -> bool {
         self.fence(id);
         let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
         // The missing slots may come back with their device, so the piece is not shortened.
-        if self.is_frozen(piece) || piece.length < slots && self.journal_is_in_doubt {
+        if self.is_on_unloaded_spindle(piece) || piece.length < slots && self.journal_is_unreliable {
             return false;
         }
         if piece.state != State::Sealed || slots < piece.length {
-            self.cut(id, slots.min(piece.length), vacated);
+            self.seal_at(id, slots.min(piece.length), deferred_frees);
         }
         self.available_slots(&self.pieces[&id]) == slots && !self.damaged.contains(&id)
     }
 
-    pub fn delete(&mut self, id: PieceId, vacated: &mut Vacated) {
+    pub fn delete(&mut self, id: PieceId, deferred_frees: &mut DeferredFrees) {
         self.deleted.add(id);
         self.lost.remove(&id);
         self.damaged.remove(&id);
         let Some(piece) = self.pieces.remove(&id) else { return };
         self.release_after_commit(piece.spindle, |backlog| backlog.truncate(id, 0));
         self.space.forget_spans(piece.spindle, piece.spans.len().max(1));
-        vacated.0.extend(piece.spans.iter().map(|&span| (piece.spindle, span)));
+        deferred_frees.0.extend(piece.spans.iter().map(|&span| (piece.spindle, span)));
         if piece.has_record() {
             self.unsaved.note(id, piece.spindle);
         }
     }
 
-    pub fn release(&mut self, vacated: Vacated) {
-        vacated.0.into_iter().for_each(|(spindle, span)| self.space.release(spindle, span));
+    pub fn release(&mut self, deferred_frees: DeferredFrees) {
+        deferred_frees.0.into_iter().for_each(|(spindle, span)| self.space.release(spindle, span));
     }
 
     /// Forgets a spindle and its pieces, and returns those pieces.
@@ -237,7 +242,7 @@ impl Catalog {
     /// failed its checksum only because its space has been reused.
     pub fn mark_damaged(&mut self, id: PieceId, index: u32) -> bool {
         let has_slot = self.pieces.get(&id).is_some_and(|piece| index < piece.length);
-        if has_slot && !self.is_frozen(&self.pieces[&id]) && self.damaged.insert(id) {
+        if has_slot && !self.is_on_unloaded_spindle(&self.pieces[&id]) && self.damaged.insert(id) {
             tracing::warn!(piece = %id, index, "a slot is damaged");
             self.record(id);
         }
@@ -289,22 +294,22 @@ impl Catalog {
         Ok(piece)
     }
 
-    fn is_frozen(&self, piece: &Piece) -> bool {
+    fn is_on_unloaded_spindle(&self, piece: &Piece) -> bool {
         self.space.access(piece.spindle) == Access::Unloaded
     }
 
     /// Seals a piece at a length that it has.
-    fn cut(&mut self, id: PieceId, length: u32, vacated: &mut Vacated) {
+    fn seal_at(&mut self, id: PieceId, length: u32, deferred_frees: &mut DeferredFrees) {
         let piece = self.pieces.get_mut(&id).expect("only a piece that is here is cut");
         assert!(length <= piece.length, "a piece is not cut beyond its end");
         piece.state = State::Sealed;
         piece.rewriting &= piece.destaged <= length;
         (piece.destaged, piece.length, piece.accepted) = (piece.destaged.min(length), length, length);
         let (spindle, spans_before) = (piece.spindle, piece.spans.len().max(1));
-        vacated.0.extend(piece.shrink(length).into_iter().map(|span| (spindle, span)));
+        deferred_frees.0.extend(piece.shrink(length).into_iter().map(|span| (spindle, span)));
         self.space.forget_spans(spindle, spans_before - piece.spans.len().max(1));
         self.release_after_commit(spindle, |backlog| backlog.truncate(id, length));
-        self.backlog.review(id, false);
+        self.backlog.update_readiness(id, false);
         self.record(id);
     }
 

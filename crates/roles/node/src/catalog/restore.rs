@@ -16,7 +16,7 @@ use weir_host::Instant;
 use super::backlog::Backlog;
 use super::piece::{pages_for, shares_page};
 use super::space::{Access, MAX_SPANS};
-use super::{Catalog, JournalSlot, Piece, Segments, State, Vacated};
+use super::{Catalog, DeferredFrees, JournalSlot, Piece, Segments, State};
 use crate::format::{Address, Change, DeviceId, LoggedChange, PlacedRun, Record, SpindleGeometry, Table};
 
 pub struct SpindleState {
@@ -119,16 +119,16 @@ impl Restore {
     /// its length, so it is damaged instead, and keeps the slots beyond. While the journal's device
     /// `is_missing`, no slot is given up.
     pub fn finish(self, segments: Option<Segments>, is_missing: bool, now: Instant) -> Catalog {
-        let (mut catalog, mut vacated) = (self.catalog, Vacated::default());
+        let (mut catalog, mut deferred_frees) = (self.catalog, DeferredFrees::default());
         catalog.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
         catalog.segments = segments;
         if !is_missing {
             for (id, (first, addresses)) in self.tails {
-                catalog.restore_tail(id, first, addresses, &mut vacated, now);
+                catalog.restore_tail(id, first, addresses, &mut deferred_frees, now);
             }
         }
         // Nothing is written to these pages before the first commit, which saves the shorter records.
-        catalog.release(vacated);
+        catalog.release(deferred_frees);
         catalog.log_all_needed_records();
         catalog
     }
@@ -226,7 +226,7 @@ impl Catalog {
         id: PieceId,
         first: u32,
         found: Vec<Address>,
-        vacated: &mut Vacated,
+        deferred_frees: &mut DeferredFrees,
         now: Instant,
     ) {
         let piece = self.pieces.get_mut(&id).expect("a tail belongs to a piece");
@@ -245,7 +245,7 @@ impl Catalog {
         piece.length = piece.length.max(end);
         piece.accepted = piece.length;
         if end < piece.length {
-            self.lose_tail(id, end, vacated);
+            self.lose_tail(id, end, deferred_frees);
         }
         if let Some(index) = first_gap {
             self.mark_damaged(id, index);

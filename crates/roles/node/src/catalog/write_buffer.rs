@@ -18,7 +18,7 @@ struct BufferedRun {
     first: u32,
     slots: Bytes,
     /// How many slots the buffer had taken before this run, which tells its age.
-    age_mark: u64,
+    slots_before: u64,
 }
 
 #[derive(Default)]
@@ -40,7 +40,7 @@ impl WriteBuffer {
     pub fn push(&mut self, piece: PieceId, first: u32, slots: Bytes) {
         let (count, runs) = (slot::count(&slots), self.pieces.entry(piece).or_default());
         assert!(runs.back().is_none_or(|last| last.indices().end <= first), "runs are buffered in order");
-        runs.push_back(BufferedRun { first, slots, age_mark: self.taken_slots });
+        runs.push_back(BufferedRun { first, slots, slots_before: self.taken_slots });
         self.slots += count;
         self.taken_slots += u64::from(count);
         if self.slots > MAX_SLOTS {
@@ -82,7 +82,7 @@ impl WriteBuffer {
     fn evict(&mut self) {
         let oldest_kept = self.taken_slots - u64::from(MAX_SLOTS / 8 * 7);
         self.pieces.retain(|_, runs| {
-            while let Some(run) = runs.pop_front_if(|run| run.age_mark < oldest_kept) {
+            while let Some(run) = runs.pop_front_if(|run| run.slots_before < oldest_kept) {
                 self.slots -= slot::count(&run.slots);
             }
             !runs.is_empty()

@@ -9,7 +9,7 @@ mod record;
 mod salt;
 #[cfg(test)]
 mod samples;
-mod spare;
+mod spare_page;
 mod table;
 #[cfg(test)]
 mod tests;
@@ -20,5 +20,5 @@ pub use journal::{Address, JournalHeader, LoggedChange, PlacedRun, Run, SegmentC
 pub use label::{DeviceId, LABEL_BYTES, Label, LabelError};
 pub use record::{Change, Member, Membership, Record, SavedMetadataVersions, Span, Spans};
 pub use salt::{Salt, SaltedSlots};
-pub use spare::SavedPage;
+pub use spare_page::SavedPage;
 pub use table::{Table, TableArea, TableBatch};

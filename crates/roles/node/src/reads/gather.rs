@@ -22,7 +22,7 @@ const SPARSE_READS: usize = 16;
 const MAX_QUICK_GAP_SLOTS: u32 = 2;
 
 /// One read from the store, and the plans that it serves, each with its position in the call.
-struct Pass<'a> {
+struct MergedRead<'a> {
     piece: PieceId,
     slots: Range<u32>,
     plans: Vec<(usize, &'a Plan)>,
@@ -51,7 +51,7 @@ impl Reader<'_> {
             _ if reads.len() <= SPARSE_READS => MAX_SPARSE_GAP_SLOTS,
             _ => MAX_GAP_SLOTS,
         };
-        let from_store = passes_for(misses, max_gap).into_iter().map(|pass| self.carry_out(pass));
+        let from_store = merge_reads(misses, max_gap).into_iter().map(|merged| self.read_merged(merged));
         let (mut answers, from_store) = join(join_all(from_cache), join_all(from_store)).await;
         answers.extend(from_store.into_iter().flatten());
         answers.sort_unstable_by_key(|&(nth, _)| nth);
@@ -62,9 +62,9 @@ impl Reader<'_> {
         ))
     }
 
-    async fn carry_out(
+    async fn read_merged(
         &self,
-        Pass { piece, slots, plans }: Pass<'_>,
+        MergedRead { piece, slots, plans }: MergedRead<'_>,
     ) -> Vec<(usize, Result<Bytes, NodeError>)> {
         let priority = priority_of(&plans[0].1.read);
         let all = self.store.read(piece, slots.clone(), priority).await;
@@ -82,24 +82,24 @@ impl Reader<'_> {
     }
 }
 
-fn passes_for(mut plans: Vec<(usize, &Plan)>, max_gap: impl Fn(PieceId) -> u32) -> Vec<Pass<'_>> {
+fn merge_reads(mut plans: Vec<(usize, &Plan)>, max_gap: impl Fn(PieceId) -> u32) -> Vec<MergedRead<'_>> {
     plans.sort_unstable_by_key(|(_, plan)| (plan.read.piece, plan.fetched.start));
-    let mut passes = Vec::<Pass>::new();
+    let mut merged_reads = Vec::<MergedRead>::new();
     for (nth, plan) in plans {
         let (piece, slots) = (plan.read.piece, plan.fetched.clone());
-        match passes.last_mut() {
+        match merged_reads.last_mut() {
             // Slots in the journal cost no seek, so nothing is gained by reading the gap before them.
-            Some(pass)
-                if pass.piece == piece
+            Some(merged)
+                if merged.piece == piece
                     && plan.is_miss
-                    && slots.start <= pass.slots.end + max_gap(piece)
-                    && slots.end - pass.slots.start <= MAX_CALL_SLOTS =>
+                    && slots.start <= merged.slots.end + max_gap(piece)
+                    && slots.end - merged.slots.start <= MAX_CALL_SLOTS =>
             {
-                pass.slots.end = pass.slots.end.max(slots.end);
-                pass.plans.push((nth, plan));
+                merged.slots.end = merged.slots.end.max(slots.end);
+                merged.plans.push((nth, plan));
             }
-            _ => passes.push(Pass { piece, slots, plans: vec![(nth, plan)] }),
+            _ => merged_reads.push(MergedRead { piece, slots, plans: vec![(nth, plan)] }),
         }
     }
-    passes
+    merged_reads
 }

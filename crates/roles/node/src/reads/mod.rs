@@ -21,7 +21,7 @@ use crate::store::Store;
 
 /// How long a client waits for slots that another read is promoting. That is longer than a client's read usually
 /// takes, but the other may be in a long queue, or be a warming read, which waits behind all clients.
-const FILL_AWAITED: Duration = Duration::from_millis(25);
+const FILL_TIMEOUT: Duration = Duration::from_millis(25);
 /// This many slots are a whole number of 512-byte sectors, so a read that starts at a multiple of it continues the
 /// one before without a seek.
 const SLOTS_PER_WHOLE_SECTORS: u32 = 32;
@@ -147,7 +147,7 @@ impl Reader<'_> {
             read.class == Class::Client && is_filling(&runs) && are_all_here() && !is_in_journal();
         if has_waited {
             let _ =
-                Box::pin(self.host.timeout(FILL_AWAITED, shard.filled.until(|| !is_filling(&find())))).await;
+                Box::pin(self.host.timeout(FILL_TIMEOUT, shard.filled.until(|| !is_filling(&find())))).await;
         }
         let runs = if has_waited { find() } else { runs };
         Found { shard: Some(shard), runs, has_waited }
@@ -181,7 +181,7 @@ impl Reader<'_> {
         let (Some(promotion), Some(shard)) = (promotion, &plan.shard) else { return };
         let journaled = stored.start.max(destaged)..stored.end;
         self.cache.note_journaled(read.piece, journaled.start, journaled.map(|_| promotion.heat));
-        if !needs_spindle || !self.cache.benefit.borrow_mut().take_turn_to_promote(self.host.now()) {
+        if !needs_spindle || !self.cache.benefit.borrow_mut().allow_promotion(self.host.now()) {
             return;
         }
         let wanted = Wanted::new(&slots_of(read), &promotion, &(0..destaged));

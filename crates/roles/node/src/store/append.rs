@@ -19,18 +19,18 @@ use crate::catalog::{Catalog, State};
 /// memory too.
 const MIN_UNCOPIED_BYTES: usize = 16 * SLOT_BYTES;
 
-pub enum Appender {
+pub enum AppendResponder {
     Append(Responder<Append>),
     Mend(Responder<Mend>),
     Probe(Responder<Probe>),
 }
 
-impl Appender {
+impl AppendResponder {
     pub(super) fn reply(self, outcome: Result<Appended, NodeError>) {
         match self {
-            Appender::Append(responder) => responder.reply(outcome),
-            Appender::Mend(responder) => responder.reply(outcome.map(drop)),
-            Appender::Probe(responder) => responder.reply(outcome.map(drop)),
+            AppendResponder::Append(responder) => responder.reply(outcome),
+            AppendResponder::Mend(responder) => responder.reply(outcome.map(drop)),
+            AppendResponder::Probe(responder) => responder.reply(outcome.map(drop)),
         }
     }
 }
@@ -46,7 +46,7 @@ pub(super) struct Staged {
 /// A call that has been accepted.
 pub(super) struct StagedCall {
     pub staged: Staged,
-    pub appender: Appender,
+    pub responder: AppendResponder,
     pub arrived: Instant,
 }
 
@@ -64,8 +64,8 @@ impl Waiting for StagedCall {
 }
 
 impl Store {
-    pub fn append(&self, append: &Append, slots: BytesMut, appender: Appender) {
-        self.stage(Some(append.piece), append.flow, appender, || {
+    pub fn append(&self, append: &Append, slots: BytesMut, responder: AppendResponder) {
+        self.stage(Some(append.piece), append.flow, responder, || {
             let count = receive(append.at, &slots)?;
             if append.incarnation != self.incarnation {
                 return Err(NodeError::Closed);
@@ -80,8 +80,8 @@ impl Store {
 
     /// Handles a catch-up write. The slots that it skips may not be durable yet, so it waits for a commit
     /// even if it has nothing to add.
-    pub fn mend(&self, mend: Mend, mut slots: BytesMut, appender: Appender) {
-        self.stage(Some(mend.piece), Flow::default(), appender, || {
+    pub fn mend(&self, mend: Mend, mut slots: BytesMut, responder: AppendResponder) {
+        self.stage(Some(mend.piece), Flow::default(), responder, || {
             let count = receive(mend.at, &slots)?;
             let skipped = self.catalog.borrow_mut().accept_mend(&mend, count)?;
             slots.advance(bytes_of(skipped) as usize);
@@ -89,8 +89,8 @@ impl Store {
         });
     }
 
-    pub fn probe(&self, appender: Appender) {
-        self.stage(None, Flow::default(), appender, || {
+    pub fn probe(&self, responder: AppendResponder) {
+        self.stage(None, Flow::default(), responder, || {
             Ok(Staged { piece: None, indices: 0..0, slots: Bytes::new() })
         });
     }
@@ -142,13 +142,13 @@ impl Store {
         &self,
         piece: Option<PieceId>,
         flow: Flow,
-        appender: Appender,
+        responder: AppendResponder,
         accept: impl FnOnce() -> Result<Staged, NodeError>,
     ) {
         let accepted = self.check_recovered().and_then(|()| {
             if !self.takes_appends()
                 || !self.journal_is_writable()
-                || self.catalog.borrow().journal_is_in_doubt
+                || self.catalog.borrow().journal_is_unreliable
             {
                 Err(NodeError::DiskFailed)
             } else if !self.commits.admits(piece) {
@@ -158,10 +158,12 @@ impl Store {
             }
         });
         match accepted {
-            Ok(staged) => self.commits.stage(flow, StagedCall { staged, appender, arrived: self.host.now() }),
+            Ok(staged) => {
+                self.commits.stage(flow, StagedCall { staged, responder, arrived: self.host.now() })
+            }
             // A piece is closed when its spindle fails, and the failure is the better answer.
-            Err(NodeError::Closed) if self.trouble().is_some() => appender.reply(Err(NodeError::DiskFailed)),
-            Err(refusal) => appender.reply(Err(refusal)),
+            Err(NodeError::Closed) if self.trouble().is_some() => responder.reply(Err(NodeError::DiskFailed)),
+            Err(refusal) => responder.reply(Err(refusal)),
         }
     }
 }

@@ -44,7 +44,7 @@ pub trait Waiting {
 
 /// The limits on what the next batch may take.
 #[derive(Clone, Copy)]
-pub struct Room {
+pub struct BatchLimits {
     pub batch_slots: u32,
     /// `free_slots` is what the journal has free, and `limit_slots` is its nominal size.
     pub free_slots: u32,
@@ -112,7 +112,7 @@ impl<T: Waiting> AppendQueue<T> {
     }
 
     /// Whether a batch would take anything.
-    pub fn can_go_on(&self, room: Room, now: Instant) -> bool {
+    pub fn can_go_on(&self, room: BatchLimits, now: Instant) -> bool {
         self.pieces
             .values()
             .any(|queue| room.free_slots > reserve_from(self.given_to(queue.flow) + queue.demand(now), room))
@@ -124,7 +124,7 @@ impl<T: Waiting> AppendQueue<T> {
     /// returns false if the batch cannot have the call at all.
     pub fn fill_batch(
         &mut self,
-        mut room: Room,
+        mut room: BatchLimits,
         now: Instant,
         mut add: impl FnMut(&mut T, u32) -> bool,
     ) -> Vec<T> {
@@ -227,7 +227,7 @@ impl<T: Waiting> PieceQueue<T> {
 }
 
 /// How much of the journal a flow must leave free, given the `slots` that it has lately had and now wants.
-fn reserve_from(slots: u32, room: Room) -> u32 {
+fn reserve_from(slots: u32, room: BatchLimits) -> u32 {
     let most = u64::from(room.limit_slots) * u64::from(RESERVED_PERCENT) / 100;
     // A heavy flow that is new to the node counts as light at first. In a small journal, that must end before
     // it has taken half of the reserve.
@@ -239,7 +239,7 @@ fn reserve_from(slots: u32, room: Room) -> u32 {
 mod tests {
     use super::*;
 
-    const AMPLE: Room = Room { batch_slots: 1024, free_slots: 10_000, limit_slots: 10_000 };
+    const AMPLE: BatchLimits = BatchLimits { batch_slots: 1024, free_slots: 10_000, limit_slots: 10_000 };
 
     /// Its flow, and the slots that are left of it.
     struct Call(u32, u32);
@@ -260,7 +260,7 @@ mod tests {
     }
 
     /// Returns the slots that each of three flows gets.
-    fn batch(queue: &mut AppendQueue<Call>, room: Room) -> [u32; 3] {
+    fn batch(queue: &mut AppendQueue<Call>, room: BatchLimits) -> [u32; 3] {
         let mut taken = [0; 3];
         queue.fill_batch(room, Instant(0), |Call(flow, left), most| {
             taken[*flow as usize] += most.min(*left);
@@ -303,7 +303,7 @@ mod tests {
         }
         assert!(queue.admits(Some(PieceId(2))));
         batch(&mut queue, AMPLE);
-        let tight = Room { free_slots: 1000, ..AMPLE };
+        let tight = BatchLimits { free_slots: 1000, ..AMPLE };
         assert!(!queue.can_go_on(tight, Instant(0)));
         push(&mut queue, 2, 1);
         assert!(queue.can_go_on(tight, Instant(0)));
@@ -312,7 +312,7 @@ mod tests {
 
     #[test]
     fn a_flood_that_has_had_nothing_lately_leaves_the_reserve_too_but_not_for_ever() {
-        let (mut queue, tight) = (AppendQueue::default(), Room { free_slots: 500, ..AMPLE });
+        let (mut queue, tight) = (AppendQueue::default(), BatchLimits { free_slots: 500, ..AMPLE });
         (0..8).for_each(|_| push(&mut queue, 0, 256));
         let after = |seconds| Instant(0) + Duration::from_secs(seconds);
         assert_eq!([1, 3].map(|seconds| queue.can_go_on(tight, after(seconds))), [false, true]);

@@ -57,7 +57,7 @@ impl Store {
 
     /// Returns the spindle whose table always gets the metadata versions. They change all the time, so other
     /// tables get them only when they are written anyway.
-    pub(super) fn label_device(&self) -> Option<DeviceId> {
+    pub(super) fn metadata_versions_device(&self) -> Option<DeviceId> {
         self.disks
             .borrow()
             .iter()
@@ -67,7 +67,7 @@ impl Store {
 
     async fn checkpoint(&self, disk: &Disk, class: Class) -> io::Result<()> {
         let permit = disk.permit()?;
-        let keeps_metadata_versions = self.label_device() == Some(disk.id);
+        let keeps_metadata_versions = self.metadata_versions_device() == Some(disk.id);
         let is_current = {
             let cursor = disk.table.lock().await;
             cursor.end_bytes.is_some()

@@ -16,13 +16,13 @@ use crate::catalog::{JournalSlot, RESERVE_FROM_APPENDS};
 const STEP_SLOTS: u32 = 128;
 /// The larger step that is used once appends are about to run out of segments, when it matters more that
 /// compaction keeps up.
-const HURRIED_STEP_SLOTS: u32 = 384;
+const URGENT_STEP_SLOTS: u32 = 384;
 /// Reading this much that is not needed costs flash about as much as another request.
 const MAX_GAP_BYTES: u64 = 12 << 10;
 /// The pause after a step that found nothing to move, as when a segment holds only slots that the commit then
 /// releases. It is short because appends may be waiting for the next segment to be compacted.
 const PAUSE_WITHOUT_WORK: Duration = Duration::from_micros(100);
-const PAUSE_AFTER_SETBACK: Duration = Duration::from_millis(20);
+const PAUSE_AFTER_FAILURE: Duration = Duration::from_millis(20);
 
 impl Store {
     pub(super) async fn compact_for_ever(self: Rc<Self>) {
@@ -37,7 +37,7 @@ impl Store {
             self.prune_unconfirmed();
             if slots.iter().all(|slot| self.is_live(slot)) {
                 self.host
-                    .sleep(if slots.is_empty() { PAUSE_WITHOUT_WORK } else { PAUSE_AFTER_SETBACK })
+                    .sleep(if slots.is_empty() { PAUSE_WITHOUT_WORK } else { PAUSE_AFTER_FAILURE })
                     .await;
             }
         }
@@ -50,7 +50,7 @@ impl Store {
         let is_done = had_any && slots.is_empty();
         self.unconfirmed_slots.replace(slots);
         if is_done {
-            self.review_disks();
+            self.apply_disk_conditions();
         }
     }
 
@@ -58,8 +58,8 @@ impl Store {
     fn next_to_move(&self) -> Option<Vec<JournalSlot>> {
         let (mut catalog, unconfirmed) = (self.catalog.borrow_mut(), self.unconfirmed_slots.borrow());
         let segments = catalog.segments.as_ref()?;
-        let is_hurried = segments.room_for_appends() <= segments.segment_slots();
-        let step_slots = if is_hurried { HURRIED_STEP_SLOTS } else { STEP_SLOTS };
+        let is_urgent = segments.room_for_appends() <= segments.segment_slots();
+        let step_slots = if is_urgent { URGENT_STEP_SLOTS } else { STEP_SLOTS };
         let mut slots: Vec<_> = if !unconfirmed.is_empty() && segments.free().len() >= RESERVE_FROM_APPENDS {
             unconfirmed.iter().take(segments.segment_slots() as usize / 2).copied().collect()
         } else if segments.is_short_of_segments() {

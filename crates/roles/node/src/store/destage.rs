@@ -24,8 +24,8 @@ use super::commit::RewriteCopy;
 use super::disk::{Disk, WritePermit};
 use super::pages::{LastPage, PageWrite};
 use super::read::Fetched;
-use super::writing::Writing;
-use super::{Store, spare};
+use super::writes_in_flight::WriteInFlight;
+use super::{Store, spare_page};
 use crate::catalog::{MAX_STEP_SLOTS, Piece, shares_page};
 use crate::format::SaltedSlots;
 
@@ -45,7 +45,7 @@ const MAX_KEPT_SLOTS: usize = 1024;
 struct Step {
     piece: PieceId,
     slots: Range<u32>,
-    _writing: Writing,
+    _writing: WriteInFlight,
 }
 
 /// The slots of a step.
@@ -127,7 +127,7 @@ impl Store {
 
     async fn write_step(&self, disk: &Disk, permit: WritePermit, step: &Step) -> Result<Gathered, NodeError> {
         let (slot_before, gathered) =
-            join(self.secure_slot_before(step), self.gather(step.piece, step.slots.clone())).await;
+            join(self.protect_slot_before(step), self.gather(step.piece, step.slots.clone())).await;
         let ((slot_before, needs_spare_page), gathered) = (slot_before?, gathered?);
         let write = {
             let catalog = self.catalog.borrow();
@@ -140,7 +140,7 @@ impl Store {
         let saved = needs_spare_page.then(|| write.first_page());
         let writing = write.perform((disk, permit), Class::Destage);
         let written = match saved {
-            Some(saved) => spare::rewrite_page((disk, permit), saved, writing).await,
+            Some(saved) => spare_page::rewrite_page((disk, permit), saved, writing).await,
             None => writing.await,
         };
         written.map(|()| gathered).map_err(|_| NodeError::DiskFailed)
@@ -169,7 +169,7 @@ impl Store {
     fn sources_of(&self, piece: PieceId, indices: Range<u32>) -> (Vec<(u32, Bytes)>, Vec<Range<u32>>) {
         let catalog = self.catalog.borrow();
         let buffered = catalog.backlog.write_buffer.find(piece, indices.clone());
-        let buffered: Vec<_> = buffered.filter(|_| !catalog.journal_is_in_doubt).collect();
+        let buffered: Vec<_> = buffered.filter(|_| !catalog.journal_is_unreliable).collect();
         let (mut to_read, mut next) = (Vec::new(), indices.start);
         let bounds = buffered.iter().map(|(first, run)| (*first, first + slot::count(run)));
         for (first, end) in bounds.chain([(indices.end, indices.end)]) {
@@ -183,7 +183,7 @@ impl Store {
 
     /// Returns the salted slot that shares a page with the step's first, once the journal has a copy of it. Also returns
     /// whether the journal cannot take one, so that the spare page is needed.
-    async fn secure_slot_before(&self, step: &Step) -> Result<(Bytes, bool), NodeError> {
+    async fn protect_slot_before(&self, step: &Step) -> Result<(Bytes, bool), NodeError> {
         if !shares_page(step.slots.start) {
             return Ok((Bytes::new(), false));
         }
@@ -229,7 +229,7 @@ impl Store {
                 // After a failure, the piece is tried again when room is short or its slots are old.
                 catalog.backlog.unschedule(id);
                 if error != NodeError::DiskFailed {
-                    catalog.backlog.review(id, false);
+                    catalog.backlog.update_readiness(id, false);
                     self.commits.ask();
                 }
                 return;

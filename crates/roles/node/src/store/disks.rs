@@ -13,7 +13,7 @@ use weir_wire::node::Class;
 use super::disk::{Condition, Disk};
 use super::recover::{DiskError, Identity, check_fit, format, identify};
 use super::{Phase, Store};
-use crate::catalog::{Access, Segments, Vacated};
+use crate::catalog::{Access, DeferredFrees, Segments};
 use crate::format::{DeviceId, Member, PAGE};
 
 /// How often a journal that is being drained is looked at.
@@ -105,7 +105,7 @@ impl Store {
         self.disks
             .borrow()
             .iter()
-            .fold(self.formerly_written_bytes.get(), |sums, disk| add_written(sums, disk))
+            .fold(self.removed_disks_written_bytes.get(), |sums, disk| add_written(sums, disk))
     }
 
     pub fn cache_regions(&self) -> Vec<CacheRegion> {
@@ -157,13 +157,13 @@ impl Store {
         match identify(&device).await {
             Identity::Labelled(label) if label.node == self.disk && !format_foreign => {
                 check_fit(&device, &label)?;
-                return self.take_back(device, label.device);
+                return self.reattach_disk(device, label.device);
             }
             identity => identity.check_formattable(&device, format_foreign)?,
         }
         let disk = Rc::new(format(&self.host, self.disk, device).await?);
         if let Some(former) = check_path()? {
-            self.give_up(&former).await;
+            self.abandon_disk(&former).await;
         }
         if let Some(geometry) = disk.spindle_geometry() {
             self.catalog.borrow_mut().space.add_spindle(disk.id, geometry);
@@ -213,7 +213,7 @@ impl Store {
         if disk.permit().is_ok() && (!disk.is_draining.get() || self.used_bytes(&disk) > 0) {
             return Err(DiskError::InService { path: path.into() });
         }
-        self.give_up(&disk).await;
+        self.abandon_disk(&disk).await;
         self.save_membership().await
     }
 
@@ -230,7 +230,7 @@ impl Store {
         self.disk_with(self.membership.borrow().journal?)
     }
 
-    /// Whether the journal was out of reach at the start, so that the catalog does not know what it holds.
+    /// Whether the journal was unreachable at the start, so that the catalog does not know what it holds.
     pub(super) fn lacks_journal(&self) -> bool {
         self.journal().is_some_and(|journal| !journal.is_loaded())
     }
@@ -245,13 +245,13 @@ impl Store {
     }
 
     /// Brings the catalog up to date with the disks' conditions.
-    pub(super) fn review_disks(&self) {
+    pub(super) fn apply_disk_conditions(&self) {
         let journal = self.journal();
-        let is_in_doubt = journal.as_ref().is_some_and(|journal| !journal.is_readable())
+        let is_unreliable = journal.as_ref().is_some_and(|journal| !journal.is_readable())
             || !self.unconfirmed_slots.borrow().is_empty();
         let mut catalog = self.catalog.borrow_mut();
         let mut inventory_changed =
-            std::mem::replace(&mut catalog.journal_is_in_doubt, is_in_doubt) != is_in_doubt;
+            std::mem::replace(&mut catalog.journal_is_unreliable, is_unreliable) != is_unreliable;
         for disk in self.disks.borrow().iter().filter(|disk| self.is_member(disk) && disk.tier == Tier::Slow)
         {
             let access = match (disk.is_working(), disk.is_readable()) {
@@ -307,7 +307,7 @@ impl Store {
     pub(super) async fn move_journal(&self) {
         let _no_commit = self.commits.lock.lock().await;
         self.refuse_staged();
-        let (spare, mut vacated) = (self.spare_flash(), Vacated::default());
+        let (spare, mut deferred_frees) = (self.spare_flash(), DeferredFrees::default());
         let is_loss = self.catalog.borrow().backlog.slots() > 0 || self.lacks_journal();
         if is_loss {
             tracing::warn!("the journal is given up, with the slots that had not been destaged");
@@ -315,18 +315,18 @@ impl Store {
         }
         let segments =
             spare.as_ref().and_then(|disk| disk.flash_geometry()).map(|it| Segments::new(it, |_| false));
-        self.catalog.borrow_mut().replace_journal(segments, &mut vacated);
+        self.catalog.borrow_mut().replace_journal(segments, &mut deferred_frees);
         self.membership.borrow_mut().journal = spare.map(|disk| disk.id);
         self.unconfirmed_slots.take();
         self.commits.forget_journal();
         self.change_members(|_| {});
         // The old journal may be the only place that has some records.
         self.commit_to_tables().await;
-        self.catalog.borrow_mut().release(vacated);
+        self.catalog.borrow_mut().release(deferred_frees);
         self.commits.ask();
     }
 
-    async fn give_up(&self, disk: &Rc<Disk>) {
+    async fn abandon_disk(&self, disk: &Rc<Disk>) {
         let was_unknown = !disk.is_loaded() && self.is_member(disk);
         disk.tasks.take();
         if disk.is_loaded() {
@@ -342,14 +342,14 @@ impl Store {
             }
             pieces.into_iter().for_each(|piece| self.forget_piece(piece));
         }
-        self.formerly_written_bytes.update(|sums| add_written(sums, disk));
+        self.removed_disks_written_bytes.update(|sums| add_written(sums, disk));
         self.disks.borrow_mut().retain(|other| other.id != disk.id);
         self.change_members(|members| members.retain(|member| member.device != disk.id));
     }
 
     /// Reattaches a member that was missing at the start. This stops the store, because only recovery can
     /// merge what the disk holds with the rest.
-    fn take_back(&self, device: Device, id: DeviceId) -> Result<(), DiskError> {
+    fn reattach_disk(&self, device: Device, id: DeviceId) -> Result<(), DiskError> {
         let path = device.config().path.clone();
         let absent = self.disk_with(id).filter(|disk| disk.permit().is_err());
         let absent = absent.ok_or(DiskError::FormerMember { path })?;
@@ -376,7 +376,7 @@ impl Store {
         membership.revision += 1;
         drop(membership);
         self.commits.membership_is_unlogged.set(true);
-        self.review_disks();
+        self.apply_disk_conditions();
     }
 
     /// Saves the membership on every device that keeps it, so that it survives the loss of any.

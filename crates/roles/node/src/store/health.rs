@@ -15,7 +15,7 @@ use weir_wire::node::Class;
 use super::Store;
 use super::disk::{Condition, Disk};
 use super::recover::{Identity, check_fit, identify, read_metadata};
-use super::spare::restore_saved_page;
+use super::spare_page::restore_saved_page;
 use crate::format::{Label, PAGE};
 
 /// A disk keeps its pieces through this many checks in quick succession, so that one error starts no rebuild.
@@ -37,11 +37,11 @@ impl Store {
             tracing::warn!(disk = disk.path, why, "a disk has failed, and is being checked");
             disk.failures.update(|count| count + 1);
             disk.is_suspended.set(true);
-            self.review_disks();
+            self.apply_disk_conditions();
             self.check_until_working(&disk, device, why).await;
             disk.is_suspended.set(false);
             self.set_condition(&disk, Condition::Working);
-            self.review_disks();
+            self.apply_disk_conditions();
         }
     }
 
@@ -128,7 +128,7 @@ impl Store {
                 Condition::Working => tracing::info!(disk = disk.path, "a disk works again"),
                 _ => tracing::error!(disk = disk.path, ?condition, "a disk is out of service"),
             }
-            self.review_disks();
+            self.apply_disk_conditions();
         }
     }
 }

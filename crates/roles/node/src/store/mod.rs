@@ -20,16 +20,16 @@ mod put;
 mod read;
 mod recover;
 mod scrub;
-mod settle;
-mod spare;
-mod writing;
+mod seal_and_delete;
+mod spare_page;
+mod writes_in_flight;
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
 use std::rc::{Rc, Weak};
 use std::time::Duration;
 
-pub use append::Appender;
+pub use append::AppendResponder;
 use bytes::Bytes;
 pub use disks::{CacheRegion, Capacity, DiskInfo};
 pub use recover::DiskError;
@@ -44,13 +44,13 @@ use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError};
 use self::commit::Commits;
 use self::disk::Disk;
 use self::put::PutProgress;
-use self::writing::Writes;
+use self::writes_in_flight::WritesInFlight;
 use crate::catalog::{Catalog, JournalSlot};
 use crate::format::{Membership, Salt, SaltedSlots, SavedMetadataVersions};
 use crate::metadata_versions::MetadataVersions;
 
 /// How often old slots are destaged and changed records are checkpointed.
-const TIDY_EVERY: Duration = Duration::from_secs(3);
+const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(3);
 /// When reads, or puts, have more than this many slots in flight, the node answers that it is busy. Repair
 /// may have half of this for each spindle, if that is more.
 const MAX_PENDING_SLOTS: u32 = 32 << 10;
@@ -80,7 +80,7 @@ pub struct Store {
     unconfirmed_slots: RefCell<Vec<JournalSlot>>,
     /// For pieces with more to come, the last slot that was destaged, salted and with its index. The next destage needs it.
     last_destaged_slots: RefCell<FxHashMap<PieceId, (u32, Bytes)>>,
-    writes: Rc<Writes>,
+    writes: Rc<WritesInFlight>,
     puts: RefCell<FxHashMap<PieceId, PutProgress>>,
     pending_reads: Pending,
     pending_puts: Pending,
@@ -88,7 +88,7 @@ pub struct Store {
     phase: Cell<Phase>,
     inventory_version: Cell<u64>,
     /// The bytes that were written to spindles, and to flash devices, that have since been removed.
-    formerly_written_bytes: Cell<(u64, u64)>,
+    removed_disks_written_bytes: Cell<(u64, u64)>,
     observer: RefCell<Option<Weak<dyn Observer>>>,
     tasks: RefCell<Vec<Task>>,
 }
@@ -122,8 +122,8 @@ impl Store {
         }
     }
 
-    pub fn witness(&self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
-        self.change_metadata_versions(|metadata_versions| metadata_versions.witness(metadata_version))
+    pub fn record_metadata_version(&self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
+        self.change_metadata_versions(|metadata_versions| metadata_versions.record(metadata_version))
     }
 
     pub fn is_stopped(&self) -> bool {
@@ -142,11 +142,11 @@ impl Store {
         if is_believed {
             // Dropping these first makes room for the metadata version that is replaced.
             self.change_metadata_versions(|metadata_versions| {
-                metadata_versions.forget_vouched(&heartbeat.relayed)
+                metadata_versions.forget_validated(&heartbeat.relayed)
             });
             let _ = self.see(heartbeat_reply.metadata_version);
             self.change_metadata_versions(|metadata_versions| {
-                metadata_versions.forget_vouched(heartbeat.seen.as_slice())
+                metadata_versions.forget_validated(heartbeat.seen.as_slice())
             });
             let heard = heartbeat_reply.settings.cluster_version;
             self.change_metadata_versions(|metadata_versions| {
@@ -219,9 +219,9 @@ impl Store {
         self.tasks.borrow_mut().push(self.host.spawn_scoped(task));
     }
 
-    async fn tidy_for_ever(self: Rc<Self>) {
+    async fn run_periodic_work(self: Rc<Self>) {
         loop {
-            self.host.sleep(TIDY_EVERY).await;
+            self.host.sleep(HOUSEKEEPING_INTERVAL).await;
             let max_age = self.catalog.borrow().backlog.max_age();
             self.destage_older_than(max_age);
             if !self.metadata_versions_are_saved() || !self.catalog.borrow().unsaved.unlogged.is_empty() {

@@ -8,9 +8,9 @@ use weir_wire::node::{NodeError, Put};
 
 use super::disk::{Disk, WritePermit};
 use super::pages::{LastPage, PageWrite};
-use super::writing::Writing;
+use super::writes_in_flight::WriteInFlight;
 use super::{Admitted, Store, receive};
-use crate::catalog::Vacated;
+use crate::catalog::DeferredFrees;
 use crate::format::SaltedSlots;
 
 /// What is remembered of a piece between its parts.
@@ -26,7 +26,7 @@ struct Part {
     permit: WritePermit,
     write: PageWrite,
     slots: SaltedSlots,
-    under_way: (Writing, Admitted),
+    in_flight: (WriteInFlight, Admitted),
 }
 
 impl Store {
@@ -39,9 +39,9 @@ impl Store {
     ) -> impl Future<Output = Result<SaltedSlots, NodeError>> + use<> {
         let (store, accepted) = (self.clone(), self.accept_put(&put, slots));
         async move {
-            let Part { disk, permit, write, slots, under_way } = accepted?;
+            let Part { disk, permit, write, slots, in_flight } = accepted?;
             let written = write.perform((&disk, permit), put.class).await;
-            drop(under_way);
+            drop(in_flight);
             written.map_err(|_| NodeError::DiskFailed)?;
             if put.last {
                 store.finish_put(&put, slots.indices().end, &disk, permit).await?;
@@ -70,7 +70,7 @@ impl Store {
             self.puts.borrow_mut().insert(put.piece, PutProgress { permit, last_slot });
         }
         let permit = permit.ok_or(NodeError::DiskFailed)?;
-        Ok(Part { disk, permit, write, slots, under_way: (self.writes.begin(put.piece), admitted) })
+        Ok(Part { disk, permit, write, slots, in_flight: (self.writes.begin(put.piece), admitted) })
     }
 
     async fn finish_put(
@@ -83,7 +83,7 @@ impl Store {
         self.writes.ended(put.piece).await;
         let sync = async { disk.for_writing(permit)?.sync(put.class).await };
         sync.await.map_err(|_| NodeError::DiskFailed)?;
-        let mut unused = Vacated::default();
+        let mut unused = DeferredFrees::default();
         self.catalog.borrow_mut().finish_put(put.piece, length, &mut unused)?;
         let committed = self.commit().await;
         self.catalog.borrow_mut().release(unused);

@@ -47,13 +47,13 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
         rig.fence(1, rig.incarnation()),
         Ok(Fenced { slots: 0, acknowledged_slots: 0, witness: true, intact: true })
     );
-    rig.settle(&[], &[2]);
+    rig.seal_and_delete(&[], &[2]);
     assert_eq!([1, 2].map(|piece| rig.append(piece, 4, 0..1)), [Err(NodeError::Closed); 2]);
     assert_eq!([1, 2].map(|piece| rig.mend(piece, 4, 0..1)), [Ok(()), Err(NodeError::Closed)]);
 }
 
 #[test]
-fn a_restarted_node_is_no_witness_and_vouches_for_no_absence_until_reconciled() {
+fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_reconciled() {
     let mut rig = Rig::small(1);
     let before = rig.incarnation();
     rig.append(1, 10, 0..4).unwrap();
@@ -88,7 +88,7 @@ fn sealing_cuts_gives_back_and_can_be_repeated() {
     let mut rig = Rig::small(1);
     (1..=3).for_each(|piece| rig.append(piece, 100, 0..10).unwrap());
     for _ in 0..2 {
-        assert_eq!(rig.settle(&[(1, 10), (2, 6), (3, 11), (4, 1)], &[]), [3, 4]);
+        assert_eq!(rig.seal_and_delete(&[(1, 10), (2, 6), (3, 11), (4, 1)], &[]), [3, 4]);
         assert_eq!(rig.piece_list(), [(1, 10, 10), (2, 6, 6), (3, 10, 10)]);
         assert_eq!(rig.read(2, 6..7), Err(NodeError::Short { slots: 6 }));
         rig.restart();
@@ -120,7 +120,7 @@ fn whatever_the_controller_would_admit_fits_however_space_is_fragmented() {
     let pieces = room_bytes / slot::piece_bytes(3);
     (0..pieces).for_each(|piece| rig.put(piece, 3).unwrap());
     let deleted: Vec<_> = (0..pieces).filter(|piece| piece / 9 % 2 == 0).collect();
-    rig.settle(&[], &deleted);
+    rig.seal_and_delete(&[], &deleted);
 
     room_bytes -= (pieces - deleted.len() as u64) * slot::piece_bytes(3);
     let large = 9000..9000 + room_bytes / slot::piece_bytes(LARGEST_SLOTS);
@@ -140,7 +140,7 @@ fn a_full_journal_holds_up_appends_but_not_deletions() {
     let flood = rig.send_append(2, 1024, 0..1024, Heat::COLD);
     rig.read(1, 0..1).unwrap();
     let asked = rig.world.elapsed();
-    rig.settle(&[], &[1]);
+    rig.seal_and_delete(&[], &[1]);
     let deleted_in = rig.world.elapsed() - asked;
     rig.wait(flood).unwrap();
     assert!(deleted_in * 20 < rig.world.elapsed() - started, "{deleted_in:?}");
@@ -169,7 +169,7 @@ fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_
 }
 
 #[test]
-fn a_limp_slows_an_unthrottled_node_until_it_is_ended() {
+fn injected_latency_slows_an_unthrottled_node_until_it_is_removed() {
     let rig = Rig::small(1);
     for added_latency in [SECOND, Duration::ZERO] {
         rig.call(&InjectLatency { added_latency });
@@ -207,6 +207,6 @@ fn numbers_out_of_range_get_errors() {
     )
     .unwrap();
     rig.call(&Invalidate { ranges: vec![(piece, max - 1..max), (piece, max..max), (piece, 0..max)] });
-    assert_eq!(rig.settle(&[(1, max)], &[]), [1]);
+    assert_eq!(rig.seal_and_delete(&[(1, max)], &[]), [1]);
     assert!(!rig.fence(1, Incarnation(0)).unwrap().witness);
 }

@@ -19,7 +19,7 @@ use crate::rig::*;
 struct Expected {
     capacity: u32,
     sent: u32,
-    /// The node has promised to have this many.
+    /// The node has promised to have this many slots.
     promised: u32,
     is_open: bool,
     sealed: bool,
@@ -38,7 +38,7 @@ struct History {
     pieces: BTreeMap<u64, Expected>,
     calls: Vec<LocalBoxFuture<'static, Option<Confirmed>>>,
     rig: Rig,
-    /// What is sealed or deleted on a disk that is out of reach has to be sealed or deleted again once it is back.
+    /// What is sealed or deleted on a disk that is unreachable has to be sealed or deleted again once it is back.
     disks_go_away: bool,
     /// The pages of pieces whose records were only on flash may be given to others while that is missing.
     sends_puts: bool,
@@ -211,11 +211,11 @@ impl History {
             }
         }
         let doomed: Vec<_> = held.keys().copied().filter(|id| self.pieces[id].maybe_deleted).collect();
-        self.rig.settle(&[], &doomed);
+        self.rig.seal_and_delete(&[], &doomed);
     }
 
     fn check_that_no_space_has_leaked(&self) {
-        self.rig.settle(&[], &self.pieces.keys().copied().collect::<Vec<_>>());
+        self.rig.seal_and_delete(&[], &self.pieces.keys().copied().collect::<Vec<_>>());
         self.rig.world.run_for(SECOND);
         assert_eq!(self.rig.next_heartbeat().load.undestaged_bytes, 0);
         self.rig.assert_is_empty();
@@ -306,7 +306,7 @@ fn what_recovery_finds_after_a_failed_sync_is_made_durable_before_it_is_listed()
         while rig.flash().find(needle(1, 9).as_bytes()).is_empty() {
             rig.world.run_for(Duration::from_micros(20));
         }
-        // With no destaging, the journal stays the only home of these slots.
+        // With no destaging, the journal stays the only place that has these slots.
         rig.set_faults("slow", DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
         rig.restart();
         let fenced = rig.fence(1, rig.incarnation()).map(|fenced| fenced.slots);

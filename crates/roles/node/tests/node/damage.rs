@@ -26,15 +26,15 @@ fn a_scrub_finds_a_damaged_slot_and_its_neighbours_are_still_served() {
     assert_eq!(scrub(&rig), [7]);
     assert_eq!(rig.read(7, 0..20), Err(NodeError::Damaged { at: 5 }));
     rig.read(7, 6..20).unwrap();
-    assert_eq!(rig.settle(&[(7, 20)], &[]), [7]);
+    assert_eq!(rig.seal_and_delete(&[(7, 20)], &[]), [7]);
     rig.restart();
     assert_eq!(rig.next_heartbeat().damaged, [PieceId(7)]);
-    rig.settle(&[], &[7]);
+    rig.seal_and_delete(&[], &[7]);
     assert_eq!(rig.next_heartbeat().damaged, []);
 }
 
 #[test]
-fn a_copy_that_rots_in_the_journal_is_no_witness_and_comes_back_short() {
+fn a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short() {
     let mut rig = Rig::small(1);
     rig.append(1, 20, 0..10).unwrap();
     rig.flip("flash", 1, 4);
@@ -92,7 +92,7 @@ fn an_older_journal_never_serves_the_bytes_of_a_later_occupant() {
         let mut rig = Rig::small(1);
         (1..=3).for_each(|piece| rig.put(piece, 10).unwrap());
         let older = rig.flash().image();
-        rig.settle(&[], &[1, 2, 3]);
+        rig.seal_and_delete(&[], &[1, 2, 3]);
         (4..=6).for_each(|piece| rig.put(piece, 10).unwrap());
         rig.world.run_for(SECOND * 4 * checkpointed.into());
         rig.process.crash();

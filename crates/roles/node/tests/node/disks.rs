@@ -102,7 +102,7 @@ fn a_copy_on_a_missing_disk_is_out_of_reach_and_not_short_until_the_disk_is_give
 }
 
 #[test]
-fn an_open_copy_that_went_with_a_replaced_spindle_is_no_witness() {
+fn an_open_copy_that_was_lost_with_a_replaced_spindle_is_not_authoritative() {
     let rig = Rig::small(1);
     (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
     rig.drives(SPINDLE)[0].fail();
@@ -127,7 +127,7 @@ fn dead_flash_costs_only_what_had_not_left_it_and_the_node_goes_on_storing_whole
     assert_eq!(rig.fence(20, rig.incarnation()), Err(NodeError::DiskFailed));
 
     rig.put(10, 10).unwrap();
-    rig.settle(&[], &[0]);
+    rig.seal_and_delete(&[], &[0]);
     rig.process.lose_power();
     rig.restart();
     assert_eq!(whole_pieces(&rig), Vec::from_iter(1..=10));
@@ -200,7 +200,7 @@ fn a_spindle_that_is_draining_or_cannot_be_written_gets_no_pieces_and_asks_for_i
         let evacuating: Vec<_> = rig.next_heartbeat().disks.evacuating.iter().map(|piece| piece.0).collect();
         assert_eq!((evacuating.len(), whole_pieces(&rig).len()), (3, 15));
         assert!(!is_drained || command(&rig, SPINDLE, DiskAction::Remove).is_err());
-        rig.settle(&[], &evacuating);
+        rig.seal_and_delete(&[], &evacuating);
         command(&rig, SPINDLE, DiskAction::Remove).unwrap();
         assert_eq!(whole_pieces(&rig).len(), 12);
     }

@@ -54,7 +54,7 @@ fn a_client_does_not_wait_for_what_is_prefetched_and_it_costs_no_second_seek() {
         // The spindle takes 2.9 ms for these slots, flash 1 ms and the network up to 2. A seek would add 8.
         let prefetched = rig.world.elapsed() - answered;
         assert!(prefetched < Duration::from_millis(7), "{prefetched:?}");
-        rig.settle(&[], &[piece]);
+        rig.seal_and_delete(&[], &[piece]);
     }
 }
 
@@ -66,7 +66,7 @@ fn everything_that_is_prefetched_reaches_flash_wherever_the_read_ends() {
         rig.read_with(end.into(), end - 1..end, Some(Promotion { after: !0, ..Promotion::alone(HOT) }))
             .unwrap();
         assert!(is_on_flash(&rig, end.into(), end..end + 24), "after slot {end}");
-        rig.settle(&[], &[end.into()]);
+        rig.seal_and_delete(&[], &[end.into()]);
     }
 }
 
@@ -100,17 +100,17 @@ fn a_slot_that_is_written_warm_or_read_hot_stays_on_flash_unless_it_is_invalidat
     promote(&rig, 1, 4..5);
     let ranges = vec![(PieceId(1), 1..2), (PieceId(1), 2..3)];
     assert_eq!(rig.call(&Invalidate { ranges }), [Heat::of_reads(9), Heat::COLD]);
-    rig.settle(&[(1, 7)], &[]);
+    rig.seal_and_delete(&[(1, 7)], &[]);
     rig.world.run_for(30 * SECOND);
     assert_eq!(rig.next_heartbeat().load.undestaged_bytes, 0);
     let listed = rig.call(&ListHeat { piece: PieceId(1) });
     assert_eq!(listed, [(0, Heat::of_reads(9)), (4, HOT), (6, Heat::UNREAD)]);
     assert!(is_on_flash(&rig, 1, 4..5) && is_on_flash(&rig, 1, 6..7));
-    rig.settle(&[], &[1]);
+    rig.seal_and_delete(&[], &[1]);
     assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 }
 
-/// Asks for slot 5 of a piece that is out of reach, whose only other copy is piece 2 on this very node.
+/// Asks for slot 5 of a piece that is unreachable, whose only other copy is piece 2 on this very node.
 fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
     let pieces = vec![(PieceId(1), None), (PieceId(2), Some("node:1".into()))];
     let source = Source { scheme: Scheme::Copies(2), slots: 16, pieces, relays: Vec::new() };
@@ -128,7 +128,7 @@ fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
 }
 
 #[test]
-fn flash_stands_in_for_a_piece_that_is_elsewhere() {
+fn flash_caches_a_piece_of_an_unreachable_node() {
     let rig = throttled();
     let put =
         Put { piece: PieceId(2), capacity_slots: 16, at: 0, last: true, class: Class::Gc, heat: Vec::new() };
@@ -175,7 +175,7 @@ fn flash_is_still_warm_after_a_crash() {
     promote(&rig, 1, 8..24);
     promote(&rig, 2, 0..8);
     rig.world.run_for(SECOND);
-    rig.settle(&[], &[2]);
+    rig.seal_and_delete(&[], &[2]);
     rig.restart();
     assert!(is_on_flash(&rig, 1, 8..24) && !is_on_flash(&rig, 1, 24..25));
     assert_eq!(rig.next_heartbeat().load.cached_bytes, bytes_of(16));

@@ -40,7 +40,7 @@ fn crash_after_bursts(seed: u64, loss: Loss) -> Crashed {
     let old_tables = tables_of(&rig);
     // The tables get another batch, and the journal will learn of it, so it will not be applied to the old ones.
     (0..3).for_each(|nth| rig.put(2000 + nth, PIECE_SLOTS).unwrap());
-    rig.settle(&[], &[2000, 2001, 2002]);
+    rig.seal_and_delete(&[], &[2000, 2001, 2002]);
     rig.world.run_for(4 * SECOND);
 
     let mut calls = VecDeque::new();
@@ -102,7 +102,7 @@ fn crash_after_seals(seed: u64, loss: Loss) -> Crashed {
     rig.world.run_for(20 * SECOND);
     let old_tables = tables_of(&rig);
     for piece in pieces {
-        rig.settle(&[(piece, FIRST_SLOTS)], &[]);
+        rig.seal_and_delete(&[(piece, FIRST_SLOTS)], &[]);
         rig.world.run_for(SECOND / 5);
     }
     rig.process.crash();
@@ -210,7 +210,7 @@ fn a_page_that_is_torn_while_an_overfull_journal_has_no_copy_loses_no_slot() {
             spindle.overwrite(page, &[0xee; 4096]);
         };
         tear(&rig);
-        // The copy from the first time that this page was rewritten may still be on flash, and would stand in.
+        // The copy from the first time that this page was rewritten may still be on flash, and would be used instead.
         let copies = rig.flash().find(needle(*piece, FIRST_SLOTS - 1).as_bytes());
         copies.into_iter().for_each(|offset| rig.flash().flip_bit(offset + 100));
         rig.start();

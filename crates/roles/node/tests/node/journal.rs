@@ -118,10 +118,10 @@ fn in_a_large_journal_what_is_deleted_soon_never_reaches_a_spindle() {
     let mut rig = Rig::new(1, config(256, 500 << 20, false));
     for piece in 0..20 {
         rig.append(piece, PIECE_SLOTS, 0..PIECE_SLOTS).unwrap();
-        rig.settle(&[(piece, PIECE_SLOTS)], &[]);
+        rig.seal_and_delete(&[(piece, PIECE_SLOTS)], &[]);
     }
     rig.world.run_for(5 * SECOND);
-    rig.settle(&[], &(1..20).collect::<Vec<_>>());
+    rig.seal_and_delete(&[], &(1..20).collect::<Vec<_>>());
     assert!(rig.next_heartbeat().counters.slow_written_bytes < slot::bytes_of(PIECE_SLOTS));
     rig.process.lose_power();
     rig.restart();

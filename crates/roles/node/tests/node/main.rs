@@ -1,5 +1,6 @@
 //! A whole node in the simulated world, driven through its calls.
 
+mod blocked_journal;
 mod calls;
 mod crashes;
 mod damage;
@@ -9,6 +10,5 @@ mod formats;
 mod full_journal;
 mod gather;
 mod journal;
+mod overload;
 mod rig;
-mod stranded;
-mod swamped;

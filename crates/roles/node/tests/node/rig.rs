@@ -1,4 +1,4 @@
-//! One node, its drives, a controller that only welcomes it, and a caller.
+//! One node, its drives, a controller that only answers its heartbeats, and a caller.
 
 use std::cell::{Cell, RefCell};
 use std::ops::Range;
@@ -103,13 +103,13 @@ impl Rig {
         rig
     }
 
-    /// Crashes the node if it is alive, starts it, and waits until it has been welcomed.
+    /// Crashes the node if it is alive, starts it, and waits until a heartbeat has been answered.
     pub fn restart(&mut self) {
         self.start();
         self.next_heartbeat();
     }
 
-    /// The same, without waiting.
+    /// Crashes the node if it is alive, and starts it without waiting.
     pub fn start(&mut self) {
         self.process.crash();
         self.world.run_for(SECOND / 10);
@@ -217,16 +217,16 @@ impl Rig {
 
     pub fn send_seal_and_delete(&self, seal: &[(u64, u32)], delete: &[u64]) -> Pending<SealAndDelete> {
         let seal = seal.iter().map(|&(piece, slots)| (PieceId(piece), slots)).collect();
-        let settle = SealAndDelete {
+        let seal_and_delete = SealAndDelete {
             metadata_version: metadata_version(1),
             seal,
             delete: delete.iter().copied().map(PieceId).collect(),
         };
-        self.link.call_with(&settle, Bytes::new())
+        self.link.call_with(&seal_and_delete, Bytes::new())
     }
 
     /// Returns the pieces that are lacking.
-    pub fn settle(&self, seal: &[(u64, u32)], delete: &[u64]) -> Vec<u64> {
+    pub fn seal_and_delete(&self, seal: &[(u64, u32)], delete: &[u64]) -> Vec<u64> {
         self.wait(self.send_seal_and_delete(seal, delete)).unwrap().into_iter().map(|piece| piece.0).collect()
     }
 

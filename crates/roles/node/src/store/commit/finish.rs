@@ -45,8 +45,8 @@ impl Store {
                 }
             }
         }
-        for StagedCall { staged, appender, arrived } in contents.calls {
-            appender.reply(if staged.is_wanted(&catalog) {
+        for StagedCall { staged, responder, arrived } in contents.calls {
+            responder.reply(if staged.is_wanted(&catalog) {
                 Ok(Appended { room: catalog.journal_room(), took: now - arrived })
             } else {
                 Err(NodeError::Closed)
@@ -93,7 +93,7 @@ impl Store {
     }
 
     /// After a commit, frees segments and starts the work that will free more.
-    pub(super) fn tend_journal(&self) {
+    pub(super) fn maintain_journal(&self) {
         let mut catalog = self.catalog.borrow_mut();
         let (has_relog, relogs_membership) = catalog.reclaim_segments();
         self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || relogs_membership);
@@ -120,9 +120,9 @@ impl Store {
     }
 
     fn refuse(&self, calls: Vec<StagedCall>) {
-        for StagedCall { staged, appender, .. } in calls {
+        for StagedCall { staged, responder, .. } in calls {
             staged.piece.inspect(|&piece| self.catalog.borrow_mut().abandon_appends(piece));
-            appender.reply(Err(NodeError::DiskFailed));
+            responder.reply(Err(NodeError::DiskFailed));
         }
     }
 

@@ -161,7 +161,7 @@ impl Store {
             if self.is_journal_stopped() {
                 self.refuse_staged();
             }
-            self.tend_journal();
+            self.maintain_journal();
             commits.ended_count.set(commits.begun_count.get());
             commits.ended.raise();
         }
@@ -196,8 +196,8 @@ impl Store {
     /// Commits by a checkpoint of every table. The caller must hold the lock. Returns whether the metadata
     /// versions, and the records of the spindles that work, are durable.
     pub(super) async fn commit_to_tables(&self) -> bool {
-        let (label_device, metadata_versions_revision) =
-            (self.label_device(), self.metadata_versions.get().revision);
+        let (metadata_versions_device, metadata_versions_revision) =
+            (self.metadata_versions_device(), self.metadata_versions.get().revision);
         let released = std::mem::take(&mut self.catalog.borrow_mut().unsaved.released);
         let saved = self.checkpoint_all(Class::Client).await;
         let (free, kept) = released.into_iter().partition(|(spindle, _)| saved.contains(spindle));
@@ -205,7 +205,7 @@ impl Store {
         catalog.release_slots(free);
         catalog.unsaved.released.extend::<Vec<_>>(kept);
         catalog.prune_unlogged();
-        let is_durable = label_device.is_some_and(|device| saved.contains(&device));
+        let is_durable = metadata_versions_device.is_some_and(|device| saved.contains(&device));
         if is_durable {
             self.commits.saved_metadata_versions_revision.set(metadata_versions_revision);
         }

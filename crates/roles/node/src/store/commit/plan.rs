@@ -10,7 +10,7 @@ use crate::catalog::{Batch, Catalog, JournalSlot, RESERVE_FOR_COMPACTION, RESERV
 use crate::format::{Address, DeviceId, JournalHeader};
 use crate::store::Store;
 use crate::store::append::StagedCall;
-use crate::store::append_queue::Room;
+use crate::store::append_queue::BatchLimits;
 
 /// Client reads of flash queue behind a batch, so it is kept to a few milliseconds. With less, a device whose syncs
 /// have slowed to 30 ms could not keep up with a large node's appends.
@@ -33,7 +33,8 @@ impl Store {
     pub(super) fn has_slots_to_log(&self) -> bool {
         let (commits, catalog) = (&self.commits, self.catalog.borrow());
         let Some(segments) = &catalog.segments else { return false };
-        commits.appends.borrow().can_go_on(room_in(segments), self.host.now()) && self.journal_is_writable()
+        commits.appends.borrow().can_go_on(batch_limits_of(segments), self.host.now())
+            && self.journal_is_writable()
     }
 
     /// Builds the next batch. Returns None if the room that is left must be kept for compaction.
@@ -57,7 +58,7 @@ impl Store {
             ..Default::default()
         };
         let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
-        let room = room_in(segments);
+        let room = batch_limits_of(segments);
 
         self.add_records(&mut catalog, &mut batch, &mut contents);
         for (JournalSlot { address, piece, index }, slot) in moves {
@@ -96,7 +97,7 @@ impl Store {
     }
 
     /// An append that is larger than the room there is goes in over several batches.
-    fn add_appends(&self, catalog: &Catalog, room: Room, batch: &mut Batch) -> Vec<StagedCall> {
+    fn add_appends(&self, catalog: &Catalog, room: BatchLimits, batch: &mut Batch) -> Vec<StagedCall> {
         self.commits.appends.borrow_mut().fill_batch(
             room,
             self.host.now(),
@@ -118,8 +119,8 @@ impl Store {
     }
 }
 
-fn room_in(segments: &Segments) -> Room {
-    Room {
+fn batch_limits_of(segments: &Segments) -> BatchLimits {
+    BatchLimits {
         batch_slots: MAX_BATCH_SLOTS,
         // Compaction begins only when few segments are free, so those alone would hold up heavy flows every time.
         free_slots: segments.room_after_compaction(),

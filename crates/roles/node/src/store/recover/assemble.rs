@@ -16,14 +16,14 @@ use crate::format::{
 };
 use crate::store::disk::{Condition, Disk};
 use crate::store::disks::member_of;
-use crate::store::spare::restore_saved_page;
+use crate::store::spare_page::restore_saved_page;
 
 pub enum Metadata {
     Table(Table),
     Journal(Box<JournalRecords>),
 }
 
-pub struct Assembly {
+pub struct DiskSet {
     pub node: DiskId,
     /// Every member, and every device that was given and cannot be used.
     pub disks: Vec<Disk>,
@@ -34,11 +34,7 @@ pub struct Assembly {
 
 /// Identifies the devices, formats the new ones, and reads the metadata of all. It changes nothing if it
 /// refuses to start.
-pub async fn assemble(
-    host: &Host,
-    devices: Vec<Device>,
-    format_foreign: bool,
-) -> Result<Assembly, DiskError> {
+pub async fn assemble(host: &Host, devices: Vec<Device>, format_foreign: bool) -> Result<DiskSet, DiskError> {
     let identities = join_all(devices.iter().map(identify)).await;
     let node = choose_node(&devices, &identities, format_foreign)?.unwrap_or_else(|| DiskId(host.random()));
     let (mut labels, mut loads) = (Vec::new(), Vec::new());
@@ -55,7 +51,7 @@ pub async fn assemble(
         });
     }
 
-    let mut assembly = Assembly {
+    let mut disk_set = DiskSet {
         node,
         disks: Vec::new(),
         metadata: BTreeMap::new(),
@@ -65,19 +61,19 @@ pub async fn assemble(
     let mut unusable = Vec::new();
     for found in join_all(loads).await {
         match found {
-            Ok((disk, metadata)) => assembly.add(disk, metadata),
+            Ok((disk, metadata)) => disk_set.add(disk, metadata),
             Err((_, error @ DiskError::LaterRelease { .. })) => return Err(error),
             Err(failure) => unusable.push(failure),
         }
     }
     for label in labels {
-        unusable.extend(assembly.secure_label(label).await.err());
+        unusable.extend(disk_set.make_label_durable(label).await.err());
     }
-    if assembly.disks.is_empty() {
+    if disk_set.disks.is_empty() {
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
-    assembly.update_members(host, unusable);
-    Ok(assembly)
+    disk_set.update_members(host, unusable);
+    Ok(disk_set)
 }
 
 /// Returns the node identity that most devices have, or None if the node is new. One of its devices that no
@@ -112,7 +108,7 @@ async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskErr
         && let Err(error) = restore_saved_page(device, label.device, geometry).await
     {
         // The health check of a failed device will try the restore again.
-        device.fail(&format!("its interrupted writes cannot be settled: {error}"));
+        device.fail(&format!("its interrupted writes cannot be repaired: {error}"));
     }
     Ok((Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working), metadata))
 }
@@ -143,7 +139,7 @@ async fn prepare(
     Ok((format(host, node, device.clone()).await?, metadata))
 }
 
-impl Assembly {
+impl DiskSet {
     fn add(&mut self, disk: Disk, metadata: Metadata) {
         let (membership, metadata_versions) = match &metadata {
             Metadata::Table(table) => (
@@ -169,7 +165,7 @@ impl Assembly {
     /// Writes the label again if the device is not a member yet, because it may become one only once its
     /// label is durable. It may have been formatted by a run that ended too soon, which left the label only
     /// in the device's cache.
-    async fn secure_label(&mut self, label: Label) -> Result<(), (Device, DiskError)> {
+    async fn make_label_durable(&mut self, label: Label) -> Result<(), (Device, DiskError)> {
         let is_member = self.membership.members.iter().any(|member| member.device == label.device);
         let place = self.disks.iter().position(|disk| disk.id == label.device).filter(|_| !is_member);
         if let Some(place) = place

@@ -9,7 +9,7 @@ use weir_device::{Device, Tier};
 use weir_host::Host;
 use weir_wire::node::Class;
 
-use super::load::read_persistently;
+use super::load::read_with_retries;
 use crate::format::{DeviceId, FlashGeometry, LABEL_BYTES, Label, LabelError, SpindleGeometry};
 use crate::store::disk::{Condition, Disk};
 
@@ -98,7 +98,7 @@ impl Identity {
 pub async fn identify(device: &Device) -> Identity {
     let (path, size_bytes) = (device.config().path.clone(), device.size_bytes());
     let identify = async {
-        match Label::decode(&read_persistently(device, 0, LABEL_BYTES.min(size_bytes as usize)).await?) {
+        match Label::decode(&read_with_retries(device, 0, LABEL_BYTES.min(size_bytes as usize)).await?) {
             Ok(label) => return Ok(Identity::Labelled(label)),
             Err(LabelError::OtherFormat(format)) => {
                 return Ok(Identity::Foreign(DiskError::OtherFormat { path, format }));

@@ -20,8 +20,8 @@ const MAX_BAD_PAGES: usize = 8;
 const SEGMENTS_AT_ONCE: usize = 8;
 
 /// Reads bytes for which there is no other source. A bad sector reads as zeros, like any other damage.
-pub async fn read_persistently(device: &Device, offset: u64, bytes: usize) -> io::Result<BytesMut> {
-    let persist = async |offset, bytes| {
+pub async fn read_with_retries(device: &Device, offset: u64, bytes: usize) -> io::Result<BytesMut> {
+    let retry_read = async |offset, bytes| {
         for _ in 1..READ_ATTEMPTS {
             if let Ok(found) = device.read(Class::Client, offset, bytes).await {
                 return Ok(found);
@@ -29,12 +29,12 @@ pub async fn read_persistently(device: &Device, offset: u64, bytes: usize) -> io
         }
         device.read(Class::Client, offset, bytes).await
     };
-    if let Ok(found) = persist(offset, bytes).await {
+    if let Ok(found) = retry_read(offset, bytes).await {
         return Ok(found);
     }
     let (mut found, mut bad_pages) = (BytesMut::with_capacity(bytes), 0);
     for start in (0..bytes).step_by(PAGE_BYTES) {
-        match persist(offset + start as u64, PAGE_BYTES).await {
+        match retry_read(offset + start as u64, PAGE_BYTES).await {
             Ok(page) => found.put_slice(&page),
             Err(error) => {
                 bad_pages += 1;
@@ -59,7 +59,7 @@ pub async fn read_table(device: &Device, frames: Frames, geometry: SpindleGeomet
             area.scan(frames, &bytes, geometry.table_bytes as usize).map_err(io::Error::other)?
         {
             let offset = geometry.table_offset(number) + bytes.len() as u64;
-            bytes.put_slice(&read_persistently(device, offset, wanted - bytes.len()).await?);
+            bytes.put_slice(&read_with_retries(device, offset, wanted - bytes.len()).await?);
         }
     }
     Ok(Table::of(areas))
@@ -165,20 +165,20 @@ impl JournalReader<'_> {
         offset: u64,
         max_bytes: usize,
     ) -> io::Result<Option<H>> {
-        let mut bytes = read_persistently(self.device, offset, PAGE_BYTES).await?;
+        let mut bytes = read_with_retries(self.device, offset, PAGE_BYTES).await?;
         let Some(prefix) = self.frames.prefix(&bytes).filter(|it| it.frame_bytes() <= max_bytes) else {
             return Ok(None);
         };
         if prefix.slots_offset() > PAGE_BYTES {
             bytes =
-                read_persistently(self.device, offset, prefix.slots_offset().next_multiple_of(PAGE_BYTES))
+                read_with_retries(self.device, offset, prefix.slots_offset().next_multiple_of(PAGE_BYTES))
                     .await?;
         }
         prefix.header(&bytes).map_err(io::Error::other)
     }
 
     async fn scan(self, segment: u32) -> io::Result<SegmentContents> {
-        let bytes = read_persistently(
+        let bytes = read_with_retries(
             self.device,
             self.geometry.segment_offset(segment),
             self.geometry.segment_bytes,

@@ -15,11 +15,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub(super) use assemble::read_metadata;
-use assemble::{Assembly, Metadata, assemble};
+use assemble::{DiskSet, Metadata, assemble};
 use futures::TryStreamExt;
 pub use identify::DiskError;
 pub(super) use identify::{Identity, check_fit, format, identify};
-pub(super) use load::read_persistently;
+pub(super) use load::read_with_retries;
 use load::{JournalReader, JournalRecords};
 use tokio::sync::Mutex;
 use weir_core::Incarnation;
@@ -48,9 +48,9 @@ impl Store {
         devices: Vec<Device>,
         format_foreign: bool,
     ) -> Result<Rc<Self>, DiskError> {
-        let mut assembly = assemble(host, devices, format_foreign).await?;
-        let (spindles, mut journal, last_sequence) = assembly.take_metadata();
-        let Assembly { node, disks, mut membership, metadata_versions, .. } = assembly;
+        let mut disk_set = assemble(host, devices, format_foreign).await?;
+        let (spindles, mut journal, last_sequence) = disk_set.take_metadata();
+        let DiskSet { node, disks, mut membership, metadata_versions, .. } = disk_set;
         let journal_disk = disks.iter().find(|disk| Some(disk.id) == membership.journal);
         let lacks_journal = journal_disk.is_some_and(|disk| !disk.is_loaded());
 
@@ -105,7 +105,7 @@ impl Store {
             metadata_versions: Cell::new(metadata_versions),
             phase: Cell::new(Phase::Recovering),
             inventory_version: Cell::new(0),
-            formerly_written_bytes: Default::default(),
+            removed_disks_written_bytes: Default::default(),
             observer: Default::default(),
             tasks: Default::default(),
         });
@@ -150,12 +150,12 @@ impl Store {
 
     fn start(self: &Rc<Self>) {
         self.prune_unconfirmed();
-        self.review_disks();
+        self.apply_disk_conditions();
         self.disks().iter().for_each(|disk| self.start_disk(disk));
         self.spawn(self.clone().commit_for_ever());
         self.spawn(self.clone().compact_for_ever());
         self.spawn(self.clone().drain_journal_for_ever());
-        self.spawn(self.clone().tidy_for_ever());
+        self.spawn(self.clone().run_periodic_work());
         self.spawn(self.clone().make_durable());
     }
 
@@ -176,7 +176,7 @@ impl Store {
     }
 }
 
-impl Assembly {
+impl DiskSet {
     /// Returns the spindles, the journal that is in use, and the highest sequence that any device knows.
     fn take_metadata(&mut self) -> (Vec<SpindleState>, JournalRecords, u64) {
         let (mut spindles, mut journal, mut last_sequence) = (Vec::new(), JournalRecords::default(), 0);
@@ -250,7 +250,7 @@ async fn find_slots(
     for copy in restore.copies_for_rewrites() {
         let offset = copy.address.offset();
         let skipped = offset as usize % PAGE_BYTES;
-        let pages = read_persistently(
+        let pages = read_with_retries(
             reader.device,
             offset - skipped as u64,
             (skipped + SLOT_BYTES).next_multiple_of(PAGE_BYTES),

@@ -6,7 +6,7 @@ use weir_core::PieceId;
 use weir_wire::node::{Inventory, NodeError, PieceList, SealAndDelete};
 
 use super::Store;
-use crate::catalog::Vacated;
+use crate::catalog::DeferredFrees;
 
 impl Store {
     pub fn inventory(&self, inventory: Inventory) -> Result<PieceList, NodeError> {
@@ -21,20 +21,20 @@ impl Store {
 
     /// Seals and deletes pieces, and returns those that could not be sealed whole. The metadata version is
     /// checked on arrival, before a later call can bring a newer one.
-    pub fn settle(
+    pub fn seal_and_delete(
         self: &Rc<Self>,
-        settle: SealAndDelete,
+        call: SealAndDelete,
     ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
         let (store, allowed) =
-            (self.clone(), self.see(settle.metadata_version).and_then(|()| self.check_recovered()));
+            (self.clone(), self.see(call.metadata_version).and_then(|()| self.check_recovered()));
         async move {
             allowed?;
-            if !settle.delete.is_empty() && !store.metadata_versions_are_saved() {
+            if !call.delete.is_empty() && !store.metadata_versions_are_saved() {
                 // An older metadata store would count on these pieces, so the version that refuses it is
                 // saved before they are deleted.
                 store.commit().await?;
             }
-            store.seal_and_delete(settle).await
+            store.apply_seals_and_deletions(call).await
         }
     }
 
@@ -45,31 +45,32 @@ impl Store {
         self.observer().into_iter().for_each(|observer| observer.deleted(piece));
     }
 
-    async fn seal_and_delete(&self, settle: SealAndDelete) -> Result<Vec<PieceId>, NodeError> {
-        let (mut vacated, mut lacking, mut cut) = (Vacated::default(), Vec::new(), settle.delete.clone());
-        for (id, slots) in settle.seal {
+    async fn apply_seals_and_deletions(&self, call: SealAndDelete) -> Result<Vec<PieceId>, NodeError> {
+        let (mut deferred_frees, mut lacking, mut shortened) =
+            (DeferredFrees::default(), Vec::new(), call.delete.clone());
+        for (id, slots) in call.seal {
             let mut catalog = self.catalog.borrow_mut();
             if catalog.piece(id).is_some_and(|piece| piece.length > slots) {
-                cut.push(id);
+                shortened.push(id);
             }
-            if !catalog.seal(id, slots, &mut vacated) {
+            if !catalog.seal(id, slots, &mut deferred_frees) {
                 lacking.push(id);
             }
             if catalog.backlog.range_of(id).is_none() {
                 self.last_destaged_slots.borrow_mut().remove(&id);
             }
         }
-        for id in settle.delete {
-            self.catalog.borrow_mut().delete(id, &mut vacated);
+        for id in call.delete {
+            self.catalog.borrow_mut().delete(id, &mut deferred_frees);
             self.forget_piece(id);
         }
         self.dispatch_destages();
         let committed = self.commit().await;
-        for id in cut {
+        for id in shortened {
             self.writes.ended(id).await;
         }
         // If the commit has failed, these records are still saved before any that could name the same pages.
-        self.catalog.borrow_mut().release(vacated);
+        self.catalog.borrow_mut().release(deferred_frees);
         committed.map(|()| lacking)
     }
 }

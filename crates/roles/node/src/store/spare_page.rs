@@ -10,7 +10,7 @@ use weir_wire::node::Class;
 
 use super::disk::{Disk, WritePermit};
 use super::health::zeros;
-use super::recover::read_persistently;
+use super::recover::read_with_retries;
 use crate::format::{DeviceId, SavedPage, SpindleGeometry};
 
 /// Runs `write`, which writes the saved page again. An error leaves the device failed, and it takes no other write
@@ -20,7 +20,7 @@ pub async fn rewrite_page(
     saved: SavedPage,
     write: impl Future<Output = io::Result<()>>,
 ) -> io::Result<()> {
-    let _turn = disk.spare_page.lock().await;
+    let _guard = disk.spare_page.lock().await;
     let fill_spare = async |page| {
         let device = disk.for_writing(permit)?;
         device.write_durably(Class::Destage, SpindleGeometry::SPARE_OFFSET, vec![page]).await
@@ -37,13 +37,13 @@ pub async fn restore_saved_page(device: &Device, id: DeviceId, geometry: Spindle
     // After this, a page that reads as intact can no longer be torn, even if the record of its rewrite has been lost.
     // One that is torn and has no such record shows that the spare page is durable.
     device.sync(Class::Client).await?;
-    let spare = read_persistently(device, SpindleGeometry::SPARE_OFFSET, PAGE_BYTES).await?;
+    let spare = read_with_retries(device, SpindleGeometry::SPARE_OFFSET, PAGE_BYTES).await?;
     let saved = spare.first_chunk().and_then(|spare| SavedPage::decode(spare, id));
     let Some(SavedPage { page, start }) = saved.filter(|saved| saved.page < geometry.data_pages) else {
         return Ok(());
     };
     let offset = geometry.page_offset(page);
-    if !read_persistently(device, offset, PAGE_BYTES).await?.starts_with(&start) {
+    if !read_with_retries(device, offset, PAGE_BYTES).await?.starts_with(&start) {
         tracing::warn!(disk = device.config().path, page, "restoring a page that was torn");
         let padding = zeros(PAGE_BYTES - start.len());
         device.write_durably(Class::Client, offset, vec![start, padding]).await?;

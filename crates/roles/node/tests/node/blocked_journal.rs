@@ -76,7 +76,7 @@ fn the_node_serves_its_other_spindles_and_either_takes_appends_or_says_that_it_d
             rig.put(piece + 1000, 20).unwrap();
         }
         for (&piece, &length) in lengths.iter().filter(|(piece, _)| !out_of_reach.contains(piece)) {
-            assert!(rig.settle(&[(piece, length)], &[]).is_empty(), "seed {seed}");
+            assert!(rig.seal_and_delete(&[(piece, length)], &[]).is_empty(), "seed {seed}");
             rig.read(piece, 0..length).unwrap();
         }
     }
@@ -87,7 +87,7 @@ fn the_node_serves_its_other_spindles_and_either_takes_appends_or_says_that_it_d
 fn the_node_takes_appends_once_the_pieces_have_been_rebuilt_elsewhere_and_deleted() {
     for seed in 0..SEEDS {
         let Stranded { mut rig, out_of_reach, .. } = strand_slots(seed);
-        rig.settle(&[], &out_of_reach);
+        rig.seal_and_delete(&[], &out_of_reach);
         for round in 0..2 {
             assert!(!rig.next_heartbeat().disks.refuses_new_data, "seed {seed}");
             (0..10).for_each(|nth| append_promptly(&rig, 1000 + 10 * round + nth, seed).unwrap());
