@@ -50,7 +50,7 @@ pub struct Peer {
 }
 
 impl Peer {
-    /// Returns none unless the certificate is one of Weir's.
+    /// Returns `None` unless the certificate is one of Weir's.
     pub fn showing(certificate: CertificateDer<'static>) -> Option<Self> {
         let (identity, validity) = (certificate::identity(&certificate)?, Validity::of(&certificate)?);
         let (reader, writer) = (AtomicWaker::new(), AtomicWaker::new());

@@ -202,7 +202,7 @@ pub struct EvictClients {
     pub whom: Whom,
 }
 
-/// Asks for the address at which a gateway takes clients. There is none unless it has a session in the cell.
+/// Asks for the address at which a gateway takes clients. There is `None` unless it has a session in the cell.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindGateway {
     pub name: String,

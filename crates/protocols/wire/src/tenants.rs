@@ -74,7 +74,7 @@ impl SetQuota {
         check_tenant(Some(&self.tenant))
     }
 
-    /// Returns none if the call lifts every limit.
+    /// Returns `None` if the call lifts every limit.
     pub fn limits(&self) -> Option<TenantQuota> {
         Some(self.quota).filter(|&quota| quota != TenantQuota::default())
     }

@@ -43,7 +43,7 @@ impl Attachment {
     }
 }
 
-/// Splits what a client asked for into a volume's name and perhaps an attachment. Returns None if it is malformed.
+/// Splits what a client asked for into a volume's name and perhaps an attachment. Returns `None` if it is malformed.
 pub fn parse_export_name(export: &str) -> Option<(&str, Option<AttachmentId>)> {
     match export.split_once('/') {
         Some((volume, attachment)) => Some((volume, Some(attachment.parse().ok()?))),

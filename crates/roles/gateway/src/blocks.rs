@@ -1,4 +1,4 @@
-//! From ranges of bytes to ranges of blocks, for reads and writes alike.
+//! Converts ranges of bytes to ranges of blocks, for reads and writes alike.
 
 use std::ops::Range;
 

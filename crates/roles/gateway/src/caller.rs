@@ -1,7 +1,8 @@
-//! Whoever waits for a request, and how a request that is held up finds that they have gone.
+//! Cancellation: lets a request that is held up find out that nobody is waiting for it any more.
 //!
-//! A client that gives up sends its requests again over a new connection. If the old ones kept their places, every
-//! line would grow faster the slower it moved, and their connections would use up the volume's seats.
+//! A client that gives up sends its requests again over a new connection. If the old requests kept their places,
+//! every queue would grow faster the slower it moved, and their connections would use up the volume's connection
+//! quota.
 
 use std::pin::Pin;
 use std::time::Duration;
@@ -16,7 +17,8 @@ use crate::stopwatch;
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 
 pub trait Caller {
-    /// A caller that has given up may be writing elsewhere by now, so what it left must not be applied.
+    /// Whether the caller has given up. It may be writing elsewhere by now, so the writes that it left must not be
+    /// applied.
     fn has_hung_up(&self) -> bool;
 }
 

@@ -1,4 +1,4 @@
-//! What a gateway is told when it starts.
+//! The settings that a gateway is started with.
 
 use std::net::SocketAddr;
 use std::ops::RangeInclusive;
@@ -10,22 +10,22 @@ use weir_wire::control::Succession;
 #[derive(Clone, Debug)]
 pub struct Config {
     pub name: String,
-    /// TCP addresses and Unix socket paths for clients.
+    /// The TCP addresses and Unix socket paths for clients.
     pub nbd: Vec<String>,
-    /// For other gateways.
+    /// The address on which to listen for other gateways.
     pub listen: String,
     pub advertise: String,
     pub cluster: Cluster,
     pub labels: Labels,
-    /// For the pages of all block maps together.
+    /// The memory for the pages of all block maps together.
     pub map_cache_bytes: u64,
     pub threads: Threads,
     pub succession: Succession,
 }
 
 impl Config {
-    /// The address that the URIs of attachments name: the first for TCP, or else a Unix socket. A gateway that listens
-    /// on all interfaces is reached under the name that it advertises.
+    /// Returns the address that the URIs of attachments name: the first for TCP, or else a Unix socket. A gateway
+    /// that listens on all interfaces is reached under the name that it advertises.
     pub(crate) fn client_address(&self) -> String {
         let tcp = self.nbd.iter().find(|address| !address.contains('/'));
         let address = tcp.or(self.nbd.first()).cloned().unwrap_or_default();
@@ -39,9 +39,9 @@ impl Config {
 /// The addresses through which a gateway finds everything else.
 #[derive(Clone, Debug)]
 pub enum Cluster {
-    /// Of the only cell.
+    /// The controllers of a cluster that has only one cell.
     Controllers(Vec<String>),
-    /// Of several cells.
+    /// The directory of a cluster that has several cells.
     Directory(Vec<String>),
 }
 
@@ -54,9 +54,9 @@ pub struct Threads(Option<RangeInclusive<usize>>);
 pub struct BadThreads;
 
 impl Threads {
-    /// Each thread has two connections to a node, which allows a caller 64.
+    /// Each thread has two connections to each node, and a node allows 64 for each caller.
     const MAX: usize = 24;
-    /// This leaves more than half of those for relaying around dead links.
+    /// This leaves more than half of those connections for relaying around dead links.
     const MAX_BY_DEFAULT: usize = 12;
 
     pub fn between(least: usize, most: usize) -> Result<Self, BadThreads> {

@@ -1,7 +1,7 @@
-//! The gateway: it speaks NBD, and owns the volumes that are attached through it. It keeps nothing durable.
+//! The gateway: it speaks NBD, and owns the volumes that are written through it. It keeps nothing durable.
 //!
-//! The main thread shakes hands with clients and keeps the leases. Volumes are served by further threads, the shards,
-//! and each client's connection is handed to the shard that has its volume.
+//! The main thread carries out clients' handshakes and keeps the leases. Volumes are served by further threads, the
+//! shards, and each client's connection is handed to the shard that has its volume.
 //!
 //! | Folder | Holds |
 //! |---|---|
@@ -138,7 +138,8 @@ pub async fn run_monitored(
     Ok(())
 }
 
-/// One cell that is down must not take a gateway away from the volumes of all the others.
+/// Reports the gateway as ready if it has any lease. One cell that is down must not take a gateway away from the
+/// volumes of all the others.
 fn health_report(locator: &CellLocator) -> HealthReport {
     let (cells, mut counted, mut timed) = (locator.cells(), Counters::default(), Latencies::default());
     for (counters, latencies) in cells.iter().map(|cell| cell.shared.totals()) {

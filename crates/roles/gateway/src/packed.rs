@@ -9,7 +9,7 @@
 use std::{array, fmt};
 
 const CHUNK_ROWS: usize = 256;
-/// So many bytes hold any number, whichever bit it starts at.
+/// This many bytes can hold any number, whichever bit it starts at.
 const WINDOW: usize = size_of::<u128>();
 
 #[derive(Clone, Default)]
@@ -28,7 +28,7 @@ struct Chunk<const COLUMNS: usize> {
 
 #[derive(Clone, Copy)]
 struct Column {
-    /// What the rows have above their own bits.
+    /// The high bits that all the rows have in common.
     common: u64,
     first_bit: u32,
     bits: u32,
@@ -41,7 +41,7 @@ pub struct Row<'a, const COLUMNS: usize> {
 }
 
 impl<const COLUMNS: usize> Table<COLUMNS> {
-    /// Returns none unless the keys rise.
+    /// Builds a table. Returns `None` unless the keys rise.
     pub fn of(rows: impl IntoIterator<Item = [u64; COLUMNS]>) -> Option<Self> {
         let (mut rows, mut chunks, mut last_key) = (rows.into_iter().peekable(), Vec::new(), None);
         while rows.peek().is_some() {
@@ -70,7 +70,7 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         self.chunks.iter().flat_map(Chunk::rows)
     }
 
-    /// Replaces any row with the same key.
+    /// Adds a row, or replaces the one with the same key.
     pub fn put(&mut self, row: [u64; COLUMNS]) {
         let position = self.chunk_for(row[0]);
         let Some(chunk) = self.chunks.get_mut(position) else {
@@ -83,7 +83,7 @@ impl<const COLUMNS: usize> Table<COLUMNS> {
         }
     }
 
-    /// The keys must be in order, and need not be there.
+    /// Removes rows. The keys must be in order, and need not be in the table.
     pub fn remove(&mut self, keys: &[u64]) {
         for &key in keys {
             if self.get(key).is_some() {

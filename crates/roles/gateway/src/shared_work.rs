@@ -34,7 +34,7 @@ impl<K: Eq + Hash + Copy, V: Clone> SharedWork<K, V> {
         Ok(value)
     }
 
-    /// Returns none if the caller has become the leader.
+    /// Returns a receiver for the leader's result, or `None` if the caller has become the leader.
     fn follow(&self, key: K) -> Option<oneshot::Receiver<V>> {
         match self.0.borrow_mut().entry(key) {
             Entry::Occupied(mut followers) => {

@@ -21,7 +21,7 @@ impl<K> Default for SingleFlight<K> {
 }
 
 impl<K: Ord + Copy> SingleFlight<K> {
-    /// Returns the right to do the work. If another task is doing it, waits for that to end and returns none.
+    /// Returns the right to do the work. If another task is doing it, waits for that to end and returns `None`.
     pub async fn begin_or_await(&self, key: K) -> Option<Leader<'_, K>> {
         let leader = self.try_begin(key);
         if leader.is_none() {

@@ -30,7 +30,7 @@ pub fn time<F: Future>(started: Instant, request: F) -> impl Future<Output = F::
     STOPWATCH.scope(Stopwatch { started, last_lap: started.into(), micros: Default::default() }, request)
 }
 
-/// Does nothing for work that no request is waiting for.
+/// Gives the time since the last lap to `stage`. It does nothing for work that no request is waiting for.
 pub fn lap(stage: Stage, now: Instant) {
     let _ = STOPWATCH.try_with(|watch| {
         let since = watch.last_lap.replace(now.max(watch.last_lap.get()));
@@ -39,7 +39,8 @@ pub fn lap(stage: Stage, now: Instant) {
     });
 }
 
-/// A node has just answered, and says that it spent `took` in `stage`. The rest of the call was the network.
+/// Takes the laps for a node that has just answered, and says that it spent `took` in `stage`. The rest of the call
+/// was the network.
 pub fn lap_at_node(host: &Host, stage: Stage, took: Duration) {
     if took >= WORTH_A_LAP {
         let now = host.now();
@@ -68,7 +69,7 @@ pub fn has_been_in_network_for(least: Duration, now: Instant) -> bool {
     STOPWATCH.try_with(in_network).is_ok_and(|time| time >= least)
 }
 
-/// Returns the request's stages, or None if it was not slow.
+/// Returns the request's stages, or `None` if it was not slow.
 pub fn stop(now: Instant) -> Option<SlowRequests> {
     STOPWATCH.try_with(|watch| now - watch.started >= SLOW).ok().filter(|&is_slow| is_slow)?;
     lap(Stage::Network, now);

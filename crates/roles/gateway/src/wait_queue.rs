@@ -4,7 +4,7 @@ use std::cell::Cell;
 
 use tokio::sync::Mutex;
 
-/// While it is not empty every request must go through it, even if the reason for it has passed.
+/// While the queue is not empty every request must go through it, even if the reason for it has passed.
 #[derive(Default)]
 pub struct WaitQueue {
     front: Mutex<()>,

@@ -1,4 +1,4 @@
-//! A shard's way to a cell's controllers, which is through the main thread.
+//! Lets a shard call a cell's controllers through the main thread.
 //!
 //! The renewals on the main thread's connections show which controller is active, and whether it is slow or dead. A
 //! shard that had connections of its own would have to find that out again, at its clients' expense.

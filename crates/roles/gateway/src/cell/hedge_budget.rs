@@ -1,4 +1,5 @@
-//! Extra requests that reads may add to the load. Without a limit, busy disks would get busier.
+//! Limits the hedged reads, which are the extra requests that late reads add to the load. Without a limit, busy
+//! disks would get busier.
 
 use std::cell::Cell;
 

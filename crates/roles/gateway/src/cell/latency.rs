@@ -1,4 +1,5 @@
-//! Times clients' requests. The lease check before each reply reads the clock anyway, so that reading is the end.
+//! Times clients' requests. The lease check before each reply reads the clock anyway, so that reading is taken as
+//! the end of the request.
 
 use std::cell::{Cell, RefCell};
 

@@ -1,4 +1,4 @@
-//! For how long this gateway may serve the volumes that it owns in a cell.
+//! The lease, which says for how long this gateway may serve the volumes that it owns in a cell.
 
 use weir_core::{Policy, SessionId};
 use weir_host::Instant;
@@ -7,7 +7,7 @@ use weir_wire::control::LeaseGrant;
 #[derive(Clone, Copy)]
 pub struct Lease {
     pub session: SessionId,
-    /// The first is for volumes with 2 copies, and the second for those with 3.
+    /// When the lease ends. The first entry is for volumes with 2 copies, and the second for those with 3.
     until: [Instant; 2],
 }
 
@@ -29,7 +29,7 @@ impl Lease {
         Self { session, until }
     }
 
-    /// Whether it holds at that time, at least for some volumes.
+    /// Whether the lease holds at that time, at least for some volumes.
     pub fn holds_at(&self, time: Instant) -> bool {
         self.until.iter().any(|&until| time < until)
     }

@@ -1,7 +1,7 @@
-//! One thread's client of one cell: its copy of the gateway's lease, each node's health, and what it has heard of the
-//! cell's space.
+//! One thread's client of one cell: its copy of the gateway's lease, each node's health, and what it has heard of
+//! the cell's space.
 //!
-//! It is at the bottom of the gateway, and knows nothing of volumes.
+//! This module is the lowest layer of the gateway, and knows nothing of volumes.
 
 mod controllers;
 mod hedge_budget;
@@ -107,7 +107,7 @@ impl CellClient {
         self.shared.seen()
     }
 
-    /// See [`SharedCell::see`].
+    /// Records the metadata version of an answer. See [`SharedCell::see`].
     pub fn see(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
         self.shared.see(metadata_version, asked_with);
     }

@@ -1,4 +1,5 @@
-//! A cell's nodes together: which are down, which to avoid, and whether all are overloaded.
+//! All the nodes of a cell, as this gateway sees them: which are down, which to avoid, and whether all are
+//! overloaded.
 
 use std::cell::RefCell;
 use std::rc::Rc;
@@ -56,7 +57,7 @@ impl Nodes {
         }
     }
 
-    /// A node that the view does not have yet fails its calls until it does.
+    /// Returns the node with this identifier. Calls to it fail until the controller's view includes it.
     pub fn get(&self, id: NodeId) -> Rc<Node> {
         let unknown = || {
             let (rtt, reference) = (self.rtt.clone(), self.reference.clone());
@@ -140,7 +141,7 @@ impl Nodes {
         stuck.filter(|node| !node.is_ejected()).count() > MOST_HUNG_DISKS
     }
 
-    /// Returns how long a copy may take before its node is probed.
+    /// Returns how long a copy may take over an append before its node is probed.
     pub fn append_late_after(&self) -> Duration {
         self.rtt.late_after()
     }

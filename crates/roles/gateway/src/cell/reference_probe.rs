@@ -1,6 +1,7 @@
-//! Telling a node that is late from a gateway or a network that makes every node late.
+//! Tells a late node apart from a gateway or a network that makes every node late.
 //!
-//! Once a node's time is up, others are asked the same. If it still answers before any of them, it was not at fault.
+//! Once a node's probe has timed out, other nodes are sent the same probe. If the late node still answers before any
+//! of them, it was not at fault.
 
 use std::cell::RefCell;
 use std::rc::{Rc, Weak};

@@ -1,12 +1,12 @@
-//! How long a cell's nodes usually take, and so how long to wait for one.
+//! Estimates how long a cell's nodes usually take, and so how long to wait for one.
 
 use std::cell::Cell;
 use std::time::Duration;
 
-/// A hypervisor may take a core away for nearly this long.
+/// The timeout is never shorter, because a hypervisor may take a core away for nearly this long.
 const SHORTEST_TIMEOUT: Duration = Duration::from_millis(50);
 const LONGEST_TIMEOUT: Duration = Duration::from_millis(400);
-/// An append is late after this part of the timeout, but always in time to find a frozen node out within 50 ms.
+/// An append is late after this part of the timeout, but always in time to detect a frozen node within 50 ms.
 const LATE_AFTER_SHARE: f32 = 0.4;
 const LATE_AT_THE_LATEST: Duration = Duration::from_millis(30);
 

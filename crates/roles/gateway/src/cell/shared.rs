@@ -1,4 +1,4 @@
-//! What all threads of the gateway know of a cell in common. No request waits for these locks.
+//! The state of a cell that all threads of the gateway share. No request waits for these locks.
 
 use std::sync::Mutex;
 
@@ -27,8 +27,9 @@ impl SharedCell {
         *self.seen.lock().expect(UNPOISONED)
     }
 
-    /// Takes the metadata version of an answer. One that an earlier answer brought is kept if it is newer, or if it came
-    /// after the question was asked and so has not been put to this term.
+    /// Records the metadata version of an answer. The version from an earlier answer is kept if it is newer. It is
+    /// also kept if it arrived after this call was sent, since the controller's present term has then not been
+    /// checked against it.
     pub fn see(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
         let is_superseded = |seen: MetadataVersion| {
             metadata_version.follows(seen)

@@ -19,16 +19,18 @@ use crate::volume::{Caller, IoError, Reply, Request};
 
 type Question = (Request, oneshot::Sender<Result<Reply, IoError>>);
 
-/// It can be asked from any thread. The base is closed when the last copy has been dropped.
+/// A handle to the base, which can be used from any thread. The base is closed when the last handle has been
+/// dropped.
 #[derive(Clone)]
 pub struct Base {
     size_bytes: u64,
-    /// A comparison bounds how many of its requests are under way.
+    /// This channel needs no bound, because a comparison limits how many of its requests are under way.
     questions: mpsc::UnboundedSender<Question>,
 }
 
 impl Base {
-    /// Also returns the job that opens it, which must be run with its route. `name` describes the client to an operator.
+    /// Returns a handle and the job that opens the base, which must be run with the base's route. `name` describes
+    /// the client to an operator.
     pub fn new(size_bytes: u64, id: ConnectionId, name: String, tenant: Option<String>) -> (Self, Resume) {
         let (questions, received) = mpsc::unbounded();
         (Self { size_bytes, questions }, BaseReader::resumption(id, name, tenant, received))
@@ -49,7 +51,7 @@ struct BaseReader {
     id: ConnectionId,
     name: String,
     tenant: Option<String>,
-    /// It is taken out when the reader is disconnected, or moves to another thread.
+    /// This is taken out when the reader is disconnected, or moves to another thread.
     questions: RefCell<Option<mpsc::UnboundedReceiver<Question>>>,
     is_paused: Cell<bool>,
     under_way: Cell<usize>,

@@ -1,4 +1,4 @@
-//! Comparing the outlines of two snapshots from the top of their maps down. It does no I/O of its own.
+//! Compares the outlines of two snapshots from the top of their maps down. It does no I/O of its own.
 //!
 //! Parts with the same source are skipped, so the work grows with the changes and not with the volume. It assumes
 //! nothing about how the two are related. A block that was only moved is reported, and no change is ever missed.
@@ -14,7 +14,7 @@ use crate::error::IoError;
 use crate::map::outline::{MAX_PARTS, blocks_per_part, parts_of};
 use crate::map::page::FANOUT;
 
-/// Each level, with the number of its parts that one request asks for. An index page has all the leaves of one.
+/// Each level, with the number of its parts that one request asks for. A request for leaves covers one index page.
 const LEVELS: [(Level, u64); 3] =
     [(Level::Indexes, MAX_PARTS), (Level::Leaves, FANOUT), (Level::Blocks, MAX_PARTS)];
 const REQUESTS_AT_ONCE: usize = 16;
@@ -34,7 +34,7 @@ pub struct Comparison {
 }
 
 impl Comparison {
-    /// Examines at least the first of the blocks.
+    /// Compares the two snapshots. It may stop short, but examines at least the first of the blocks.
     pub async fn of(old: &impl Outlined, new: &impl Outlined, blocks: Range<u64>) -> Result<Self, IoError> {
         let mut comparison = Self { examined: blocks.clone(), changed: vec![blocks] };
         for (level, parts) in LEVELS {

@@ -1,4 +1,5 @@
-//! Which blocks of a snapshot differ from those of another, its *base*. Incremental backups are made of them.
+//! Finds which blocks of a snapshot differ from those of another, its *base*. Incremental backups copy only those
+//! blocks.
 //!
 //! Each of the two is read through a session of its own, so either may be on another thread or another gateway.
 

@@ -8,7 +8,8 @@ use weir_core::{ExtentId, ExtentNumber, VolumeId};
 use super::*;
 use crate::map::outline::blocks_per_part;
 
-/// A pretend snapshot. It has the number of the last write to each block, and a page is stored by the last under it.
+/// A fake snapshot. It has the number of the last write to each block, and the source of a page is the last write
+/// under it.
 #[derive(Clone, Default)]
 struct Pretend {
     writes: BTreeMap<u64, u64>,
@@ -49,7 +50,7 @@ fn changed_among(old: &Pretend, new: &Pretend, mut blocks: Range<u64>) -> BTreeS
     changed
 }
 
-/// They cluster at the ends of leaves and index pages, where the mistakes would be.
+/// Returns blocks that cluster at the ends of leaves and index pages, where mistakes are most likely.
 fn blocks() -> impl Strategy<Value = u64> {
     let edge = || prop::sample::select(&[0, 1, 15, 16, 254, 255][..]);
     (0..3u64, edge(), edge()).prop_map(|(index, leaf, block)| index << 16 | leaf << 8 | block)

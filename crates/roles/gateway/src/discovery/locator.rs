@@ -1,10 +1,10 @@
-//! The cells of the cluster, and which of them a volume is in.
+//! Finds the cells of the cluster, and the cell that each volume is in.
 //!
-//! A cell is joined when one of its volumes is first asked for. Besides, a gateway joins one cell at the start
-//! so that status shows it, and any that is short of gateways, since only they can adopt ownerless volumes.
-//! It [leaves](super::membership) a cell in which it has nothing more to do.
+//! A cell is joined when one of its volumes is first asked for. Besides, a gateway joins one cell at the start so
+//! that status shows it, and any that is short of gateways, since only they can adopt ownerless volumes. It
+//! [leaves](super::membership) a cell in which it has nothing more to do.
 //!
-//! The directory only saves asking around. Names are unique, so any cell that has the name is the right one.
+//! The directory only saves asking every cell. Names are unique, so any cell that has the name is the right one.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -32,7 +32,7 @@ use crate::dispatch::Dispatcher;
 /// A directory that has not answered by then may be down, and the cells are asked as well.
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
 const VISIT_EVERY: Duration = Duration::from_secs(1);
-/// A connection is closed when it has not been used between two sweeps.
+/// A connection is closed when it has not been used between two checks, which are this far apart.
 const BETWEEN_SWEEPS: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 65_536;
 
@@ -41,10 +41,10 @@ pub struct CellLocator {
     pub config: Arc<Config>,
     pub dispatcher: Rc<Dispatcher>,
     directory: Option<Controllers>,
-    /// Each cell's controllers. Empty until the directory has told us.
+    /// The addresses of each cell's controllers. This is empty until the directory has answered.
     addresses: RefCell<Vec<Vec<String>>>,
     cells: RefCell<BTreeMap<CellId, Rc<Membership>>>,
-    /// Where each name was last found.
+    /// The cell in which each name was last found.
     remembered: RefCell<BTreeMap<String, CellId>>,
 }
 
@@ -71,12 +71,12 @@ impl CellLocator {
         }
     }
 
-    /// Those that we are in, or have been.
+    /// Returns the cells that this gateway is in, or has been in.
     pub fn cells(&self) -> Vec<Rc<Membership>> {
         self.cells.borrow().values().cloned().collect()
     }
 
-    /// Ends every lease's renewal.
+    /// Stops renewing the lease in every cell.
     pub fn leave(&self) {
         self.addresses.take();
         self.cells.take().values().for_each(|cell| cell.stop_duties());
@@ -102,14 +102,14 @@ impl CellLocator {
         Some(SessionGuard::begin(self, cell))
     }
 
-    /// Connections that last only as long as they are held.
+    /// Returns connections to every cell, which last only as long as they are held.
     fn connect_to_all(&self) -> Vec<(CellId, Controllers)> {
         let each =
             |(addresses, id): (&Vec<String>, u16)| (CellId(id), Controllers::new(&self.host, addresses));
         self.addresses.borrow().iter().zip(0..=u16::MAX).map(each).collect()
     }
 
-    /// Returns once there are at least `cells`.
+    /// Returns once the addresses of at least `cells` cells are known.
     async fn learn_of(&self, cells: usize) {
         while let Some(directory) = self.directory.as_ref().filter(|_| self.addresses.borrow().len() < cells)
         {
@@ -132,7 +132,7 @@ impl CellLocator {
         let home = checksum(self.config.name.as_bytes()) as usize % self.addresses.borrow().len();
         self.join(CellId(home as u16));
         while self.directory.is_some() {
-            // Each gateway starts elsewhere, so that between them they come by every cell often.
+            // Each gateway starts at a different cell, so that between them they visit every cell often.
             let mut round = self.connect_to_all();
             round.rotate_left(home);
             let question = WantsGateway { besides: None };
@@ -155,14 +155,16 @@ impl CellLocator {
         }
     }
 
-    /// The directory does not know whose a volume is, so this waits for every cell.
+    /// Lists a tenant's volumes. The directory does not know which tenant a volume belongs to, so this waits for
+    /// every cell.
     pub async fn names_of(&self, tenant: &str) -> Vec<String> {
         self.learn_of(1).await;
         let list = ListNamesOf { tenant: tenant.into() };
         join_all(self.connect_to_all().iter().map(|(_, cell)| cell.call(&list))).await.concat()
     }
 
-    /// Waits for as long as the volume's cell is down, or while nobody can say that there is no such volume.
+    /// Looks a volume up. It waits for as long as the volume's cell is down, or while nobody can say that there is
+    /// no such volume.
     pub async fn find(self: &Rc<Self>, lookup: &Lookup) -> Option<Found> {
         let name = lookup.name.as_str();
         let look_in = async |id| {
@@ -200,7 +202,7 @@ impl CellLocator {
         answers.filter_map(ready).next().await
     }
 
-    /// Returns only with a cell that has the name.
+    /// Asks every cell again and again, and returns only when one of them has the name.
     async fn ask_around(&self, lookup: &Lookup) -> CellId {
         let ask = async |(id, cell): (CellId, Controllers)| {
             cell.try_each(lookup, DIRECTORY_WITHIN).await.ok().flatten().map(|_| id)

@@ -1,7 +1,8 @@
-//! Being in a cell for as long as there is a reason to.
+//! Keeps the gateway in a cell for as long as it has work there.
 //!
-//! To leave is to give back every volume and let the session run out, so it ends as any session may. The [`Membership`]
-//! stays, with the newest metadata version that we have seen: a store that is rolled back in our absence is still refused.
+//! To leave is to give back every volume and let the session run out, so it ends as any session may. The
+//! [`Membership`] stays, with the newest metadata version that we have seen: a store that is rolled back in our
+//! absence is still refused.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -21,7 +22,7 @@ use crate::cell::{ControllerProxy, Lease, SharedCell};
 use crate::dispatch::Dispatcher;
 use crate::shard::{CellState, Shard};
 
-/// Longer than a guest takes to restart.
+/// The gateway stays in an idle cell for this long, which is longer than a guest takes to restart.
 const LINGER: Duration = Duration::from_secs(120);
 const LOOK_EVERY: Duration = Duration::from_secs(10);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
@@ -63,7 +64,7 @@ impl Membership {
         self.controllers.call(&ListSnapshotNames { volume: volume.into() }).await
     }
 
-    /// Changes the gateway's standing in the cell, and tells every shard.
+    /// Changes the gateway's state in the cell, and tells every shard.
     pub(super) fn update(&self, change: impl FnOnce(&mut CellState)) {
         change(&mut self.state.borrow_mut());
         self.dispatcher.update_cell(&self.state.borrow());

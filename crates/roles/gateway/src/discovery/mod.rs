@@ -1,5 +1,5 @@
-//! Finding the cells of the cluster, and keeping a session in each for as long as there is a reason to. All of it runs
-//! on the gateway's main thread.
+//! Finds the cells of the cluster, and keeps a session in each for as long as the gateway has work there. All of
+//! this runs on the gateway's main thread.
 
 mod locator;
 mod membership;

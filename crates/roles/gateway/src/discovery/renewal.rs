@@ -1,4 +1,5 @@
-//! Keeping the lease. Each renewal also carries the shards' reports to the controller, and its news to them.
+//! Renews the lease. Each renewal also carries the shards' reports to the controller, and the controller's
+//! notifications back to them.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -17,7 +18,7 @@ use super::membership::Membership;
 use crate::cell::Lease;
 use crate::config::Config;
 
-/// Beyond the time for which a controller may hold a renewal.
+/// An answer is waited for this long beyond the time for which a controller may hold a renewal.
 const ANSWER_WITHIN: Duration = Duration::from_millis(700);
 /// A renewal that has not been answered is repeated this often. A prompt controller holds none for so long.
 const REPEAT_EVERY: Duration = Duration::from_millis(500);
@@ -60,7 +61,7 @@ async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
         (renew.counters, *renew.latencies) = (counted.since(counted_before), timed.since(&timed_before));
         renew.seen = cell.shared.seen();
 
-        // The controller's count starts when this arrives, which is later.
+        // The controller counts the lease from when the renewal arrives, which is later than this.
         let sent_at = host.now();
         report_all = true;
         let later = |pending| host.spawn(take_late_lease(cell.clone(), session, sent_at, pending));
@@ -89,8 +90,8 @@ async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
     }
 }
 
-/// A lease counts from when its renewal was sent. If each renewal waited for the last, a slow store would use up the
-/// lease with two commits instead of one. This never returns.
+/// Repeats a renewal that has not been answered. A lease counts from when its renewal was sent. If each renewal
+/// waited for the last, a slow store would use up the lease with two commits instead of one. This never returns.
 async fn keep_repeating<T>(cell: &Rc<Membership>, renew: &Renew) -> T {
     let host = &cell.host;
     loop {
@@ -100,7 +101,8 @@ async fn keep_repeating<T>(cell: &Rc<Membership>, renew: &Renew) -> T {
     }
 }
 
-/// A starved controller may answer every renewal late. The news is sent again, but the lease would be missed.
+/// Takes the lease from an answer that comes late. A starved controller may answer every renewal late. Its
+/// notifications are sent again, but the lease would be missed.
 async fn take_late_lease(
     cell: Rc<Membership>,
     session: SessionId,

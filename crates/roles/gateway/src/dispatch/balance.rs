@@ -1,7 +1,8 @@
-//! Deciding how many shards there should be, and which volumes should move between them. Nothing here does I/O.
+//! Decides how many shards there should be, and which volumes should move between them. Nothing here does I/O.
 //!
-//! Fewer threads batch more, and keep fewer connections, so a shard is added only when requests have begun to queue for
-//! one. A move holds a volume's requests up for some milliseconds, so busy volumes move, which takes the fewest moves.
+//! Fewer threads batch more, and keep fewer connections, so a shard is added only when requests have begun to queue
+//! for one. A move holds a volume's requests up for some milliseconds, so busy volumes move, which takes the fewest
+//! moves.
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::ops::RangeInclusive;
@@ -26,7 +27,7 @@ const SATURATED: f32 = 0.9;
 const MAX_NEW_SHARDS_PER_SPLIT: usize = 3;
 /// An overloaded shard shares with another if both would then be below this. Otherwise a new one is started.
 const COMFORTABLE: f32 = 0.52;
-/// Shards whose loads differ by less are as good as equal.
+/// Shards whose loads differ by less than this count as equal.
 const LEAST_DIFFERENCE: f32 = 0.15;
 /// A shard is stopped once the others could have carried everything at this load, for this long.
 const UNDERLOADED: f32 = 0.38;
@@ -46,7 +47,7 @@ pub enum Step {
 
 pub struct Balancer {
     threads: RangeInclusive<usize>,
-    /// This and the next are as of the last review.
+    /// This field and the next are as they were at the last review.
     overloaded: BTreeSet<ShardId>,
     shards: usize,
     underloaded_since: Option<Instant>,

@@ -17,7 +17,7 @@ pub struct Handshakes(Rc<RefCell<Slab<Entry>>>);
 
 struct Entry {
     lookup: Lookup,
-    /// It is None until the lookup has been answered.
+    /// This is `None` until the lookup has been answered.
     volume: Option<VolumeId>,
     /// The volumes that have been taken from the client's tenant since it asked.
     barred: Vec<Rc<BTreeSet<VolumeId>>>,
@@ -65,7 +65,7 @@ impl Handshakes {
     }
 }
 
-/// One client's place in [`Handshakes`].
+/// One client's entry in [`Handshakes`].
 pub struct Connecting {
     handshakes: Handshakes,
     key: usize,

@@ -1,7 +1,8 @@
-//! The main thread's side of the shards: which of them has each volume, and getting work to it.
+//! The main thread's table of which shard has each volume, through which it sends work to the shards.
 //!
-//! **A volume has a route on one shard at most.** Everything that concerns a volume reaches a shard through the table
-//! here, in the order in which it was sent. While a volume [moves](moves), what is sent for it waits in the table.
+//! **A volume has a route on one shard at most.** Everything that concerns a volume reaches a shard through the
+//! table here, in the order in which it was sent. While a volume [moves](moves), what is sent for it waits in the
+//! table.
 
 mod balance;
 mod handshakes;
@@ -43,7 +44,7 @@ pub struct Dispatcher {
     flood_control: FloodControl,
     shards: RefCell<BTreeMap<ShardId, ShardHandle>>,
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
-    /// What every shard has been told, and a new one must be.
+    /// The state of each cell that every shard has been sent, and that a new shard must be sent too.
     cells: RefCell<BTreeMap<CellId, CellState>>,
     pub handshakes: Handshakes,
     move_ended: Signal,
@@ -51,16 +52,17 @@ pub struct Dispatcher {
 
 struct ShardHandle {
     thread: Remote<Shard>,
-    /// As last measured, in shares of one core.
+    /// The shard's load as it was last measured, in shares of one core.
     busy: f32,
     volumes: usize,
-    /// It is being emptied, and gets no new volumes.
+    /// The shard is being emptied, and gets no new volumes.
     is_retiring: bool,
 }
 
 struct Placement {
     shard: ShardId,
-    /// Present while the volume is moving. The connections and the calls of peers that these are for are bounded.
+    /// The jobs that wait while the volume is moving. There cannot be too many, since the connections and forwarded
+    /// calls that they are for are bounded.
     deferred: Option<Vec<Job>>,
     jobs_sent: u64,
 }
@@ -116,7 +118,7 @@ impl Dispatcher {
         }
     }
 
-    /// Has `job` run with the volume's route, on the thread that the route is on.
+    /// Runs `job` with the volume's route, on the thread that the route is on.
     pub fn with_route(&self, cell: CellId, info: VolumeInfo, job: impl FnOnce(Rc<Route>) + Send + 'static) {
         self.place(info.id);
         self.send(info.id, move |shard| job(shard.routes.to(&shard.cell(cell), info)));
@@ -131,7 +133,8 @@ impl Dispatcher {
         });
     }
 
-    /// Among shards that are about as busy as each other, this is the one with the fewest volumes.
+    /// Returns the least busy shard. Among shards that are about equally busy, it chooses the one with the fewest
+    /// volumes.
     fn least_loaded(&self) -> ShardId {
         let shards = self.shards.borrow();
         let open = shards.iter().filter(|(_, handle)| !handle.is_retiring);
@@ -145,7 +148,7 @@ impl Dispatcher {
         handle.volumes = handle.volumes.checked_add_signed(change).expect("the volume was counted");
     }
 
-    /// Has `job` run on the volume's shard. It is dropped if the volume has none, or the gateway has stopped.
+    /// Runs `job` on the volume's shard. It is dropped if the volume has none, or the gateway has stopped.
     fn send(&self, volume: VolumeId, job: impl FnOnce(&Rc<Shard>) + Send + 'static) {
         if let Some(placement) = self.placements.borrow_mut().get_mut(&volume) {
             placement.jobs_sent += 1;
@@ -156,7 +159,7 @@ impl Dispatcher {
         }
     }
 
-    /// Like [`Self::send`], for a job that gives a result. That is None if the job was dropped.
+    /// Works like [`Self::send`], for a job that gives a result. That is `None` if the job was dropped.
     fn call<J, F>(&self, volume: VolumeId, job: J) -> impl Future<Output = Option<F::Output>> + use<J, F>
     where
         J: FnOnce(Rc<Shard>) -> F + Send + 'static,
@@ -170,7 +173,7 @@ impl Dispatcher {
         async move { result.await.ok() }
     }
 
-    /// Has `job` run on every shard at once, and returns the results.
+    /// Runs `job` on every shard at once, and returns the results.
     pub async fn call_all<F>(
         &self,
         job: impl FnOnce(Rc<Shard>) -> F + Clone + Send + 'static,
@@ -187,7 +190,7 @@ impl Dispatcher {
         self.placements.borrow().values().any(|placement| placement.deferred.is_some())
     }
 
-    /// Saves what can be saved while clients are still served, so that they are then without a gateway only briefly.
+    /// Takes checkpoints while clients are still served, so that they are then without a gateway only briefly.
     pub async fn prepare_to_leave(&self) {
         self.call_all(async |shard| shard.prepare_to_leave().await).await;
     }

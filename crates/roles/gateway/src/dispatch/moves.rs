@@ -1,4 +1,4 @@
-//! Measuring the shards, and carrying out what the [balancer](super::balance) decides.
+//! Measures the shards' loads, and carries out what the [balancer](super::balance) decides.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -77,7 +77,8 @@ impl Dispatcher {
         }
     }
 
-    /// If some volume cannot move now, the shard stays, and a later review comes back to it.
+    /// Moves every volume off a shard, and stops it. If some volume cannot move now, the shard stays, and a later
+    /// review comes back to it.
     async fn retire(self: &Rc<Self>, id: ShardId) {
         let set_retiring = |is_retiring| {
             self.shards.borrow_mut().entry(id).and_modify(|handle| handle.is_retiring = is_retiring);
@@ -107,7 +108,7 @@ impl Dispatcher {
         stream::iter(volumes).for_each_concurrent(MOVES_AT_ONCE, start).await;
     }
 
-    /// The volume stays where it is if its shard cannot give it up promptly.
+    /// Moves one volume. It stays where it is if its shard cannot give it up promptly.
     async fn move_volume(&self, volume: VolumeId, to: ShardId) {
         let from = match self.placements.borrow_mut().get_mut(&volume) {
             Some(placement) if placement.shard != to => {

@@ -1,4 +1,4 @@
-//! Taking the requests that other gateways forward, and passing each to its volume's shard.
+//! Accepts the requests that other gateways forward, and passes each to its volume's shard.
 
 use std::rc::Rc;
 

@@ -1,4 +1,4 @@
-//! The connections at other gateways whose requests are under way here.
+//! Tracks the connections at other gateways whose requests are under way here.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ type Key = (VolumeId, FencingToken);
 #[derive(Default)]
 pub struct RemoteClients(RefCell<BTreeMap<Key, Weak<RemoteClient>>>);
 
-/// It is listed for as long as it has a request here.
+/// A connection at another gateway. It is listed for as long as it has a request here.
 pub struct RemoteClient {
     all: Rc<RemoteClients>,
     key: Key,

@@ -1,4 +1,4 @@
-//! Gathering what the shards have to tell the controller, and passing on what it tells them.
+//! Gathers the shards' reports for the controller, and passes the controller's notifications on to them.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -50,7 +50,7 @@ impl Dispatcher {
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
     }
 
-    /// Lists those that are left once the `evicted` have been disconnected.
+    /// Lists the clients of these volumes that are left once the `evicted` have been disconnected.
     pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
         evicted.iter().for_each(|whom| self.handshakes.evict(volumes, whom));
         let describe = |volume| OpenClient {
@@ -74,7 +74,7 @@ impl Dispatcher {
         clients
     }
 
-    /// Passes news of one volume to its shard.
+    /// Passes a notification about one volume to its shard.
     pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, notifications: Notification) {
         if matches!(
             notifications,
@@ -93,7 +93,7 @@ impl Dispatcher {
         }
     }
 
-    /// Passes news of a shared extent to every shard, since any of their volumes may read it.
+    /// Passes a notification about a shared extent to every shard, since any of their volumes may read it.
     pub fn tell_all(&self, cell: CellId, notifications: &Notification) {
         for handle in self.shards.borrow().values() {
             let notifications = notifications.clone();

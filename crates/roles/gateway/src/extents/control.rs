@@ -1,4 +1,4 @@
-//! What an owner asks of the controller about its extents.
+//! The calls by which an owner has the controller open, seal and describe its extents.
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
@@ -9,21 +9,21 @@ use weir_wire::control::{
 use super::Extents;
 use crate::error::IoError;
 
-/// A new extent.
+/// An extent that the controller has just placed.
 pub struct Placed {
     pub extent: Extent,
     pub grade: Grade,
     pub metadata_version: MetadataVersion,
-    /// The nodes that we asked not to have.
+    /// The nodes that the gateway asked the controller to avoid.
     pub avoided: Vec<NodeId>,
 }
 
 pub enum OpenError {
-    /// Ask again soon. There is no room just now, and cleaning may make some.
+    /// The caller should ask again soon. There is no room just now, and cleaning may make some.
     NoRoomYet,
-    /// Refuse the writes that this write admission rules out.
+    /// The caller should refuse the writes that this write admission rules out.
     Full(WriteAdmission),
-    /// Stop, because the volume has closed.
+    /// The caller should stop, because the volume has closed.
     Closed,
 }
 
@@ -106,18 +106,19 @@ impl Extents {
         Ok(())
     }
 
-    /// Deals with the controller's wish to have an open extent sealed. Returns who is writing it, if anyone is.
+    /// Handles the controller's request to seal an open extent. Returns which part of the volume is writing it, if
+    /// any is.
     pub async fn seal_unless_in_use(&self, number: ExtentNumber) -> Option<Origin> {
         self.opening_ended.until(|| !self.being_opened.borrow().contains(&number)).await;
         let origin = self.all().entry(number).map(|entry| entry.origin);
         if origin.is_none() && number < self.next_number() {
-            // It comes from a late repeat of an opening that we had given up on.
+            // The extent comes from a late repeat of an opening that we had given up on.
             let _ = self.seal(&[(number, 0)]).await;
         }
         origin
     }
 
-    /// Catches up with a repair or an encoding that we have had no news of.
+    /// Fetches an extent's layout again, in case a notification of its repair or encoding has been missed.
     pub async fn refresh(&self, number: ExtentNumber) -> Result<(), IoError> {
         let (id, known_version) = (self.id_of(number), self.all().entry(number).map(|entry| entry.version));
         let described = match known_version {

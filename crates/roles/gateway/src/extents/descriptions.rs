@@ -1,7 +1,7 @@
-//! What the controller has lately said about extents that several of a thread's volumes may read.
+//! A cache of the controller's latest descriptions of extents that several of a thread's volumes may read.
 //!
-//! News of a move reaches all of them at once. If it is lost, each clone finds out by a failed read, and only the first
-//! need ask.
+//! A notification that an extent has moved reaches all of those volumes at once. If it is lost, each clone finds out
+//! by a failed read, and only the first needs to ask the controller.
 
 use std::cell::RefCell;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use crate::error::IoError;
 use crate::ownership::Ownership;
 use crate::shared_work::SharedWork;
 
-/// An answer that is no news to the asker still counts as current for this long.
+/// An answer that is no newer than what the caller has still counts as current for this long.
 const CURRENT_FOR: Duration = Duration::from_millis(100);
 const KEPT_FOR: Duration = Duration::from_secs(600);
 
@@ -26,7 +26,8 @@ pub struct Descriptions {
 }
 
 impl Descriptions {
-    /// The caller has a layout of `known_version`, which has failed it.
+    /// Returns the extent's present layout. The caller has a layout of `known_version`, with which a read has
+    /// failed.
     pub(super) async fn describe(
         &self,
         ownership: &Ownership,

@@ -1,4 +1,4 @@
-//! A slot of a volume's extent.
+//! A location, which names one slot of one of a volume's extents.
 
 use std::fmt;
 use std::num::NonZeroU64;
@@ -36,7 +36,7 @@ impl Location {
         NonZeroU64::new(extent.0 << SLOT_BITS | u64::from(slot)).filter(|_| fits).map(Self)
     }
 
-    /// Returns none for zero, and for any other bits that are not a location.
+    /// Returns `None` for zero, and for any other bits that are not a location.
     pub fn from_bits(bits: u64) -> Option<Self> {
         Self::checked(ExtentNumber(bits >> SLOT_BITS), bits as u32 % (1 << SLOT_BITS))
     }

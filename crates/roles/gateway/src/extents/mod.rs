@@ -28,13 +28,13 @@ pub struct Extents {
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
     opening_ended: Signal,
-    /// This is raised when there is news of a layout.
+    /// This is raised when an extent's layout may have changed.
     pub moved: Signal,
     last_opening_was_refused: Cell<bool>,
     next: Cell<ExtentNumber>,
     /// No extent that the cleaner has opened under this epoch has this number or a higher one.
     above_cleaners_outputs: Cell<ExtentNumber>,
-    /// How much cleaning could give back. The controller is told with every change.
+    /// How much space cleaning could free. Every call that changes an extent reports this to the controller.
     garbage: Cell<Garbage>,
     /// The volume's factor on the cell's garbage allowance, which comes with each new extent.
     garbage_weight: Cell<f32>,
@@ -80,7 +80,8 @@ impl Extents {
         self.lineage.creator_of(number).unwrap_or(self.ownership.info.id)
     }
 
-    /// Returns the identifier under which everybody else knows an extent. Siblings use the same numbers.
+    /// Returns the identifier under which everybody else knows an extent. Clones of one snapshot use the same
+    /// numbers.
     pub fn id_of(&self, number: ExtentNumber) -> ExtentId {
         ExtentId { volume: self.creator_of(number), number }
     }
@@ -140,7 +141,7 @@ impl Extents {
         self.table.borrow_mut().put(entry_of(extent, written_at), &extent.layout);
     }
 
-    /// Takes in a newer layout. The length comes with it, since a stripe cannot be read without.
+    /// Takes in a newer layout. The length comes with it, since a stripe cannot be read without its length.
     pub fn update(&self, extent: &Extent) {
         self.change(extent.number, |entry, layout| {
             if let (true, ExtentState::Sealed { slots }) = (extent.version > entry.version, &extent.state) {
@@ -164,7 +165,7 @@ impl Extents {
         self.change(number, |entry, _| entry.written_at = at);
     }
 
-    /// The numbers must be in order.
+    /// Removes extents from the table. The numbers must be in order.
     pub fn remove(&self, numbers: &[ExtentNumber]) {
         self.table.borrow_mut().remove(numbers);
     }

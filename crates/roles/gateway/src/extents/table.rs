@@ -1,7 +1,8 @@
-//! Every extent of a volume, with its layout, in about twenty bytes each.
+//! A table of every extent of a volume, with its layout, in about twenty bytes each.
 //!
 //! All are kept, since a read must not wait for the controller. An extent's pieces are numbered in a row when it is
-//! placed, so one identifier stands for them all. A piece that has been rebuilt since is an exception, and is listed apart.
+//! placed, so one identifier stands for them all. A piece that has been rebuilt since is an exception, and is listed
+//! apart.
 
 use std::time::Duration;
 
@@ -24,21 +25,21 @@ const COLUMNS: usize = NODES + MAX_PIECES;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Stage {
-    /// The log or the cleaner is not done with it. The map may yet come to refer to more of it.
+    /// The log or the cleaner is not done with the extent. The map may yet come to refer to more of it.
     Filling,
-    /// It is sealed and the map has all of it, so its usage can only fall.
+    /// The extent is sealed and the map has all of it, so its usage can only fall.
     Sealed,
 }
 
-/// All that is known of an extent, but for where its pieces are.
+/// All that is known about an extent, except where its pieces are.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Entry {
     pub number: ExtentNumber,
     pub origin: Origin,
     pub stage: Stage,
-    /// Its length, or its capacity until it is sealed.
+    /// The extent's length, or its capacity until it is sealed.
     pub slots: u32,
-    /// Its length before it was first squeezed.
+    /// The extent's length before it was first squeezed.
     pub squeezed_from: Option<u32>,
     /// The version of its layout.
     pub version: u32,
@@ -47,10 +48,10 @@ pub struct Entry {
     pub written_at: Instant,
 }
 
-/// What it takes to read an extent.
+/// All that is needed to read an extent.
 #[derive(Debug, PartialEq, Eq)]
 pub struct ExtentLayout {
-    /// Its length, or its capacity until it is sealed.
+    /// The extent's length, or its capacity until it is sealed.
     pub slots: u32,
     pub squeezed_from: Option<u32>,
     pub layout: Layout,
@@ -63,7 +64,7 @@ pub struct ExtentTable {
 }
 
 impl ExtentTable {
-    /// Returns none unless the numbers rise.
+    /// Builds a table. Returns `None` unless the extents' numbers rise.
     pub fn of<'a>(extents: impl Iterator<Item = (Entry, &'a Layout)>) -> Option<Self> {
         let mut exceptions = Vec::new();
         let extents =
@@ -111,13 +112,13 @@ impl ExtentTable {
         })
     }
 
-    /// Replaces any extent of the same number.
+    /// Adds an extent, or replaces the one with the same number.
     pub fn put(&mut self, entry: Entry, layout: &Layout) {
         self.remove_exceptions(&[entry.number]);
         self.extents.put(pack(entry, layout, |row| self.exceptions.put(row)));
     }
 
-    /// The numbers must be in order.
+    /// Removes extents. The numbers must be in order.
     pub fn remove(&mut self, numbers: &[ExtentNumber]) {
         self.remove_exceptions(numbers);
         self.extents.remove(&numbers.iter().map(|number| number.0).collect::<Vec<_>>());
@@ -153,12 +154,12 @@ fn pack(entry: Entry, layout: &Layout, mut list_exception: impl FnMut([u64; 2]))
 }
 
 impl Entry {
-    /// One more than the highest number that a slot of it may have.
+    /// Returns one more than the highest number that a slot of the extent may have.
     pub fn original_slots(self) -> u32 {
         self.squeezed_from.unwrap_or(self.slots)
     }
 
-    /// Its length without the bitmap that a squeeze has put in front.
+    /// Returns the extent's length without the bitmap that a squeeze has put in front.
     pub fn record_slots(self) -> u32 {
         self.slots.saturating_sub(self.squeezed_from.map_or(0, SlotBitmap::slots_needed))
     }
@@ -204,7 +205,7 @@ mod tests {
 
     use super::*;
 
-    /// Written and encoded at any time in a year, in a cell of 128 nodes.
+    /// Returns an extent that was written and encoded at a random time within a year, in a cell of 128 nodes.
     fn old_extent(rng: &mut SmallRng, number: u64, scheme: Scheme, rebuilt_share: f64) -> (Entry, Layout) {
         let (first, nodes) = (rng.random_range(0..1 << 44), sample(rng, 128, scheme.width()));
         let piece = |(id, node)| Piece {

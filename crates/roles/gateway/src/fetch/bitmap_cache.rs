@@ -1,4 +1,4 @@
-//! The bitmaps of the squeezed extents that a thread's volumes have read lately.
+//! A cache of the bitmaps of the squeezed extents that a thread's volumes have read lately.
 //!
 //! Like the pages of a map, they are read on demand and evicted when memory is short. Clones share them.
 

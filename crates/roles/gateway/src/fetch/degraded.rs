@@ -1,4 +1,5 @@
-//! Reading around a piece that is late, out of reach or damaged: from another copy, or by decoding.
+//! Degraded and hedged reads. When a piece is late, out of reach or damaged, its slots are read from another copy,
+//! or by decoding.
 //!
 //! Nothing here gives up on a node for being slow while it may be the only one left.
 
@@ -25,7 +26,7 @@ pub(super) const STUCK_AFTER: Duration = Duration::from_millis(400);
 /// While many spindles have long queues, a read is waited for this much longer before it counts as stuck.
 const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 
-/// Why a piece is read around. Other nodes keep its slots on flash only if it is out.
+/// Why a piece is read around. Other nodes keep its slots on flash only if it is unavailable.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Trouble {
     Late,
@@ -91,7 +92,8 @@ impl ExtentReader {
             && self.nodes().immediate_hedges.spend(1)
     }
 
-    /// Takes whichever comes first: the `direct` answer, or one that is sought elsewhere once it `is_time`.
+    /// Returns whichever comes first: the `direct` answer, or that of a hedged read which starts when `is_time`
+    /// resolves.
     pub(super) async fn read_hedged(
         &self,
         first: Location,
@@ -106,7 +108,7 @@ impl ExtentReader {
         match select(&mut direct, instead).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
             Either::Left((Err(failure), instead)) => {
-                // It may have the right to decode, for which the next attempt would wait for ever.
+                // The hedged read may hold the right to decode, for which the next attempt would wait for ever.
                 drop(instead);
                 self.read_from_peers(first, piece_read, Trouble::Out)
                     .await
@@ -151,7 +153,8 @@ impl ExtentReader {
         }
     }
 
-    /// Fails if the layout has changed since the read was made, so that the read starts again.
+    /// Returns the extent of a read. It fails if the layout has changed since the read was made, so that the read
+    /// starts again.
     fn extent_for(&self, first: Location, piece_read: &PieceRead) -> Result<ExtentLayout, Failure> {
         let extent = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
         let piece = extent.layout.pieces().get(piece_read.index);
@@ -162,7 +165,7 @@ impl ExtentReader {
         }
     }
 
-    /// Gets the read's slots without its piece.
+    /// Gets the read's slots from the other pieces.
     pub(super) async fn read_from_peers(
         &self,
         first: Location,

@@ -1,4 +1,4 @@
-//! What the nodes have on flash of a volume's extents.
+//! Finds out, and tells the nodes, which slots of a volume's extents belong on flash.
 
 use std::time::Duration;
 
@@ -17,7 +17,7 @@ use crate::extents::Location;
 const HEAT_AWAITED: Duration = Duration::from_millis(100);
 
 impl ExtentReader {
-    /// The piece that a slot is read from, its node, and the slot's index there.
+    /// Returns the piece that a slot is read from, its node, and the slot's index there.
     pub fn place_of(&self, at: Location) -> Option<((PieceId, NodeId), u32)> {
         let (extent, place) = self.find_place(at)?;
         let preferred = preferred_piece(&extent, place, 0, self.nodes())?;
@@ -39,7 +39,8 @@ impl ExtentReader {
         node.invalidate(preferred.piece, preferred.at, listening);
     }
 
-    /// The heat of each slot of an extent, by the word of the nodes that it is read from. It may be empty.
+    /// Returns the heat of each slot of an extent, as reported by the nodes that it is read from. The result may be
+    /// empty.
     pub async fn heat_of_extent(&self, number: ExtentNumber) -> Vec<Heat> {
         let Some(extent) = self.extents.get(number) else { return Vec::new() };
         let places = match extent.layout.scheme() {

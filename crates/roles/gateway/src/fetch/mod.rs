@@ -1,9 +1,9 @@
-//! Reading slots from a volume's extents. It knows nothing of blocks or of the map.
+//! Reads slots from a volume's extents. It knows nothing of blocks or of the map.
 //!
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
-//! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash.
-//! In a [`squeezed`] extent, a slot's number is first translated to its place.
+//! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash. In a
+//! [`squeezed`] extent, a slot's number is first translated to its place.
 
 mod bitmap_cache;
 mod degraded;
@@ -46,13 +46,13 @@ use crate::stopwatch;
 
 /// A read is late after the time of two of the slowest seeks.
 pub const LATE_AFTER: Duration = Duration::from_millis(30);
-/// Long reads are cut up at multiples of this, which a full row of a stripe is too.
+/// Long reads are cut up at multiples of this, so that each part lies in one unit of a stripe.
 pub const SLICE_SLOTS: u32 = Geometry::UNIT_SLOTS;
 
 /// This is enough to be promoted, and the node counts the clones' reads from then on.
 const TEMPLATE_MAP_HEAT: Heat = Heat::of_reads(8);
 
-/// The later a failure is in this order, the more hope there is for another attempt.
+/// Why a read failed. The later a variant is in this order, the more likely another attempt is to succeed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Failure {
     /// Every piece that was asked said that it does not have the slots.
@@ -65,7 +65,7 @@ pub enum Failure {
 #[derive(Clone, Copy)]
 pub struct ReadOptions {
     pub class: Class,
-    /// Its neighbours are slots of the extent, wherever they lie. Without one, the read promotes nothing.
+    /// The neighbours in this are slots of the extent, wherever they lie. Without it, the read promotes nothing.
     promotion: Option<Promotion>,
     /// Which copy to read, counting on from the nearest. It spreads a long read over them all.
     rotation: u32,
@@ -78,12 +78,13 @@ impl ReadOptions {
         Self { class, promotion: None, rotation: 0, only_tags: false, numbering: Numbering::Original }
     }
 
-    /// A read that promotes stays with the nearest copy, so that only one is kept on flash.
+    /// Chooses which copy to read. A read that promotes stays with the nearest copy, so that only one is kept on
+    /// flash.
     pub fn rotated(self, rotation: u32) -> Self {
         Self { rotation: if self.promotion.is_some() { 0 } else { rotation }, ..self }
     }
 
-    /// What is fetched is then the slots' tags, one after another.
+    /// Fetches only the slots' tags, one after another.
     pub fn only_tags(self) -> Self {
         Self { only_tags: true, ..self }
     }
@@ -203,7 +204,8 @@ impl ExtentReader {
         &self.ownership.cell.nodes
     }
 
-    /// Makes one attempt, by every way that there is. The checksums of the slots that it returns are right.
+    /// Makes one attempt to read the slots, from whichever pieces can supply them. The checksums of the slots that
+    /// it returns are right.
     pub async fn fetch(&self, first: Location, count: u32, options: ReadOptions) -> Result<Bytes, Failure> {
         let piece_read = match self.piece_read(first, count, options) {
             Err(_) if options.numbering == Numbering::Original => {

@@ -1,6 +1,7 @@
-//! Asking the other pieces of an extent until enough of them have answered: one copy, or k pieces of a stripe.
+//! Asks the other pieces of an extent until enough of them have answered: one copy, or k pieces of a stripe.
 //!
-//! A degraded read must succeed if it can, and add little load, so another peer is asked only in place of one that fails.
+//! A degraded read must succeed if it can, and add little load, so another peer is asked only in place of one that
+//! fails.
 
 use bytes::Bytes;
 use futures::future::LocalBoxFuture;
@@ -14,8 +15,9 @@ use super::rewarming::STRETCH_SLOTS;
 use super::{ExtentReader, Failure, PieceRead};
 
 impl ExtentReader {
-    /// Returns the places of the other pieces, in the order in which to ask them for slot `at` of the one at `place`.
-    /// The stretches of a stripe's piece take turns among its peers, which spreads both the seeks and the flash.
+    /// Returns the places of the other pieces, in the order in which to ask them for slot `at` of the one at
+    /// `place`. The stretches of a stripe's piece are spread over its peers, which spreads both the seeks and the
+    /// flash.
     pub(super) fn peer_places(&self, layout: &Layout, place: usize, at: u32) -> SmallVec<[usize; 8]> {
         let pieces = layout.pieces();
         let mut places: SmallVec<[usize; 8]> = (0..pieces.len()).filter(|&other| other != place).collect();

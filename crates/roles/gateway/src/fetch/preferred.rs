@@ -1,4 +1,4 @@
-//! Which piece a slot is read from. It is always the same one, so that only that piece's node promotes it.
+//! Chooses which piece a slot is read from. It is always the same one, so that only that piece's node promotes it.
 
 use std::ops::Range;
 use std::rc::Rc;

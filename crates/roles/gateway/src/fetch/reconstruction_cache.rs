@@ -1,5 +1,5 @@
-//! Reading a stripe's piece that is out of reach. One of its peers, the **substitute**, decodes the piece's hot slots and
-//! keeps them on its flash, so that each is decoded once and not for every read.
+//! Reads a piece of a stripe that is out of reach. One of its peers, the **substitute**, decodes the piece's hot
+//! slots and keeps them on its flash, so that each is decoded once and not for every read.
 
 use std::pin::pin;
 
@@ -14,7 +14,7 @@ use super::{ExtentReader, Failure, PieceRead};
 use crate::extents::ExtentLayout;
 
 impl ExtentReader {
-    /// The first of the `peers` is the substitute.
+    /// Reads through the substitute, which is the first of the `peers`.
     pub(super) async fn read_from_reconstruction_cache(
         &self,
         (extent, stripe): (&ExtentLayout, Stripe),

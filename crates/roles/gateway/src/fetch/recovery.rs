@@ -1,4 +1,4 @@
-//! Reading the log and the map, which a volume cannot do without.
+//! Reads slots of the log and the map, without which a volume cannot serve at all.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -10,7 +10,8 @@ use super::{ExtentReader, Failure, ReadOptions, Retry};
 use crate::error::IoError;
 use crate::extents::Location;
 
-/// A replay that is merely long gets some slice this often, and so reads nothing twice.
+/// A recovery is late after this long without progress. A replay that is merely long gets some slice sooner, and so
+/// reads nothing twice.
 const RECOVERY_LATE_AFTER: Duration = Duration::from_millis(300);
 
 impl ExtentReader {

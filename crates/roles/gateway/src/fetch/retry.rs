@@ -1,4 +1,5 @@
-//! What to do when no piece could supply a slot: catch up with its layout, wait, or admit that it is lost.
+//! Decides what to do when no piece could supply a slot: fetch the extent's layout again, wait, or report the data
+//! as lost.
 
 use std::time::Duration;
 

@@ -1,7 +1,8 @@
-//! Having other nodes take over the hot slots of a node that is away, and give them up when it is back.
+//! Makes other nodes take over the hot slots of a node that is away, and give them up when it is back.
 //!
-//! The unit is a [`Stretch`] of a piece, because all of its hot slots can be had for one seek on each spindle that is
-//! read. Its **substitute** is the node that will be asked for them: the next copy, or one of a stripe's other pieces.
+//! The unit is a [`Stretch`] of a piece, because all of its hot slots can be had for one seek on each spindle that
+//! is read. Its **substitute** is the node that will be asked for them: the next copy, or one of a stripe's other
+//! pieces.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -34,7 +35,7 @@ impl Stretch {
 struct HotStretch {
     extent: ExtentNumber,
     runs: Vec<HotRun>,
-    /// How many spindles must be read for it.
+    /// How many spindles must be read to get them.
     seeks: u32,
 }
 
@@ -76,7 +77,8 @@ impl ExtentReader {
         self.hot_stretches.borrow_mut().0.remove(&stretch).map_or(Vec::new(), |hot| hot.runs)
     }
 
-    /// Does nothing if a reader has seen to the stretch, if its piece has been replaced, or if its node is back.
+    /// Brings a stretch's hot slots to its substitute's flash. It does nothing if a reader has done so already, if
+    /// its piece has been replaced, or if its node is back.
     pub async fn rewarm(&self, stretch: Stretch, is_urgent: bool) -> Option<()> {
         let HotStretch { extent, runs, .. } = self.hot_stretches.borrow_mut().0.remove(&stretch)?;
         let extent = self.extents.get(extent).filter(|_| !self.ownership.is_closed())?;
@@ -102,8 +104,8 @@ impl ExtentReader {
         self.host().timeout(super::degraded::STUCK_AFTER, done).await.ok()??.map(drop)
     }
 
-    /// Goes with a client's read of a copy. If that copy has taken the place of one whose node is away, its node is asked
-    /// for the other hot slots of the stretch too, which then share the read's seek.
+    /// Rewarms along with a client's read of a copy. If that copy has taken the place of one whose node is away, its
+    /// node is asked for the other hot slots of the stretch too, which then share the read's seek.
     pub(super) fn rewarm_along_with(&self, first: Location, piece_read: &PieceRead) {
         if self.hot_stretches.borrow().0.is_empty() || piece_read.read.promotion.is_none() {
             return;
@@ -121,7 +123,7 @@ impl ExtentReader {
         }
     }
 
-    /// Returns the slots of `read`.
+    /// Asks the substitute to rewarm the `hot` slots, and returns the slots of `read`.
     pub(super) async fn call_substitute(
         &self,
         substitute: &Node,
@@ -137,7 +139,8 @@ impl ExtentReader {
         are_intact(&slots, read.count).then_some(slots)
     }
 
-    /// Describes an extent to a substitute, which may read the pieces whose place `is_offered` if their nodes answer.
+    /// Describes an extent to a substitute, which may read the pieces for which `is_offered` holds, unless their
+    /// nodes are ejected.
     pub(super) fn source_of(&self, extent: &ExtentLayout, is_offered: impl Fn(usize) -> bool) -> Source {
         let pieces = extent.layout.pieces().iter().enumerate().map(|(place, piece)| {
             let node = self.nodes().get(piece.node);

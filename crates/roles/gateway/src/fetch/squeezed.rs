@@ -1,4 +1,4 @@
-//! Finding a slot in an extent that has been squeezed.
+//! Finds a slot in an extent that has been squeezed.
 //!
 //! Callers name a slot by its original number. Pieces, stripes and flash know only its *place*, which the extent's
 //! [`SlotBitmap`] gives. In an extent that has never been squeezed the two are the same.
@@ -59,7 +59,7 @@ impl ExtentReader {
         Some((extent, place))
     }
 
-    /// Makes one attempt to get the extent's bitmap into memory. Returns none if it has not been squeezed.
+    /// Makes one attempt to get the extent's bitmap into memory. Returns `None` if it has not been squeezed.
     pub(super) async fn load_bitmap(&self, number: ExtentNumber) -> Result<Option<Rc<SlotBitmap>>, Failure> {
         let extent = self.extents.get(number).ok_or(Failure::Gone)?;
         let Some(original_slots) = extent.squeezed_from else { return Ok(None) };
@@ -83,7 +83,8 @@ impl ExtentReader {
         Ok(Some(self.bitmaps.insert(key, bitmap)))
     }
 
-    /// Like [`Self::fetch_metadata`], for a range that may include dead slots. It returns those that still exist.
+    /// Works like [`Self::fetch_metadata`], for a range that may include dead slots. It returns those that still
+    /// exist.
     pub async fn fetch_remaining(
         &self,
         first: Location,

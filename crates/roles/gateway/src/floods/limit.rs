@@ -1,4 +1,5 @@
-//! The rate that each flood may have. It falls while quiet volumes are delayed, and creeps up otherwise. No I/O.
+//! Decides the rate limit of each flood. The limit falls while quiet volumes are delayed, and rises slowly
+//! otherwise. Nothing here does I/O.
 //!
 //! Rates are in bytes a second to and from nodes, so a write counts once for each copy.
 
@@ -26,7 +27,7 @@ const LEFT_ALONE_FOR: Duration = Duration::from_secs(30);
 /// A limit that no flood comes near is lifted.
 const NEEDLESS_BELOW: f64 = 0.6;
 
-/// What some volumes have done lately.
+/// The recent traffic of some volumes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Report {
     pub floods: u32,

@@ -1,4 +1,5 @@
-//! One volume's traffic: whether it is a flood, and if so when its next request may start. No I/O.
+//! Measures one volume's traffic, and decides whether it is a flood and when its next request may start. Nothing
+//! here does I/O.
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -1,9 +1,9 @@
-//! Keeping volumes that flood the gateway from filling the queues that quiet volumes must pass through.
+//! Keeps volumes that flood the gateway from filling the queues that quiet volumes must pass through.
 //!
 //! Nodes share their journals and disks fairly. A network card, a switch or a thread serves in order of arrival, so
 //! the only way to keep its queue short is to send it a little less than it can carry. Each volume has a [`Meter`].
-//! While the quiet ones find their requests delayed on the way, all floods are held to one [rate](limit), which so
-//! takes from the heaviest first. With no quiet volume, or none that is delayed, nothing is held back.
+//! While the quiet ones find their requests delayed on the way, all floods are held to one [rate](limit), which
+//! therefore takes from the heaviest first. With no quiet volume, or none that is delayed, nothing is held back.
 
 mod limit;
 mod meter;
@@ -21,7 +21,7 @@ pub struct FloodControl(Arc<Mutex<State>>);
 
 #[derive(Default)]
 struct State {
-    /// The latest from each shard.
+    /// The latest report from each shard.
     reports: Slab<Report>,
     limit: RateLimit,
 }

@@ -1,4 +1,5 @@
-//! How much clients may have in flight. Beyond it their connections are not read, and TCP holds them back.
+//! Limits how much clients may have in flight. Beyond the limit their connections are not read, and TCP holds them
+//! back.
 //!
 //! A request counts from before its data is read until its reply has left, so this bounds the memory that a client
 //! can pin by sending half a write, or by never reading.
@@ -12,10 +13,11 @@ const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
 const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
 /// Requests that wait for their volume's cap must not fill the room that other volumes need.
 const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
-/// One principal cannot fill the gateway.
+/// This keeps one principal from filling the gateway.
 const MAX_BYTES_PER_PRINCIPAL: u64 = 128 << 20;
 const MAX_BYTES: u64 = 256 << 20;
-/// Nor can several shut out another: a principal with less than this may go on, up to a second limit.
+/// Several principals must not shut out another either. So a principal with less than this may go on, up to a second
+/// limit.
 const MODEST_BYTES: u64 = 4 << 20;
 const MAX_BYTES_WITH_THE_MODEST: u64 = 512 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.

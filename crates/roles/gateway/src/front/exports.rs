@@ -1,4 +1,4 @@
-//! Which volumes a client may list and open, and whether it may write to them.
+//! Decides which volumes a client may list and open, and whether it may write to them.
 //!
 //! A tenant sees its own volumes and their snapshots, and an operator sees all. Without TLS, anybody sees all.
 
@@ -20,7 +20,7 @@ pub struct Export {
     pub connecting: Connecting,
     pub info: VolumeInfo,
     pub connection: ConnectionId,
-    /// It is a snapshot, or the volume is attached and the client has opened it by its plain name.
+    /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
     /// The client is told afterwards, so it has sent no request before this time.
@@ -85,7 +85,8 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     })
 }
 
-/// An attachment's URI goes on leading to its volume after a rename, whichever volume has the old name now.
+/// Finds a volume by its name or its attachment. An attachment's URI goes on leading to its volume after a rename,
+/// whichever volume has the old name now.
 async fn find(
     front: &Front,
     lookup: Lookup,
@@ -108,7 +109,7 @@ async fn find(
     found
 }
 
-/// Returns the names of the other snapshots of a snapshot's volume, each without the volume's.
+/// Returns the names of the other snapshots of a snapshot's volume, each without the volume's name in front.
 pub async fn list_bases(
     front: &Front,
     client: Option<&Identity>,
@@ -145,7 +146,7 @@ pub fn read_as_base(front: &Front, base: &Export, export: &Export) -> Base {
     handle
 }
 
-/// Returns None for a client that may see everything.
+/// Returns `None` for a client that may see everything.
 fn tenant_of(client: Option<&Identity>) -> Result<Option<&str>, OpenError> {
     match client.map(|client| (client, client.role())) {
         None | Some((_, Role::Operator)) => Ok(None),

@@ -1,7 +1,8 @@
-//! The front turns a protocol into requests on a [session](crate::route::Session). Nothing below it knows a protocol.
+//! The front end turns a protocol into requests on a [session](crate::route::Session). Nothing below it knows a
+//! protocol.
 //!
-//! Each protocol has a folder. The files beside those hold what all would need: who may open which volume, and how
-//! much memory their requests may hold.
+//! Each protocol has a folder. The files beside those hold what every protocol would need: who may open which
+//! volume, and how much memory their requests may hold.
 
 mod budget;
 mod exports;

@@ -11,14 +11,14 @@ use super::budget::SharedBudget;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_PRINCIPAL: usize = 1024;
-/// So that a tenant's handshakes cannot keep the controllers busy.
+/// This limit keeps a tenant's handshakes from overloading the controllers.
 const MAX_LOOKUPS_PER_TENANT: usize = 8;
 
 /// Whose quota a connection uses.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Principal {
     Tenant(String),
-    /// For clients that are not tenants.
+    /// Clients that are not tenants share a quota for each volume.
     Volume(VolumeId),
 }
 

@@ -1,4 +1,4 @@
-//! Measuring a volume's garbage, and keeping the controller told of it.
+//! Measures a volume's garbage, and keeps the controller informed of it.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
@@ -24,7 +24,7 @@ pub struct Accounting {
     /// The size of the last checkpoint's summary, and how many bytes of it are fragments of partial blocks.
     summary: Cell<(u32, u64)>,
     reported_garbage: Cell<Garbage>,
-    /// These extents have lost so much that the controller should not encode them.
+    /// These extents have so few live slots left that the controller should not encode them.
     dying: RefCell<BTreeSet<ExtentNumber>>,
     unreported_dying: RefCell<Vec<ExtentNumber>>,
     has_reported_short_extent: Cell<bool>,
@@ -75,7 +75,7 @@ impl Accounting {
         (candidates, stats)
     }
 
-    /// Returns those of the extents that snapshots keep which the map refers to, and that are `wanted`.
+    /// Returns the extents that snapshots keep, that the map refers to, and for which `is_wanted` holds.
     pub fn shared_in_use(&self, is_wanted: impl Fn(&Entry, &Candidate) -> bool) -> Vec<Candidate> {
         let (now, map, extents) = (self.ownership.host.now(), self.map.borrow(), self.extents.all());
         let mut live_bytes = map.summary().usage.in_order();
@@ -118,7 +118,7 @@ impl Accounting {
         is_long_enough
     }
 
-    /// Tells the controller what the volume holds and could give back, by what it keeps now.
+    /// Tells the controller what the volume holds and could give back, going by the extents that it keeps now.
     pub async fn review(&self) -> Result<(), IoError> {
         self.measure();
         let Ownership { info, epoch, limits, .. } = &*self.ownership;

@@ -1,4 +1,4 @@
-//! Storing the map in the log, and deleting the extents that it no longer needs.
+//! Checkpoints, which store the map in the log and delete the extents that it no longer needs.
 //!
 //! Until the commit, the last checkpoint is the one that counts, and all that it needs is still there.
 
@@ -46,7 +46,8 @@ pub(super) struct Begun {
 /// Where a checkpoint's slots go.
 pub(super) enum Destination<'a> {
     Log,
-    /// What it does not take within this time for each append goes into the log.
+    /// The slots go below a snapshot's cut. Any that are not taken there within this time for each append go into
+    /// the log.
     BelowCut(&'a mut Remainder, Duration),
 }
 
@@ -57,7 +58,7 @@ pub struct Checkpointer {
     map: Rc<PagedMap>,
     pub(super) accounting: Rc<Accounting>,
     scheduler: Rc<Scheduler>,
-    /// Whoever takes the checkpoints sleeps on this. It is woken when one becomes due.
+    /// The task that takes the checkpoints sleeps on this. It is woken when one becomes due.
     pub(super) wakeup: Wakeup,
     pub(super) precedence: Precedence,
     running: Mutex<()>,
@@ -66,7 +67,7 @@ pub struct Checkpointer {
     serial: Cell<u64>,
     last_at: Cell<Instant>,
     is_requested: Cell<bool>,
-    /// How many have begun and not been committed. One that fails or is cancelled counts for good.
+    /// How many checkpoints have begun and not been committed. One that fails or is cancelled counts for good.
     unfinished: Cell<u32>,
     unsaved_records: Cell<u32>,
 }
@@ -126,7 +127,7 @@ impl Checkpointer {
         self.unsaved_records.get() > 0
     }
 
-    /// Whether a checkpoint is under way or was broken off, so that the map takes pages for stored that may not be.
+    /// Whether a checkpoint is under way or was broken off, so that the map may treat pages as stored that are not.
     pub fn is_unfinished(&self) -> bool {
         self.unfinished.get() > 0
     }
@@ -139,7 +140,8 @@ impl Checkpointer {
         self.ownership.host.now() - self.last_at.get()
     }
 
-    /// On a large volume, each block that the cleaner moves changes another page, so their number counts too.
+    /// Whether a checkpoint is due. On a large volume, each block that the cleaner moves changes another page, so
+    /// their number counts too.
     pub(super) fn is_due(&self) -> bool {
         let changed = self.map.borrow().changed_pages();
         let was_requested = self.is_requested.get() && changed > 0;
@@ -150,7 +152,8 @@ impl Checkpointer {
         if self.is_due() { self.checkpoint().await } else { Ok(()) }
     }
 
-    /// If this is cancelled the volume must be closed, because its map then takes pages for stored that are not.
+    /// Takes a checkpoint. If this is cancelled the volume must be closed, because its map then treats pages as
+    /// stored that are not.
     pub async fn checkpoint(&self) -> Result<(), IoError> {
         let _turn = self.turn().await;
         let _permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
@@ -161,7 +164,7 @@ impl Checkpointer {
         Ok(())
     }
 
-    /// The turn must be held from the beginning of a checkpoint until it has been committed.
+    /// Takes the lock that must be held from the beginning of a checkpoint until it has been committed.
     pub(super) async fn turn(&self) -> MutexGuard<'_, ()> {
         self.running.lock().await
     }

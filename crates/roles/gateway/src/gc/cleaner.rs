@@ -31,7 +31,8 @@ use crate::read::Reader;
 use crate::scheduler::{self, Permit, Scheduler, Urgency};
 
 const READS_AT_ONCE: usize = 4;
-/// Survivors are gathered to about this many, and sorted by address, before they are written.
+/// Survivors, which are the live blocks of the victims, are gathered to about this many, and sorted by address,
+/// before they are written.
 const BATCH_SLOTS: usize = 1024;
 const ADOPTIONS_AT_ONCE: usize = 512;
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
@@ -82,7 +83,7 @@ struct Round<'a> {
     cleaner: &'a Cleaner,
     /// An upper bound on the survivors that have not been written.
     slots_to_come: u32,
-    /// What the output was asked to hold.
+    /// How many slots the output extent was asked to hold.
     wished_slots: u32,
     /// The mean age of the survivors.
     age: Duration,
@@ -90,7 +91,7 @@ struct Round<'a> {
     is_copying_out: bool,
     batch: Vec<Survivor>,
     output: Option<Output>,
-    /// Each comes with whether the block may be on flash.
+    /// The blocks that have been copied, each with whether it may be on flash.
     moves: Vec<(Move, bool)>,
     /// The victim that is being read, and the heat of its slots.
     heat: Option<(ExtentNumber, Vec<Heat>)>,
@@ -135,8 +136,8 @@ impl Cleaner {
         self.failed_reads.take();
     }
 
-    /// Returns whether a checkpoint should follow. It should even after a failure, if anything was done before it: the
-    /// room that the rest lacks may be what the checkpoint gives back.
+    /// Cleans the victims, and returns whether a checkpoint should follow. One should even after a failure, if
+    /// anything was done before it: the room that the rest lacks may be what the checkpoint gives back.
     pub(super) async fn clean(
         &self,
         victims: &[Candidate],
@@ -204,7 +205,7 @@ impl Cleaner {
         self.checkpointer.precedence.unless_cut(work).await.ok_or(Stop::Failed)
     }
 
-    /// Returns none if a cut is waiting.
+    /// Waits for the scheduler's permit. Returns `None` if a cut is waiting.
     async fn wait_for_permit(&self) -> Result<Option<Permit<'_>>, IoError> {
         let checkpointer = &self.checkpointer;
         let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, 1, self.urgency()));
@@ -311,7 +312,8 @@ impl Round<'_> {
         Ok(())
     }
 
-    /// A block keeps its place on flash, and gets one if the rest of its granule is being read.
+    /// Returns the heat with which to write a block. A block keeps its place on flash, and gets one if the rest of
+    /// its granule is being read.
     fn heat_of(&self, block: u64, at: Location) -> Heat {
         let on_flash = self.heat.as_ref().and_then(|(_, heat)| heat.get(at.slot() as usize).copied());
         let read = Some(self.cleaner.reader.heat_of(block)).filter(|&heat| heat > Heat::UNREAD);

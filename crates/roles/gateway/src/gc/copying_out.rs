@@ -1,7 +1,8 @@
-//! Copying a head's blocks out of extents that snapshots keep. It is the cleaner's work, but it takes room and frees none.
+//! Copies a head's blocks out of extents that snapshots keep. It is the cleaner's work, but it takes room and frees
+//! none.
 //!
-//! A head that is being flattened copies them all. Any other copies out of its own old extents once it hardly uses them.
-//! Otherwise each would be squeezed again and again, and would stay for good as a small extent.
+//! A head that is being flattened copies them all. Any other copies out of its own old extents once it hardly uses
+//! them. Otherwise each would be squeezed again and again, and would stay for good as a small extent.
 
 use weir_wire::versions::FinishFlatten;
 
@@ -13,13 +14,13 @@ use crate::scheduler::{Class, Urgency};
 
 /// A head copies out of an extent once it uses less than one in this many of its original slots.
 const COPY_OUT_UNDER_ONE_IN: u32 = 16;
-/// A round makes a new extent, so it must let this many go.
+/// A round makes a new extent, so it must release at least this many old ones.
 const FEWEST_VICTIMS: usize = 4;
 /// A round of flattening fills about this many extents. Its checkpoint saves the progress.
 const OUTPUTS_PER_ROUND: u32 = 2;
 
 impl Collector {
-    /// Runs one round, if one is due. The caller has the turn to clean.
+    /// Runs one round, if one is due. The caller holds the lock for cleaning.
     pub(super) async fn copy_out(&self, most_slots: u32) -> Result<Step, IoError> {
         let (ownership, is_flattening) = (&self.ownership, self.ownership.limits.is_flattening());
         // An ancestor's extent may be shared by a thousand clones, none of which would let it go.

@@ -1,10 +1,11 @@
-//! Taking a snapshot of a volume that is in use.
+//! Takes a snapshot of a volume that is in use.
 //!
-//! The log is [cut](crate::log::Cutting), and a checkpoint begins at the instant when the map has every record below the
-//! cut and none above it. The checkpoint is stored below the cut, and is committed together with the snapshot. If any
-//! of that fails, it is committed as an ordinary checkpoint, which leaves less for the next attempt to store.
+//! The log is [cut](crate::log::Cutting), and a checkpoint begins at the instant when the map has every record below
+//! the cut and none above it. The checkpoint is stored below the cut, and is committed together with the snapshot.
+//! If any of that fails, it is committed as an ordinary checkpoint, which leaves less for the next attempt to store.
 //!
-//! Nothing else is committed, and nothing is cleaned, from before the cut is fixed until the controller has answered.
+//! Nothing else is committed, and nothing is cleaned, from before the cut is fixed until the controller has
+//! answered.
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -47,7 +48,7 @@ pub struct Cutter {
     /// The last order that was carried out or given up for good.
     ended: Cell<Option<CutId>>,
     failures: Cell<u32>,
-    /// The checkpoint that began as the log passed the cut. It is none if the last one will do.
+    /// The checkpoint that began as the log passed the cut. It is `None` if the last one will do.
     passed: Cell<Option<(Remainder, Option<Begun>)>>,
     changed: Signal,
 }
@@ -78,20 +79,20 @@ impl Cutter {
         Self { ownership, extents, log, checkpointer, scheduler, order, ended, failures, passed, changed }
     }
 
-    /// It replaces any order that has not been started on.
+    /// Accepts an order for a snapshot. It replaces any order that has not been started on.
     pub fn take_order(&self, order: CutOrder) {
         self.order.replace(Some(order));
         self.changed.raise();
     }
 
-    /// Must be called as the log passes the cut, before another record enters the map.
+    /// This must be called as the log passes the cut, before another record enters the map.
     pub fn note_cut(&self, remainder: Remainder) {
         let begun = (!self.checkpointer.is_up_to_date()).then(|| self.checkpointer.begin(remainder.start()));
         self.passed.set(Some((remainder, begun)));
         self.changed.raise();
     }
 
-    /// Returns only once the volume has closed.
+    /// Carries out orders as they come. It returns only once the volume has closed.
     pub async fn run(&self) -> Result<(), IoError> {
         loop {
             let order = self.changed.until_some(|| self.order.take()).await;
@@ -103,7 +104,8 @@ impl Cutter {
 
     async fn carry_out(&self, order: &CutOrder) -> Result<(), IoError> {
         if order.together {
-            // The other volumes' cuts hold only with this one's first, so a second attempt needs a new order.
+            // The other volumes' cuts are consistent only with this volume's first attempt, so a second attempt
+            // needs a new order.
             self.ended.set(Some(order.id));
             let meeting = Meeting::new(&self.ownership, order.id);
             if !matches!(self.attempt(order, Some(&meeting)).await?, Attempt::Committed) {
@@ -159,7 +161,7 @@ impl Cutter {
         Ok(if is_snapshot { Attempt::Committed } else { Attempt::Failed })
     }
 
-    /// It may be dropped at any point before it returns.
+    /// Prepares and fixes the cut. The future may be dropped at any point before it returns.
     async fn fix(&self, meeting: Option<&Meeting<'_>>, factor: u32) -> Result<Option<Fixed<'_>>, IoError> {
         let _turns = [self.checkpointer.precedence.turn_to_cut().await, self.checkpointer.turn().await];
         self.checkpointer.check_sound()?;
@@ -206,7 +208,8 @@ impl Cutter {
         Ok(())
     }
 
-    /// A late repeat of an opening that was given up on leaves an extent that nobody writes to.
+    /// Deletes open extents that nothing uses. A late repeat of an opening that was given up on leaves an extent
+    /// that nobody writes to.
     async fn delete_strays(&self, numbers: Vec<ExtentNumber>) -> Result<(), IoError> {
         for number in numbers {
             if self.extents.seal_unless_in_use(number).await.is_some() {

@@ -1,4 +1,5 @@
-//! Which of the extents that a snapshot keeps are deleted, and which are squeezed. Pure. `journal/squeezing.md` has the measurements.
+//! Decides which of the extents that a snapshot keeps are deleted, and which are squeezed. Nothing here does I/O.
+//! `journal/squeezing.md` has the measurements.
 
 use weir_core::slot::piece_bytes;
 use weir_core::{ExtentNumber, Scheme, SlotBitmap};
@@ -16,7 +17,7 @@ pub struct FrozenExtent {
     pub number: ExtentNumber,
     pub scheme: Scheme,
     pub original_slots: u32,
-    /// With its bitmap, if it has one.
+    /// The extent's present length, which includes its bitmap if it has one.
     pub stored_slots: u32,
     /// Until the map has been scanned this may be too low, since a slot of pages is counted by its live bytes.
     pub live_slots: u32,
@@ -33,7 +34,7 @@ impl FrozenExtent {
         }
     }
 
-    /// The raw bytes that deleting or squeezing it would free. Zero if it is not worth a squeeze.
+    /// Returns the raw bytes that deleting or squeezing the extent would free, or zero if it is not worth a squeeze.
     pub fn garbage_bytes(&self) -> u64 {
         let raw_bytes = |slots| piece_bytes(self.scheme.piece_slots(slots)) * self.scheme.width() as u64;
         let squeezed_slots = SlotBitmap::slots_needed(self.original_slots) + self.live_slots;
@@ -51,16 +52,17 @@ impl FrozenExtent {
 /// What a snapshot's owner will do with the extents that it keeps.
 #[derive(Debug, Default)]
 pub struct Plan {
-    /// These are in order of number.
+    /// The extents to delete, in order of number.
     pub dead: Vec<ExtentNumber>,
-    /// Those that free the most for each slot that is moved come first.
+    /// The extents to squeeze. Those that free the most for each slot that is moved come first.
     pub sparse: Vec<FrozenExtent>,
     /// The raw bytes that squeezing the sparse ones will free.
     pub garbage_bytes: u64,
 }
 
 impl Plan {
-    /// Nothing is squeezed if that would free less than the `scan_bytes` of map that must be read for it.
+    /// Makes a plan. Nothing is squeezed if that would free less than the `scan_bytes` of map that must be read for
+    /// it.
     pub fn of(kept: impl Iterator<Item = FrozenExtent>, scan_bytes: u64) -> Self {
         let (dead, mut sparse): (Vec<_>, Vec<_>) =
             kept.filter(|extent| extent.garbage_bytes() > 0).partition(|extent| extent.live_slots == 0);

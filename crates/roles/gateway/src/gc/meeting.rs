@@ -1,7 +1,7 @@
-//! Keeping in step with the owners of other volumes that are cut at the same instant. The controller is the barrier.
+//! A barrier among the owners of volumes that are cut at the same instant. The controller keeps its state.
 //!
-//! Each owner fixes its cut, and then sends nothing to its log until it hears that all have. So whatever a client does
-//! because of a write above one cut is above all the others too. That needs no clock.
+//! Each owner fixes its cut, and then sends nothing to its log until it hears that all have. So whatever a client
+//! does because of a write above one cut is above all the others too. That needs no clock.
 
 use std::time::Duration;
 
@@ -20,7 +20,7 @@ impl<'a> Meeting<'a> {
         Self { ownership, cut }
     }
 
-    /// Says that this volume has reached `stage`, and returns whether all the others are heard to have in time.
+    /// Says that this volume has reached `stage`, and returns whether all the others reach it in time too.
     pub async fn all_reach(&self, stage: CutStage, within: Duration) -> Result<bool, IoError> {
         let met = async {
             loop {

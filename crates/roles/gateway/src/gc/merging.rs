@@ -1,4 +1,4 @@
-//! Which small extents to merge into one. Pure.
+//! Chooses which small extents to merge into one. Nothing here does I/O.
 //!
 //! Writers that pause, and clusters that are full, leave small extents. Each costs metadata, and as many seeks to
 //! repair as a large one. The controller says how small an extent must be for that to be worth moving its data.

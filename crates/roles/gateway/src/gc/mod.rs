@@ -1,9 +1,10 @@
 //! Garbage collection, which keeps a volume's garbage bounded and its log short.
 //!
 //! Each volume has one task for it, which sleeps until it is woken. It [measures](accounting) the garbage, chooses
-//! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does
-//! so only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and takes [`precedence`].
-//! A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots keep by [`copying_out`].
+//! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does so
+//! only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and [goes before
+//! cleaning](precedence). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
+//! keep by [`copying_out`].
 
 mod accounting;
 mod checkpoint;
@@ -48,7 +49,8 @@ const ALLOWANCE_AT_REST: f64 = 0.08;
 /// More would save little cleaning, and leave more for a repair to copy.
 const KEEP_WRITES_FOR: Duration = Duration::from_secs(10);
 const BETWEEN_LOOKS: Duration = Duration::from_millis(10);
-/// A look goes through all of a volume's extents, so one with very many is looked at less often, unless it must be.
+/// Measuring goes through all of a volume's extents, so one with very many is measured less often, unless room is
+/// short.
 const BETWEEN_LOOKS_PER_EXTENT: Duration = Duration::from_micros(100);
 /// After work that nobody is waiting for, a volume pauses for this many times as long as it took. Volumes that come to
 /// rest together would otherwise take the disks and the gateway from those in use.
@@ -102,12 +104,12 @@ impl Collector {
         }
     }
 
-    /// Has the task look again, because there may be more garbage or less room.
+    /// Wakes the task, because there may be more garbage or less room.
     pub fn wake(&self) {
         self.checkpointer.wakeup.wake();
     }
 
-    /// Has the task look at extents that the volume has inherited, and report to the controller.
+    /// Makes the task look at extents that the volume has inherited, and report to the controller.
     pub fn request_review(&self) {
         self.is_review_wanted.set(true);
         self.wake();
@@ -117,7 +119,7 @@ impl Collector {
         self.has_nothing_due.get()
     }
 
-    /// Returns only once the volume has closed.
+    /// Runs the task. It returns only once the volume has closed.
     pub async fn run(&self) -> Result<(), IoError> {
         let (host, wakeup) = (&self.ownership.host, &self.checkpointer.wakeup);
         loop {
@@ -168,7 +170,7 @@ impl Collector {
         after.min(self.ownership.cell.settings().encode_after)
     }
 
-    /// The garbage for each live byte that the cell has room for in this volume.
+    /// Returns the garbage for each live byte that the cell has room for in this volume.
     fn share_of_allowance(&self) -> f64 {
         f64::from(self.ownership.cell.space().garbage_allowance * self.extents.garbage_weight())
     }

@@ -1,4 +1,4 @@
-//! Writing the cleaner's extent, a row at a time and straight to the slow tier, as copies or as a stripe.
+//! Writes the cleaner's extent, a row at a time and straight to the slow tier, as copies or as a stripe.
 
 use std::rc::Rc;
 
@@ -51,7 +51,7 @@ impl Output {
     }
 
     pub async fn push(&mut self, slot: &[u8], heat: Heat) -> Result<Location, Unwritten> {
-        // A full row waits for the next slot, because the last one must say that it is.
+        // A full row waits for the next slot, because the last row must be sent as the last.
         let row_slots = self.scheme.data_pieces() * Geometry::UNIT_SLOTS as usize;
         if self.heat.len() == row_slots {
             self.write_row(false).await?;
@@ -66,7 +66,7 @@ impl Output {
         Ok(at)
     }
 
-    /// Returns once every piece is durable.
+    /// Writes the last row, and returns once every piece is durable.
     pub async fn finish(&mut self) -> Result<(), Unwritten> {
         self.write_row(true).await
     }

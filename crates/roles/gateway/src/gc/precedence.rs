@@ -1,8 +1,8 @@
-//! A snapshot's cut goes before cleaning.
+//! Gives a snapshot's cut priority over cleaning.
 //!
-//! The cleaner's output is opened long before the map refers to it. If a cut fell in between, the extent would be the
-//! snapshot's to delete, and only the head would know that it is in use. So the two take turns, and since a round of
-//! cleaning may take minutes, a cut ends it.
+//! The cleaner's output is opened long before the map refers to it. If a cut fell in between, the extent would be
+//! the snapshot's to delete, and only the head would know that it is in use. So the two exclude each other, and
+//! since a round of cleaning may take minutes, a cut ends it.
 
 use std::cell::Cell;
 use std::pin::pin;
@@ -19,7 +19,7 @@ pub struct Precedence {
 }
 
 impl Precedence {
-    /// The turn must be held from the choice of victims until their copies have been adopted or deleted.
+    /// Takes the lock that must be held from the choice of victims until their copies have been adopted or deleted.
     pub async fn turn_to_clean(&self) -> MutexGuard<'_, ()> {
         self.turn.lock().await
     }
@@ -31,7 +31,7 @@ impl Precedence {
         self.turn.lock().await
     }
 
-    /// Drops `work` and returns none as soon as a cut is waiting.
+    /// Drops `work` and returns `None` as soon as a cut is waiting.
     pub async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Option<T> {
         match select(pin!(self.cut_arrived.until(|| self.is_cut_waiting.get())), pin!(work)).await {
             Either::Left(_) => None,

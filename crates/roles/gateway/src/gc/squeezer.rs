@@ -63,7 +63,7 @@ impl Squeezer {
         Self { ownership, extents, extent_reader, scheduler, scanned, is_review_wanted, is_finished, changed }
     }
 
-    /// Has the extents that the snapshot has inherited looked at, and the controller told.
+    /// Makes the task look at the extents that the snapshot has inherited, and report to the controller.
     pub fn request_review(&self) {
         self.is_review_wanted.set(true);
         self.changed.raise();
@@ -73,7 +73,7 @@ impl Squeezer {
         self.is_finished.get() && !self.is_review_wanted.get()
     }
 
-    /// Returns only once the volume has closed.
+    /// Runs the task. It returns only once the volume has closed.
     pub async fn run(&self, map: FrozenMap) -> Result<(), IoError> {
         try_join(self.keep_reviewing(&map), self.keep_squeezing(&map)).await.map(drop)
     }
@@ -86,7 +86,8 @@ impl Squeezer {
             let (Plan { dead, garbage_bytes, .. }, keeping) = (self.plan(map), limits.keeping());
             let garbage = Garbage(garbage_bytes);
             self.extents.set_garbage(garbage);
-            // Renewals carry the garbage meanwhile. Its end is recorded, or the snapshot would be adopted again.
+            // Renewals carry the garbage meanwhile. When none is left that is recorded, or the snapshot would be
+            // adopted again.
             if is_wanted || !dead.is_empty() || garbage_bytes == 0 {
                 self.extents.remove(&dead);
                 let holding = map.summary.holding(keeping);
@@ -130,7 +131,7 @@ impl Squeezer {
             };
             FrozenExtent::of(entry, bytes)
         });
-        // Once a scan has begun to pay off, what it has found is not left lying.
+        // Once the map has been scanned the cost is paid, so even a little garbage is worth squeezing.
         Plan::of(kept, if scanned.is_empty() { map.summary.page_bytes() } else { 0 })
     }
 

@@ -1,4 +1,4 @@
-//! Which extents to clean, and when. Pure.
+//! Chooses which extents to clean, and when. Nothing here does I/O.
 //!
 //! Everything is weighed in raw bytes, so that garbage in three copies counts double that in a 4+2 stripe.
 
@@ -16,25 +16,25 @@ const FLOOR_SLOTS: f64 = 16.0;
 const WORTHWHILE_SLOTS: u32 = 768;
 pub const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
-/// A volume that has this many small extents to merge does not wait for its turn.
+/// A volume that has this many small extents to merge does not wait for the scheduler's pacing.
 const MANY_SMALL_EXTENTS: usize = 16;
-/// An extent that has lost this share is left to the cleaner, and not encoded.
+/// An extent in which this share is dead is left to the cleaner, and not encoded.
 const DYING_SHARE: f64 = 0.3;
-/// The least share of garbage that is ever worth moving the rest for.
+/// This is the least share of garbage that is ever worth moving the rest for.
 const LEAST_SHARE: f64 = 0.015;
 /// The cell's allowance fills four fifths of its spare room, so this many times the allowance fills all of it.
 const OVERRUN: f64 = 1.25;
 
-/// A settled extent.
+/// A sealed extent that could be cleaned.
 #[derive(Clone, Copy, Debug)]
 pub struct Candidate {
     pub number: ExtentNumber,
     pub slots: u32,
-    /// No more than its slots hold.
+    /// This is never more than the extent's slots hold.
     pub live_bytes: u64,
     pub expansion: f64,
     pub age: Duration,
-    /// It is replicated, and its volume's cold data should be striped.
+    /// The extent is replicated, and its volume's cold data should be striped.
     pub awaits_encoding: bool,
 }
 
@@ -59,25 +59,26 @@ impl Candidate {
         self.awaits_encoding && self.dead_share() >= DYING_SHARE
     }
 
-    /// Space gained for each byte moved, weighted by how long it is likely to stay gained.
+    /// Returns the space gained for each byte moved, weighted by how long it is likely to stay gained.
     fn merit(&self) -> f64 {
         self.raw_garbage() / f64::from(self.live_slots()) * (self.age.as_secs_f64() + 0.01).sqrt()
     }
 }
 
-/// Raw bytes.
+/// A volume's live data and garbage, in raw bytes.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GcStats {
     pub live: f64,
-    /// In extents that have nothing live. A checkpoint is all that it takes to get it back.
+    /// The garbage in extents that have nothing live. A checkpoint is all that it takes to free it.
     pub dead: f64,
-    /// Among live slots.
+    /// The garbage that lies among live slots, which only cleaning can free.
     pub scattered: f64,
     pub floor: f64,
 }
 
 impl GcStats {
-    /// The slots of the last checkpoint's summary look dead, and another checkpoint would only replace them.
+    /// Adds up the candidates. The slots of the last checkpoint's summary look dead, and another checkpoint would
+    /// only replace them.
     pub fn of(candidates: &[Candidate], copies: u8, summary_slots: u32) -> Self {
         let floor = (FLOOR_SLOTS + f64::from(summary_slots)) * BLOCK * f64::from(copies);
         let mut stats = GcStats { floor, ..GcStats::default() };
@@ -89,7 +90,7 @@ impl GcStats {
         stats
     }
 
-    /// What is left over the `allowance` once the dead extents are gone.
+    /// Returns how far the garbage is over the `allowance` once the dead extents are gone.
     fn excess(&self, allowance: f64) -> f64 {
         self.scattered - allowance * self.live - self.floor
     }
@@ -106,7 +107,7 @@ impl GcStats {
 
 #[derive(Clone, Copy, Debug)]
 pub struct GcParams {
-    /// Garbage for each live byte.
+    /// How much garbage may stay for each live byte.
     pub allowance: f64,
     /// Nothing is being written, so nothing more will die by waiting.
     pub at_rest: bool,
@@ -116,7 +117,7 @@ pub struct GcParams {
     pub most_slots: u32,
 }
 
-/// The victims of one round, best first. Empty if no cleaning is due.
+/// Returns the victims of one round, best first. There are none if no cleaning is due.
 pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec<Candidate> {
     let holding = || candidates.iter().copied().filter(|extent| extent.live_bytes > 0);
     let excess = stats.excess(params.allowance);
@@ -149,7 +150,7 @@ fn best_first(
     let (mut victims, mut slots) = (Vec::new(), 0);
     for extent in ranked.into_iter().take(MAX_VICTIMS) {
         let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;
-        // Thin garbage takes several extents of output to pay for one checkpoint.
+        // Garbage that is spread thinly takes several extents of output to pay for one checkpoint.
         let outputs = if is_worth_a_round(&victims) { 1 } else { MAX_OUTPUTS };
         if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * params.most_slots) {
             break;

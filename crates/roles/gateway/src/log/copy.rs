@@ -10,7 +10,8 @@ use crate::cell::{Node, Nodes};
 pub struct OpenCopy {
     pub piece: PieceId,
     pub node: Rc<Node>,
-    /// This is the node's incarnation when the extent was opened. No other takes appends, or can confirm the copy's length.
+    /// This is the node's incarnation when the extent was opened. No other incarnation takes appends, or can confirm
+    /// the copy's length.
     pub incarnation: Incarnation,
 }
 

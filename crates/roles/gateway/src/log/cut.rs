@@ -1,8 +1,8 @@
-//! Cutting the log at an extent number, for a snapshot. It does no I/O.
+//! Cuts the log at an extent number, for a snapshot. Nothing here does I/O.
 //!
-//! Every record that was sent before the cut is fixed lies below it, and every later one at or above it. Clients' writes
-//! go on at once, in an extent that was opened beforehand. The room that is left below the cut is set aside for the
-//! snapshot's checkpoint, as its [`Remainder`](super::Remainder). So no extent holds slots from both sides.
+//! Every record that was sent before the cut is fixed lies below it, and every later one at or above it. Clients'
+//! writes go on at once, in an extent that was opened beforehand. The room that is left below the cut is set aside
+//! for the snapshot's checkpoint, as its [`Remainder`](super::Remainder). So no extent holds slots from both sides.
 
 use std::cell::Cell;
 
@@ -84,7 +84,7 @@ impl Order {
 /// Carries an order to the writer, and its outcome back.
 #[derive(Default)]
 pub struct Mailbox {
-    /// This waits until the writer has reached its goal.
+    /// The order stays here until the writer has reached its goal.
     order: Cell<Option<Order>>,
     outcome: Cell<Option<Result<(), NoRoom>>>,
     answered: Signal,
@@ -124,7 +124,8 @@ impl Log {
 }
 
 impl Cutting<'_> {
-    /// Once a cut has been fixed, [`Event::Cut`](super::Event::Cut) is sure to follow, and must be waited for.
+    /// Gives the writer an order, and waits for its outcome. Once a cut has been fixed,
+    /// [`Event::Cut`](super::Event::Cut) is sure to follow, and must be waited for.
     pub async fn carry_out(&self, order: Order) -> Result<(), NoRoom> {
         let mailbox = &self.0.cut;
         mailbox.outcome.take();

@@ -1,4 +1,4 @@
-//! When the log asks the controller for another extent, and for how much. It does no I/O.
+//! Decides when the log asks the controller for another extent, and how large it should be. Nothing here does I/O.
 
 use std::time::Duration;
 
@@ -27,7 +27,7 @@ pub struct Request {
     /// How many of the slots are needed at once.
     pub waiting_slots: u32,
     pub avoid: Vec<NodeId>,
-    /// It is for the checkpoint of a [cut](super::cut) alone.
+    /// The extent is for the checkpoint of a [cut](super::cut) alone.
     pub is_set_aside: bool,
 }
 
@@ -58,7 +58,8 @@ impl<C: Copies> Demand<'_, C> {
                 && self.rate.wants_more_than(self.now, log.room_for(Grade::Overwrites), self.most_slots)
         };
         let purpose = match () {
-            // Upkeep may be put off for ever, and the writes behind it are owed an answer.
+            // An opening for a checkpoint or for trims may be refused for ever, and the writes behind it are owed an
+            // answer.
             _ if is_held_up && log.refusals() % 2 == 1 => Purpose::Growth,
             _ if upkeep > 0 && log.room_for(Grade::Gc) == 0 => Purpose::Gc,
             _ if trims > 0 && log.room_for(Grade::Trims) == 0 => Purpose::Trims,

@@ -1,7 +1,8 @@
-//! Where an extent ends, when its writer has gone without sealing it.
+//! Decides where an extent ends when its writer has gone without sealing it.
 //!
-//! The end must not be before the last acknowledged slot. A witness has every such slot, and knows that it
-//! does. Any other copy may have been wiped, rolled back or damaged, and then looks merely short.
+//! The end must not be before the last acknowledged slot. An *authoritative* copy, whose node has been up ever since
+//! the extent was opened, has every such slot and knows that it does. Any other copy may have been wiped, rolled
+//! back or damaged, and then looks merely short.
 
 use std::cmp::Ordering;
 
@@ -24,10 +25,10 @@ impl Answer {
     }
 }
 
-/// Takes one answer for each copy. Returns none if they do not decide it yet.
+/// Finds the end from one answer for each copy. Returns `None` if the answers do not decide it yet.
 pub fn find_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
-    // What the shortest witness lacks was never acknowledged, and now that it is fenced never will be.
+    // What the shortest authoritative copy lacks was never acknowledged, and now that it is fenced never will be.
     let shortest_witness = copies().filter(|copy| copy.witness).map(|copy| copy.slots).min();
     let longest = || copies().map(|copy| copy.slots).max().unwrap_or(0);
     shortest_witness.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))

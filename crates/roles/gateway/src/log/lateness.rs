@@ -1,4 +1,4 @@
-//! What to do about an append that some copies have not answered yet. It does no I/O.
+//! Decides what to do about an append that some copies have not answered yet. Nothing here does I/O.
 //!
 //! Leaving a node costs an extent, and sends the same records again. That helps only if the node is at fault. A busy
 //! node would be swapped for another busy one, and a queue in the network would only grow.
@@ -28,15 +28,15 @@ pub struct Straggler {
 /// Why a node is late, as far as its probes tell.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Cause {
-    /// It has failed a probe that others passed, or cannot be reached.
+    /// The node has failed a probe that others passed, or cannot be reached.
     Unresponsive,
-    /// Nothing at all has come from it since it was probed, while another node has answered.
+    /// Nothing at all has come from the node since it was probed, while another node has answered.
     SeemsFrozen,
-    /// Its probes of reads are late too, but so are other nodes'.
+    /// The node's read probes are late too, but so are those of other nodes.
     Network,
-    /// It has acknowledged no append for a long time, while most nodes keep up.
+    /// The node has acknowledged no append for a long time, while most nodes keep up.
     StalledJournal,
-    /// It is busy, or has not been probed yet.
+    /// The node is busy, or has not been probed yet.
     Backlog,
 }
 
@@ -49,7 +49,7 @@ pub enum Verdict {
     Leave(Vec<NodeId>),
 }
 
-/// One look at a late append.
+/// The facts about a late append at one moment.
 pub struct Lateness {
     pub waited: Duration,
     /// Every wait is this many times as long as usual, since earlier moves have not helped.

@@ -53,7 +53,7 @@ pub struct Log {
     host: Host,
     /// When a client last submitted a record.
     written_at: Cell<Instant>,
-    /// This is none once the volume has closed.
+    /// This is `None` once the volume has closed.
     queue: RefCell<Option<Queue>>,
     /// Every record before this is in the map, and none after it.
     applied: Cell<Location>,
@@ -62,7 +62,7 @@ pub struct Log {
     open_extents: Cell<usize>,
     /// The open extents should be sealed as soon as nothing is in flight.
     wants_to_quiesce: Cell<bool>,
-    /// These open extents should take no more, busy or not.
+    /// These open extents should take no more records, even while the log is busy.
     to_close: RefCell<Vec<ExtentNumber>>,
     to_seal: RefCell<Vec<(ExtentNumber, u32)>>,
     cut: cut::Mailbox,
@@ -91,8 +91,8 @@ impl Log {
         }
     }
 
-    /// Returns once the records are durable and in the map. The leaves of a trim must be pinned until then. Without
-    /// a `caller` the records are the gateway's own, and their locations are returned.
+    /// Appends records, and returns once they are durable and in the map. The leaves of a trim must be pinned until
+    /// then. Without a `caller` the records are the gateway's own, and their locations are returned.
     pub async fn append(
         &self,
         slots: Bytes,
@@ -135,7 +135,7 @@ impl Log {
         self.unacknowledged_slots.get() == 0 && self.queue.borrow().as_ref().is_none_or(Queue::is_empty)
     }
 
-    /// Returns how many slots it would take in `period`, at its recent rate.
+    /// Returns how many slots the log would take in `period`, at its recent rate.
     pub fn slots_in(&self, period: Duration) -> u32 {
         self.rate.borrow().slots_in(self.host.now(), period)
     }
@@ -149,7 +149,7 @@ impl Log {
         self.open_extents.get() > 0
     }
 
-    /// Has the writer look again at the cell's space and nodes.
+    /// Makes the writer look again at the cell's space and nodes.
     pub fn wake_writer(&self) {
         self.for_writer.raise();
     }
@@ -161,13 +161,13 @@ impl Log {
         }
     }
 
-    /// Has the open extents sealed. None is opened until the next record.
+    /// Asks for the open extents to be sealed. No other is opened until the next record.
     pub fn quiesce(&self) {
         self.wants_to_quiesce.set(true);
         self.wake_writer();
     }
 
-    /// Has an open extent sealed, even though it has room.
+    /// Asks for an open extent to be sealed, even though it has room.
     pub fn move_on_from(&self, extent: ExtentNumber) {
         self.to_close.borrow_mut().push(extent);
         self.wake_writer();
@@ -182,7 +182,7 @@ impl Log {
         self.sealed.until(|| self.to_seal.borrow().iter().all(|&(number, _)| number >= cut)).await;
     }
 
-    /// Fails all that is queued, and all that comes later.
+    /// Fails every record that is queued, and every one that comes later.
     pub fn close(&self) {
         self.queue.take();
     }

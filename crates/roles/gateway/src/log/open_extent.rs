@@ -1,4 +1,4 @@
-//! How much of an open extent has been sent and acknowledged. It does no I/O.
+//! Tracks how much of an open extent has been sent and acknowledged. Nothing here does I/O.
 
 use std::time::Duration;
 
@@ -12,10 +12,11 @@ use crate::extents::Location;
 
 /// An extent is not left for a mere backlog until it holds this much.
 const WORTH_SEALING_SLOTS: u32 = 64;
-/// Nor while it is so small that it would be merged later, unless it has been written to for this long. A fast
-/// writer would otherwise leave a small extent behind at each full journal, and its data would be moved twice.
+/// Nor is an extent left while it is so small that it would be merged later, unless it has been written to for this
+/// long. A fast writer would otherwise leave a small extent behind at each full journal, and its data would be moved
+/// twice.
 const STAY_WITH_SMALL_EXTENT: Duration = Duration::from_secs(1);
-/// This is longer than a checkpoint takes.
+/// A reservation counts as idle after this long, which is longer than a checkpoint takes.
 const IDLE_RESERVATION_AFTER: Duration = Duration::from_millis(300);
 
 /// What the log's decisions need to know of the nodes that hold an open extent.
@@ -37,7 +38,7 @@ pub struct OpenExtent<C> {
     closed: bool,
     /// Its room is kept for the checkpoint of a [cut](super::cut), and takes no records from the queue.
     pub is_set_aside: bool,
-    /// It changes only while nothing is in flight, since a node needs each piece's appends in order.
+    /// The lane changes only while nothing is in flight, since a node needs each piece's appends in order.
     lane: Lane,
     has_taken_writes: bool,
     first_sent_at: Option<Instant>,
@@ -90,7 +91,7 @@ impl<C: Copies> OpenExtent<C> {
         nodes.iter().any(|&node| self.copies.uses(node))
     }
 
-    /// Whether it keeps room that new blocks may not use, and that no overwrite has wanted.
+    /// Whether the extent keeps room that new blocks may not use, and that no overwrite has wanted.
     pub fn is_idle_reservation(&self, now: Instant) -> bool {
         self.grade < Grade::NewBlocks
             && !self.has_taken_writes
@@ -98,7 +99,8 @@ impl<C: Copies> OpenExtent<C> {
             && now - self.opened_at > IDLE_RESERVATION_AFTER
     }
 
-    /// Whether it holds enough to be left because a node is behind. An extent of `small_slots` would be merged later.
+    /// Whether the extent holds enough to be left because a node is behind. An extent of `small_slots` would be
+    /// merged later.
     pub fn is_worth_sealing(&self, small_slots: u32, now: Instant) -> bool {
         let has_stayed = || self.first_sent_at.is_some_and(|at| now - at >= STAY_WITH_SMALL_EXTENT);
         self.sent >= WORTH_SEALING_SLOTS && (self.sent > small_slots || has_stayed())
@@ -120,7 +122,7 @@ impl<C: Copies> OpenExtent<C> {
         self.room()
     }
 
-    /// Returns where the entry goes.
+    /// Gives the entry the next slots of the extent, and returns the first of them.
     pub fn take(&mut self, entry: &Entry, now: Instant) -> Location {
         assert!(entry.count() <= self.room(), "an entry is cut to the room that there is");
         let first = Location::new(self.number, self.sent);
@@ -135,7 +137,7 @@ impl<C: Copies> OpenExtent<C> {
         assert!(self.acknowledged <= self.sent, "only what was sent is acknowledged");
     }
 
-    /// Gives up on what is in flight, and on the extent if there was any.
+    /// Gives up on the appends in flight. If there were any, the extent is closed too.
     pub fn abandon_appends(&mut self) {
         self.closed |= self.sent > self.acknowledged;
         self.sent = self.acknowledged;

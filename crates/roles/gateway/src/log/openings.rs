@@ -16,7 +16,7 @@ use weir_host::{Host, Instant, Sleep};
 use super::demand::Request;
 use crate::extents::{Extents, OpenError, Placed};
 
-/// A store on flash commits many times in this long.
+/// An opening is slow after this long, in which a store on flash commits many times.
 const SLOW_AFTER: Duration = Duration::from_millis(150);
 const MAX_AT_ONCE: usize = 64;
 
@@ -27,7 +27,7 @@ struct Opening {
     asked_at: Instant,
     /// The room that it is expected to bring.
     slots: u32,
-    /// It has not taken its extent's number yet, so a later opening would get a lower one.
+    /// The opening has not taken its extent's number yet, so a later opening would get a lower one.
     is_delayed: bool,
     is_set_aside: bool,
 }
@@ -39,10 +39,10 @@ pub struct Answered {
 
 #[derive(Default)]
 pub struct Openings {
-    /// In the order of their extents' numbers.
+    /// These are in the order of their extents' numbers.
     pending: VecDeque<Opening>,
     last_took: Duration,
-    /// Rings when the oldest becomes slow.
+    /// This fires when the oldest opening becomes slow.
     timer: Option<Sleep>,
 }
 
@@ -59,12 +59,12 @@ impl Openings {
         self.pending.iter().map(|opening| opening.slots).sum()
     }
 
-    /// Those that have been asked for so far may be placed on a node that has just failed.
+    /// Stops counting on the pending openings, because they may be placed on a node that has just failed.
     pub fn expect_nothing(&mut self) {
         self.pending.iter_mut().for_each(|opening| opening.slots = 0);
     }
 
-    /// Whether another that was asked for now would get a higher number than all of these.
+    /// Whether another extent that was asked for now would get a higher number than all of these.
     pub fn may_add(&self) -> bool {
         self.len() < MAX_AT_ONCE && !self.pending.iter().any(|opening| opening.is_delayed)
     }
@@ -73,13 +73,13 @@ impl Openings {
         self.pending.iter().any(|opening| opening.is_set_aside)
     }
 
-    /// How long an opening takes, if that is long and another may be asked for now.
+    /// Returns how long an opening takes, if that is long and another may be asked for now.
     pub fn slowness(&self, now: Instant) -> Option<Duration> {
         let waited = self.pending.front().map_or(Duration::ZERO, |oldest| now - oldest.asked_at);
         Some(waited.max(self.last_took)).filter(|&time| time >= SLOW_AFTER && self.may_add())
     }
 
-    /// The controller is asked after the request's delay.
+    /// Adds an opening. The controller is asked after the request's delay.
     pub fn push(&mut self, host: &Host, extents: Rc<Extents>, request: Request) {
         let Request { delay, purpose, slots, waiting_slots, avoid, is_set_aside } = request;
         let open = async move { extents.open(purpose, slots, waiting_slots, avoid).await }.boxed_local();
@@ -96,7 +96,7 @@ impl Openings {
         self.timer.get_or_insert_with(|| host.sleep_until(asked_at + SLOW_AFTER));
     }
 
-    /// Returns the oldest one's answer if it has come, and has the task woken when there is more to do.
+    /// Returns the oldest opening's answer if it has come, and has the task woken when there is more to do.
     pub fn take_next(&mut self, cx: &mut Context<'_>, now: Instant) -> Option<Answered> {
         self.timer.take_if(|timer| timer.poll_unpin(cx).is_ready());
         self.pending.iter_mut().for_each(|opening| _ = opening.answer.poll_unpin(cx));

@@ -1,4 +1,4 @@
-//! Records that wait for the log, and which of them may go next.
+//! The queue of records that wait for the log, and the rules for which may go next.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -51,7 +51,7 @@ impl From<AppendError> for IoError {
 
 /// One call's records, however the log splits them up.
 pub struct Submission {
-    /// Its records are dropped if it hangs up before they are sent.
+    /// The records are dropped if this caller hangs up before they are sent.
     pub caller: Option<Rc<dyn Caller>>,
     incomplete_slots: Cell<u32>,
     failure: Cell<Option<AppendError>>,
@@ -84,11 +84,11 @@ impl Submission {
 /// Consecutive slots of a submission. Dropping it incomplete fails the submission.
 pub struct Entry {
     pub slots: Bytes,
-    /// It has one for each slot, or is empty.
+    /// This has the heat of each slot, or is empty.
     pub heat: Vec<Heat>,
     pub need: Need,
     pub submission: Rc<Submission>,
-    /// Whether it has been in the log. It may then be replayed, so it must not be dropped or overtaken.
+    /// Whether the entry has been in the log. It may then be replayed, so it must not be dropped or overtaken.
     pub was_sent: bool,
 }
 
@@ -198,7 +198,8 @@ impl Queue {
         self.unasked_writes = 0;
     }
 
-    /// Fails the writes that the controller's answer rules out. It says nothing of those that came after the question.
+    /// Fails the writes that the controller's answer rules out. It says nothing of those that came after the
+    /// controller was asked.
     pub fn refuse(&mut self, write_admission: WriteAdmission) {
         // Some of the unasked writes may have been sent or dropped since they were counted.
         let asked = self.writes.len().saturating_sub(self.unasked_writes);

@@ -1,4 +1,4 @@
-//! How fast a volume writes, and so how large its extents should be and when to open the next.
+//! Estimates how fast a volume writes, and so how large its extents should be and when to open the next.
 
 use std::time::Duration;
 
@@ -8,7 +8,7 @@ use weir_host::Instant;
 const MEMORY: Duration = Duration::from_secs(2);
 /// An extent should last at least about this long.
 const LIFETIME: Duration = Duration::from_secs(10);
-/// Room for this long is opened ahead of need, which also rides out a controller's failover.
+/// Room for this long is opened ahead of need, which also outlasts a controller's failover.
 const LEAD: Duration = Duration::from_secs(3);
 const MIN_SLOTS: u32 = 64;
 
@@ -29,8 +29,9 @@ impl WriteRate {
         }
     }
 
-    /// A slow but steady writer of new blocks gets ever larger extents, since small ones would have to be merged
-    /// later. Overwrites do not count: the cleaner rewrites their extents anyway, and cannot while they are open.
+    /// Returns the size to ask for. A slow but steady writer of new blocks gets ever larger extents, since small
+    /// ones would have to be merged later. Overwrites do not count: the cleaner rewrites their extents anyway, and
+    /// cannot while they are open.
     pub fn extent_slots(&self, now: Instant, most: u32) -> u32 {
         self.slots_in(now, LIFETIME).max(self.new_slots / 2).max(MIN_SLOTS).min(most)
     }

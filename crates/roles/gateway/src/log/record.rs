@@ -1,12 +1,13 @@
-//! What a slot's tag says. A record's place in the log is its sequence number.
+//! The records of the log, which are what slots' tags say. A record's place in the log is its sequence number.
 //!
 //! ```text
 //! bit 0      4             40         64       96
 //!     | kind | first block | argument | volume |      little-endian
 //! ```
 //!
-//! The volume is the one that created the extent, which for a clone may be an ancestor. A trim's argument is how many further blocks it covers. That of a partial block is the offsets in the block of
-//! its first and its last byte, in 12 bits each.
+//! The volume is the one that created the extent, which for a clone may be an ancestor. A trim's argument is how
+//! many further blocks it covers. That of a partial block is the offsets in the block of its first and its last
+//! byte, in 12 bits each.
 
 use std::ops::Range;
 
@@ -21,13 +22,14 @@ pub const MAX_TRIM_BLOCKS: u64 = 1 << 16;
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Record {
     Block(u64),
-    /// These bytes of the volume, which are a part of one block. They are at the start of the slot.
+    /// The record writes these bytes of the volume, which are a part of one block. They are at the start of the
+    /// slot.
     Partial(Range<u64>),
-    /// It covers at least one block, and at most [`MAX_TRIM_BLOCKS`].
+    /// A trim covers at least one block, and at most [`MAX_TRIM_BLOCKS`].
     Trim(Range<u64>),
-    /// Map pages.
+    /// The slot holds pages of the block map.
     Pages,
-    /// Part of a checkpoint's summary.
+    /// The slot holds a part of a checkpoint's summary.
     Summary,
 }
 
@@ -66,7 +68,7 @@ impl Record {
         copy.freeze()
     }
 
-    /// Returns none if the slot is not a record of this volume.
+    /// Reads a slot's record. Returns `None` if the slot is not a record of this volume.
     pub fn of(slot: &[u8], volume: VolumeId) -> Option<Record> {
         Self::tagged(slot::tag_of(slot)?, volume)
     }

@@ -20,7 +20,7 @@ use super::state::{MAX_APPEND_SLOTS, Sent};
 use crate::extents::Location;
 use crate::ownership::Ownership;
 
-/// Dropping it has its extents sealed.
+/// The extents below a cut that still have room. They are sealed when this is dropped.
 pub struct Remainder {
     ownership: Rc<Ownership>,
     log: Rc<Log>,
@@ -44,12 +44,12 @@ impl Remainder {
         Location::new(self.cut, 0)
     }
 
-    /// Whether there have been slots that it did not take.
+    /// Whether some slots did not fit, or could not be written.
     pub fn has_overflowed(&self) -> bool {
         self.has_overflowed
     }
 
-    /// Takes slots from the front until none is left, or there is no room, or no extent answers within `patience`.
+    /// Takes slots from the front until none is left, or there is no room, or no extent answers within `timeout`.
     /// Returns where they went.
     pub async fn append(&mut self, slots: &mut Bytes, heat: Heat, patience: Duration) -> Vec<Location> {
         let (host, mut locations) = (&self.ownership.host, Vec::new());

@@ -1,4 +1,4 @@
-//! Sending an append to every copy of an open extent, and gathering their answers.
+//! Sends an append to every copy of an open extent, and gathers their answers.
 
 use std::rc::Rc;
 use std::task::{Context, Poll};
@@ -23,7 +23,8 @@ const VIEW_LAG: Duration = Duration::from_secs(1);
 
 pub struct Replicas {
     copies: SmallVec<[OpenCopy; 3]>,
-    /// The nodes that we asked not to have. It has a copy on one only if there was no other.
+    /// The nodes that the controller was asked to avoid. The extent has a copy on one only if there was no other
+    /// way.
     avoided: Vec<NodeId>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
     metadata_version: Option<MetadataVersion>,
@@ -59,11 +60,12 @@ impl OpenExtent<Replicas> {
         )
     }
 
-    /// Whether another extent is likely to be placed without that node.
+    /// Returns how many copies the extent has.
     pub fn copy_count(&self) -> usize {
         self.copies.copies.len()
     }
 
+    /// Whether another extent is likely to be placed without that node.
     pub fn could_avoid(&self, node: NodeId) -> bool {
         !self.copies.avoided.contains(&node)
     }

@@ -1,7 +1,7 @@
-//! Telling the controller where extents ended.
+//! Tells the controller where extents ended.
 //!
-//! The log does not wait for this. Whatever an unsealed extent holds beyond its acknowledged length is also
-//! the first thing in the next one, so a replay of both gives the same map.
+//! The log does not wait for this. Whatever an unsealed extent holds beyond its acknowledged length is also the
+//! first thing in the next one, so a replay of both gives the same map.
 
 use super::Log;
 use super::open_extent::{Copies, OpenExtent};
@@ -9,7 +9,7 @@ use crate::error::IoError;
 use crate::extents::Extents;
 
 impl Log {
-    /// Has an extent sealed at its acknowledged length.
+    /// Queues an extent to be sealed at its acknowledged length.
     pub(super) fn seal(&self, extent: &OpenExtent<impl Copies>) {
         self.to_seal.borrow_mut().push((extent.number, extent.acknowledged()));
         self.for_sealer.raise();

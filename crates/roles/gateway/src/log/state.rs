@@ -63,7 +63,7 @@ pub struct LogState<C> {
     failures: u32,
     /// How many openings in a row have found no room.
     refusals: u32,
-    /// The nodes behind the last failure.
+    /// The nodes that caused the last failure.
     blamed: Vec<NodeId>,
     /// This is a cut that has been fixed, while records below it are in flight.
     cut: Option<ExtentNumber>,
@@ -132,7 +132,7 @@ impl<C: Copies> LogState<C> {
 
     pub fn add_extent(&mut self, extent: OpenExtent<C>) {
         self.refusals = 0;
-        // An extent that takes only upkeep must not keep writes from one that takes them too.
+        // An extent that takes only checkpoints and trims must not keep writes from one that takes them too.
         self.close_where(|extent| extent.grade < Grade::Overwrites && !extent.is_set_aside);
         let is_last = self.extents.back().is_none_or(|last| last.number < extent.number);
         assert!(is_last, "the log is replayed in the order of its extents' numbers");
@@ -230,7 +230,7 @@ impl<C: Copies> LogState<C> {
         current.filter(|_| is_worthwhile).map(OpenExtent::close).is_some()
     }
 
-    /// Every copy has the oldest entry in flight.
+    /// Acknowledges the oldest entry in flight, which every copy must have by now.
     pub fn acknowledge(&mut self, now: Instant) -> Acknowledgement {
         let sent = self.in_flight.pop_front().expect("only an append in flight is answered");
         let index = self.index_of(&sent);
@@ -241,7 +241,7 @@ impl<C: Copies> LogState<C> {
         Acknowledgement(sent)
     }
 
-    /// Gives up on all appends in flight, and on every extent that has a copy on one of the `culprits`.
+    /// Gives up on all appends in flight, and on every extent that has a copy on one of the `failed_nodes`.
     pub fn abandon_appends(&mut self, queue: &mut Queue, culprits: Vec<NodeId>) {
         self.extents.iter_mut().for_each(OpenExtent::abandon_appends);
         self.close_where(|extent| extent.uses_any(&culprits));
@@ -251,7 +251,7 @@ impl<C: Copies> LogState<C> {
         self.blamed = culprits;
     }
 
-    /// No record from the queue goes below `cut` from now on.
+    /// Fixes a cut. No record from the queue goes below `cut` from now on.
     pub fn fix_cut(&mut self, cut: ExtentNumber) {
         assert!(self.cut.replace(cut).is_none(), "a cut is passed before the next is fixed");
         self.extents.iter_mut().for_each(|extent| extent.is_set_aside |= extent.number < cut);

@@ -1,4 +1,5 @@
-//! Ending an extent that the last owner left open: fence its copies, find its end, and bring the short ones up to it.
+//! Ends an extent that the last owner left open. It fences the copies, finds the end, and brings the short copies up
+//! to it.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -88,7 +89,7 @@ pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
         ownership.host.sleep(RETRY).await;
     };
 
-    // A copy that is written off lacks the tail no more than it lacks the rest, which is repair's business.
+    // A copy whose node has been given up lacks all of the extent and not only its tail, so it is left to repair.
     let kept = copies.into_iter().zip(&answers).filter(|(_, answer)| **answer != Answer::WrittenOff);
     let (copies, mut lengths): (Vec<OpenCopy>, Vec<Option<u32>>) =
         kept.map(|(copy, answer)| (copy, answer.fenced().map(|fenced| fenced.slots))).unzip();

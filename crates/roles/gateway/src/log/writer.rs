@@ -133,7 +133,7 @@ impl Writer {
             let entries = self.answers.pop_front().expect("it has just answered").entries;
             self.state.awaited().inspect(|&(_, since)| self.nodes().note_append(now - since));
             if self.state.failures() > 0 {
-                // It was set with more patience than the next append is owed.
+                // The timer was set with a longer timeout than the next append should get.
                 self.timer = None;
             }
             for _ in 0..entries {
@@ -212,7 +212,7 @@ impl Writer {
         });
     }
 
-    /// Returns whether it has sent anything.
+    /// Sends the records that may go now, and returns whether there were any.
     fn send(&mut self, queue: &mut Queue, now: Instant) -> bool {
         let (write_admission, flow, before) =
             (self.ownership.write_admission(), self.ownership.info.id.into(), self.answers.len());
@@ -245,7 +245,7 @@ impl Writer {
         log.sealed.raise();
     }
 
-    /// Returns whether it has asked for an extent.
+    /// Asks for another extent if one is needed, and returns whether it did.
     fn open_if_needed(&mut self, queue: &mut Queue, now: Instant) -> bool {
         let expected_slots = || self.openings.expected_slots();
         let more = self.openings.slowness(now).and_then(|opening_time| {
@@ -280,8 +280,7 @@ impl Writer {
         self.openings.push(&self.ownership.host, self.extents.clone(), request);
     }
 
-    /// Acts on the oldest append if it is late, and sees to it that we are woken to look again. Returns whether the
-    /// timer has rung.
+    /// Acts on the oldest append if it is late, and sets a timer to look again. Returns whether the timer has fired.
     fn look_at_late_append(&mut self, cx: &mut Context<'_>, queue: &mut Queue) -> bool {
         let Some((_, since)) = self.state.awaited() else {
             self.timer = None;
@@ -318,7 +317,7 @@ impl Writer {
         true
     }
 
-    /// Has the copies that owe the oldest answer probed, and decides by what their probes have shown so far.
+    /// Probes the copies that owe the oldest answer, and decides by what their probes have shown so far.
     fn judge(&self, waited: Duration, patience: u32) -> Verdict {
         let (Some((extent, since)), Some(answers)) = (self.state.awaited(), self.answers.front()) else {
             return Verdict::Wait;

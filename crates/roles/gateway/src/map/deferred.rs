@@ -1,6 +1,7 @@
-//! Blocks whose new place is known while their leaf is not in memory, so that neither a write nor a replay waits for it.
+//! Deferred blocks, whose new location is known while their leaf is not in memory. They spare writes and replays the
+//! wait for the leaf.
 //!
-//! They are part of the summary, so a checkpoint need not wait for them. No change can pass one by: its leaf is
+//! They are part of the summary, so a checkpoint need not wait for them. No change can overlook one: its leaf is
 //! [`Missing`] until it is installed, and installing merges it.
 
 use std::ops::Range;
@@ -21,7 +22,7 @@ impl BlockMap {
         superseded
     }
 
-    /// Like [`Self::locate`], but a deferred block is found without its leaf.
+    /// Works like [`Self::locate`], but a deferred block is found without its leaf.
     pub fn locate_for_read(&self, block: u64) -> Result<Option<Location>, Missing> {
         self.locate(block)
             .or_else(|missing| self.summary.deferred.get(&block).map(|&at| Some(at)).ok_or(missing))
@@ -37,7 +38,7 @@ impl BlockMap {
         blocks
     }
 
-    /// Enters those among `blocks` whose leaf is in memory now, or has turned out not to exist.
+    /// Merges the deferred blocks among `blocks` whose leaf is in memory now, or has turned out not to exist.
     pub(super) fn merge_deferred(&mut self, blocks: Range<u64>) {
         let ready = self.summary.deferred.range(blocks).filter(|(block, _)| self.locate(**block).is_ok());
         for (block, location) in ready.map(|(&block, &location)| (block, location)).collect::<Vec<_>>() {

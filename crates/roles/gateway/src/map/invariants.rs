@@ -1,7 +1,7 @@
-//! Checking the counts that decide which extents are deleted.
+//! Checks the counts that decide which extents are deleted.
 //!
-//! An extent is deleted when the map counts no live bytes in it, so a wrong count destroys data. A map that finds
-//! a count to be wrong remembers that, and from then on names no extent as unused. Its volume must then close.
+//! An extent is deleted when the map counts no live bytes in it, so a wrong count destroys data. A map that finds a
+//! count to be wrong remembers that, and from then on names no extent as unused. Its volume must then close.
 
 use weir_core::ExtentNumber;
 use weir_core::slot::BLOCK_BYTES;
@@ -11,7 +11,7 @@ use super::{BlockMap, Image, Location, PageKey};
 /// Before a deletion, up to this many pages in memory are searched for a reference to what is being deleted.
 const PAGES_SEARCHED: usize = 512;
 
-/// Only a bug or faulty memory can cause one of these.
+/// A way in which the map's counts are wrong. Only a bug or faulty memory can cause one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BrokenInvariant {
     #[error("the block map refers to more of extent {0} than it counts")]
@@ -50,8 +50,9 @@ impl BlockMap {
         self.check().map(|()| sealed)
     }
 
-    /// A count that is too low reaches zero early without ever going below it, so only the entries can show it.
-    /// The pinned leaves include all that the image has just stored, which are the likeliest to.
+    /// Checks that no entry refers to the `extents`. A count that is too low reaches zero early without ever going
+    /// below it, so only the entries can show it. The pinned leaves include all that the image has just stored,
+    /// which are the most likely to have such an entry.
     fn check_unreferenced(&self, extents: &[ExtentNumber]) -> Result<(), BrokenInvariant> {
         let pinned = self.pins.leaves().into_iter().filter_map(|leaf| self.pages.get(&PageKey::Leaf(leaf)));
         let pages = pinned.chain(self.pages.values()).take(PAGES_SEARCHED);
@@ -63,7 +64,7 @@ impl BlockMap {
         }
     }
 
-    /// Counts a block as having moved. Either place may be none.
+    /// Counts a block as having moved. Either location may be `None`.
     pub(super) fn count_move(&mut self, from: Option<Location>, to: Option<Location>) {
         let outcome = self.summary.usage.transfer(from, to, [BLOCK_BYTES as u32; 2]);
         self.record(outcome);

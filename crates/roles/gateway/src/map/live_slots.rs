@@ -1,4 +1,4 @@
-//! Finding which slots of some extents a stored map refers to. Pure.
+//! Finds which slots of some extents a stored map refers to. Nothing here does I/O.
 //!
 //! Whatever is not found will be destroyed. So the references are also added up, and must come to exactly the live
 //! bytes that the map's summary counts.
@@ -10,11 +10,12 @@ use weir_core::{ExtentNumber, SlotBitmap, SlotBitmapBuilder};
 use super::page::StoredPage;
 use super::{BrokenInvariant, Location, Malformed, PageKey, Summary};
 
-/// A checkpoint that will never change.
+/// A snapshot's checkpoint, which will never change.
 pub struct FrozenMap {
-    /// It is as it was stored. A deferred block's old place stays live, since descendants count it until they merge it.
+    /// The summary as it was stored. A deferred block's old place stays live, since descendants count it until they
+    /// merge it.
     pub summary: Summary,
-    /// No usage counts these.
+    /// The slots that hold the summary, which its own usage does not count.
     pub summary_slots: Vec<Location>,
 }
 
@@ -97,7 +98,8 @@ mod tests {
         page::unpack(&blocks[0]).unwrap().remove(0)
     }
 
-    /// Its blocks are in slots 1 and 2 and in another extent, a deferred block in 4, its pages in 6 and 7, and its summary in 9.
+    /// Returns a map whose blocks are in slots 1 and 2 and in another extent, a deferred block in 4, its pages in 6
+    /// and 7, and its summary in 9.
     fn small_map() -> (FrozenMap, [(StoredPage, Location); 2]) {
         let leaf =
             stored(PageKey::Leaf(258), &[(0, at(1)), (1, at(2)), (9, Location::new(ExtentNumber(4), 3))]);

@@ -50,7 +50,7 @@ use weir_core::slot::BLOCK_BYTES;
 
 use crate::extents::Location;
 
-/// What a page in memory costs.
+/// The memory that one page takes.
 pub const PAGE_MEMORY_BYTES: u64 = size_of::<Entries>() as u64 + 64;
 
 #[derive(Default)]
@@ -151,7 +151,7 @@ impl BlockMap {
         self.pins.pin(leaves)
     }
 
-    /// Returns none if there is nothing under the page.
+    /// Returns a page's entries, or `None` if there is nothing under the page.
     pub fn page(&self, key: PageKey) -> Result<Option<&Entries>, Missing> {
         if let Some(page) = self.pages.get(&key) {
             page.recently_used.set(true);
@@ -209,7 +209,7 @@ impl BlockMap {
         Ok(())
     }
 
-    /// Returns where the block was. Its leaf must be pinned and loaded.
+    /// Sets a block's location, and returns where it was. Its leaf must be pinned and loaded.
     pub fn set(&mut self, block: u64, location: Option<Location>) -> Option<Location> {
         let old = self.locate(block).expect("a leaf is pinned and loaded before it is changed");
         if old != location {
@@ -234,7 +234,7 @@ impl BlockMap {
         current
     }
 
-    /// Has the next checkpoint store a page again, if the version at `location` is still the current one.
+    /// Makes the next checkpoint store a page again, if the version at `location` is still the current one.
     pub fn evacuate(&mut self, key: PageKey, location: Location) -> Result<(), Missing> {
         if self.stored_at(key)? == Some(location) {
             self.page(key)?;
@@ -243,7 +243,7 @@ impl BlockMap {
         Ok(())
     }
 
-    /// The page must be in memory, or have nothing under it.
+    /// Marks a page as changed, and returns it. The page must be in memory, or have nothing under it.
     fn change(&mut self, key: PageKey) -> &mut Page {
         if let Some(copy @ None) = self.unstored.get_mut(&key) {
             *copy = Some(self.pages[&key].entries.clone());
@@ -270,7 +270,7 @@ impl BlockMap {
     }
 
     fn add_changed(&mut self, image: &mut Image, is_wanted: impl Fn(&PageKey) -> bool) {
-        // Some are left over only if a checkpoint was broken off, which closes the volume.
+        // Unstored pages are left over only if a checkpoint was broken off, which closes the volume.
         self.unstored = self.changed.extract_if(.., is_wanted).map(|key| (key, None)).collect();
         let first_leaves = self.unstored.keys().map(|key| key.blocks().start / FANOUT);
         image.pins.extend(first_leaves.map(|leaf| self.pin(leaf..leaf + 1)));

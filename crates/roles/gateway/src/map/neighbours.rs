@@ -1,4 +1,4 @@
-//! Leaves that are taken in beside the one that is wanted, since they cost no further seek.
+//! Chooses the leaves that are loaded along with the one that is wanted, since they cost no further seek.
 //!
 //! A checkpoint stores its leaves side by side. A volume that has just been granted has none of them in memory, and
 //! would otherwise wait for a spindle once for each.
@@ -21,7 +21,7 @@ const MAX_NEIGHBOURS: usize = 64;
 pub struct SparePages(Cell<usize>);
 
 impl SparePages {
-    /// Only half of the cache is filled in this way, so that it never causes an eviction.
+    /// Sets the number again. Only half of the cache is filled in this way, so that it never causes an eviction.
     pub fn renew(&self, pages_in_memory: u64, most_pages: u64) {
         self.0.set((most_pages / 2).saturating_sub(pages_in_memory) as usize);
     }

@@ -1,4 +1,4 @@
-//! Where each part of the map is stored, for a comparison with another map. It is pure.
+//! Says where each part of the map is stored, for a comparison with another map. Nothing here does I/O.
 
 use std::ops::Range;
 
@@ -25,7 +25,8 @@ pub fn parts_of(level: Level, blocks: &Range<u64>) -> Range<u64> {
 }
 
 impl BlockMap {
-    /// No checkpoint may be under way, since a page that is being stored is neither changed nor at its new place.
+    /// Returns where one part is stored. No checkpoint may be under way, since a page that is being stored is
+    /// neither changed nor at its new place.
     pub fn source_of(
         &self,
         level: Level,

@@ -1,8 +1,8 @@
-//! Map pages, in memory and as they are stored.
+//! The pages of the block map, in memory and as they are stored.
 //!
-//! A stored page is a list of runs, so it takes about ten bytes for a mebibyte that was written in order and
-//! about 1.5 KiB for one that is wholly fragmented. As many as fit share a slot. Each names itself, so a
-//! parent needs only the slot's location.
+//! A stored page is a list of runs, so it takes about ten bytes for a mebibyte that was written in order and about
+//! 1.5 KiB for one that is wholly fragmented. As many as fit share a slot. Each names itself, so a parent needs only
+//! the slot's location.
 
 use std::ops::Range;
 
@@ -43,7 +43,7 @@ impl PageKey {
 
 #[derive(Serialize, Deserialize)]
 struct Run {
-    /// Empty entries since the last run.
+    /// The number of empty entries since the last run.
     gap: u8,
     more: u8,
     extent_change: i64,
@@ -54,7 +54,7 @@ struct Run {
 #[error("a stored part of the block map is malformed")]
 pub struct Malformed;
 
-/// Returns none for a page with nothing in it, which is not stored.
+/// Encodes a page. Returns `None` for a page with nothing in it, which is not stored.
 pub fn encode(key: PageKey, entries: &Entries) -> Option<Vec<u8>> {
     let mut runs: Vec<Run> = Vec::new();
     let mut last: Option<(usize, Location)> = None;
@@ -117,7 +117,7 @@ pub struct Packed {
 pub struct PackedPage {
     pub key: PageKey,
     pub stored_bytes: u32,
-    /// The index of its block. A page that is empty has none.
+    /// The index of the block that holds the page. An empty page has none.
     pub home: Option<usize>,
 }
 

@@ -113,7 +113,7 @@ impl PagedMap {
         pins.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await
     }
 
-    /// Returns when it is worth looking at the map again.
+    /// Loads a missing page, or waits for another task to. It returns when the map is worth looking at again.
     pub async fn load(&self, missing: Missing) -> Result<(), IoError> {
         let takes_neighbours = matches!(missing.key, PageKey::Leaf(_)) && self.spare_pages.are_left();
         let load = if takes_neighbours {
@@ -126,7 +126,8 @@ impl PagedMap {
         self.spare_pages.admit(&mut neighbours);
         let mut retry = Retry::default();
         while self.borrow().page(missing.key).err() == Some(missing) {
-            // A slot that cannot be read must not keep the wanted page from being read, so they are tried only once.
+            // A slot that cannot be read must not keep the wanted page from being read, so the neighbours are tried
+            // only once.
             let neighbours = std::mem::take(&mut neighbours);
             let (first, last) =
                 neighbours.iter().fold((missing.location, missing.location), |(first, last), page| {
@@ -178,7 +179,7 @@ impl PagedMap {
         Ok(())
     }
 
-    /// Has the leaves of deferred blocks read soon, if there are any.
+    /// Asks for the leaves of deferred blocks to be read soon, if there are any.
     pub fn merge_soon(&self) {
         if self.borrow().deferred_blocks() > 0 {
             self.for_merger.raise();
@@ -202,7 +203,8 @@ impl PagedMap {
         }
     }
 
-    /// A map that does not fit in memory belongs on flash, where it takes a few thousandths of the data's size.
+    /// Returns the heat with which pages are read and written. A map that does not fit in memory belongs on flash,
+    /// where it takes a few thousandths of the data's size.
     pub fn page_heat(&self) -> Heat {
         if self.is_under_pressure.get() { Heat::HOTTEST } else { Heat::COLD }
     }

@@ -1,7 +1,9 @@
-//! Bytes that have been written to parts of blocks, and lie over whatever the map has for those blocks. It is pure.
+//! Fragments, which are bytes that have been written to parts of blocks. They lie over whatever the map has for
+//! those blocks. Nothing here does I/O.
 //!
-//! They are kept in memory, and stored with each checkpoint's summary. So no extent is ever needed for their sake, and
-//! the cleaner need not know of them. A block's fragments are dropped when the block is next written whole or trimmed.
+//! They are kept in memory, and stored with each checkpoint's summary. So no extent is ever needed for their sake,
+//! and the cleaner need not know of them. A block's fragments are dropped when the block is next written whole or
+//! trimmed.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -100,14 +102,14 @@ impl PartialBlocks {
         }
     }
 
-    /// Has a block count as just written, so that others are filled out before it.
+    /// Makes a block count as just written, so that others are filled out before it.
     pub fn touch(&mut self, block: u64, now: Instant) {
         let fragments = self.fragments.range_mut(bytes_of(&(block..block + 1)));
         fragments.for_each(|(_, fragment)| fragment.touched_at = now);
     }
 
-    /// Returns up to `most` blocks, oldest first, that have a fragment which `is_due`. That is told when the fragment
-    /// was last touched, and whether it is the whole block by now.
+    /// Returns up to `most` blocks, oldest first, that have a fragment for which `is_due` holds. That function is
+    /// given when the fragment was last touched, and whether it is the whole block by now.
     pub fn oldest(&self, most: usize, is_due: impl Fn(Instant, bool) -> bool) -> Vec<u64> {
         let due =
             self.fragments.iter().filter(|(_, one)| is_due(one.touched_at, one.data.len() as u64 == BLOCK));
@@ -135,7 +137,7 @@ impl PartialBlocks {
 
 impl Serialize for PartialBlocks {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        /// This is copied in one go, and a plain slice byte by byte.
+        /// This is serialized with one copy, whereas a plain slice would be serialized byte by byte.
         struct Data<'a>(&'a [u8]);
         impl Serialize for Data<'_> {
             fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {

@@ -1,4 +1,4 @@
-//! Keeping leaves in memory for a change that is on its way.
+//! Pins, which keep leaves in memory for a change that is on its way.
 
 use std::cell::RefCell;
 use std::collections::hash_map::Entry;

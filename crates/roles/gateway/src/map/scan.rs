@@ -1,6 +1,7 @@
-//! Reading every page of a frozen map once, in the order in which they are stored, to find its [live slots](LiveSlots).
+//! Reads every page of a snapshot's map once, in the order in which they are stored, to find its [live
+//! slots](LiveSlots).
 //!
-//! The pages pass by the map's cache, so a scan evicts nothing. It fails if a single page cannot be read.
+//! The pages bypass the map's cache, so a scan evicts nothing. It fails if a single page cannot be read.
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};

@@ -1,4 +1,4 @@
-//! The top of a checkpoint.
+//! The top of a checkpoint: the summary, which is stored in the log, and the root, which the controller keeps.
 
 use std::collections::BTreeMap;
 
@@ -53,7 +53,7 @@ impl Usage {
         self.0.get(extent.0)
     }
 
-    /// A quicker [`Self::live_bytes`], for extents that are asked about in order of number.
+    /// This is a quicker [`Self::live_bytes`], for extents that are asked about in order of number.
     pub fn in_order(&self) -> impl FnMut(ExtentNumber) -> u64 {
         let Usage(Numbers(table)) = self;
         let mut rows = table.rows().map(Row::unpack).peekable();
@@ -132,7 +132,7 @@ impl Summary {
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
         let StoredSummary { directory, usage, stored_blocks, deferred, partial } =
             compat::decode(bytes).map_err(|_| Malformed)?;
-        // An entry that is no location would otherwise read as 256 MiB of zeros.
+        // An entry that is not a location would otherwise read as 256 MiB of zeros.
         let Directory(Numbers(indexes)) = &directory;
         if indexes.rows().any(|row| Location::from_bits(row.get(1)).is_none()) {
             return Err(Malformed);
@@ -147,7 +147,7 @@ impl Summary {
         })
     }
 
-    /// The extents must have at least as many live bytes between them as there are in the blocks.
+    /// Checks that the extents have at least as many live bytes between them as there are in the blocks.
     pub(super) fn check_totals(&self) -> Result<(), BrokenInvariant> {
         let Usage(Numbers(usage)) = &self.usage;
         let live_bytes: u128 = usage.rows().map(|row| u128::from(row.get(1))).sum();
@@ -182,14 +182,14 @@ impl Summary {
         pairs * PAIR_BYTES + self.partial.memory_bytes()
     }
 
-    /// Returns the size of what grows with the volume.
+    /// Returns the memory that is taken by the parts that grow with the volume.
     pub fn memory_bytes(&self) -> usize {
         let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
         directory.memory_bytes() + usage.memory_bytes()
     }
 }
 
-/// What the controller keeps for a volume.
+/// The root of a checkpoint, which is all that the controller keeps of a volume's map.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Root {
     /// The map holds the effect of every record before this.

@@ -6,7 +6,7 @@ use weir_core::slot::BLOCK_BYTES;
 
 use super::*;
 
-/// A map with a pretend log under it.
+/// A map with a fake log under it.
 #[derive(Default)]
 struct Backed {
     map: BlockMap,

@@ -11,7 +11,7 @@ pub struct WarmPages(Vec<(PageKey, Location, Page)>);
 
 impl BlockMap {
     /// Takes the unchanged pages out of a map that is no longer used. No checkpoint may have been left unfinished,
-    /// since the map would take its pages for stored.
+    /// since the map would treat that checkpoint's pages as stored.
     pub fn take_warm_pages(&mut self) -> WarmPages {
         let unchanged = self.pages.keys().filter(|key| self.broken.is_none() && !self.changed.contains(key));
         let mut stored: Vec<_> =

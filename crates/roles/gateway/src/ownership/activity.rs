@@ -1,4 +1,4 @@
-//! Whether a volume is quiet, which gives its reads a head start at a busy spindle.
+//! Decides whether a volume is quiet, which gives its reads priority at a busy spindle.
 
 use std::cell::Cell;
 use std::time::Duration;

@@ -14,12 +14,13 @@ pub struct Bucket {
 }
 
 impl Bucket {
-    /// Returns how long it is until it has any tokens.
+    /// Returns how long it is until the bucket has any tokens.
     pub fn pause(self, now: Instant) -> Duration {
         (self.full_at - now).saturating_sub(BURST)
     }
 
-    /// It may go into debt, so that a request larger than the bucket passes too, and delays the next.
+    /// Takes tokens from the bucket. It may go into debt, so that a request larger than the bucket passes too, and
+    /// delays the next.
     pub fn drawn(self, now: Instant, tokens: u64, per_second: Option<NonZeroU64>) -> Self {
         let Some(per_second) = per_second else { return self };
         let cost = Duration::from_nanos(tokens.saturating_mul(1_000_000_000).div_ceil(per_second.get()));
@@ -31,7 +32,7 @@ impl Bucket {
 mod tests {
     use super::*;
 
-    /// How many requests of `tokens` pass in ten seconds, after a long rest.
+    /// Returns how many requests of `tokens` pass in ten seconds, after a long rest.
     fn passed(tokens: u64, per_second: u64) -> u64 {
         let start = Instant::default() + Duration::from_secs(3600);
         let (mut bucket, mut now, mut count) = (Bucket::default(), start, 0);

@@ -1,6 +1,6 @@
 //! What may change about a volume while it is in use: its size, its caps, its policy, and which extents it keeps.
 //!
-//! Lookups, grants and news all bring them, in any order, so the highest revision wins.
+//! Lookups, grants and notifications all bring them, in any order, so the highest revision wins.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -27,7 +27,7 @@ pub struct VolumeLimits {
     is_deleted: Cell<bool>,
     policy: Cell<Option<Policy>>,
     changed: Signal,
-    /// The first is for requests, and the second for bytes.
+    /// The first bucket is for requests, and the second for bytes.
     buckets: Cell<[Bucket; 2]>,
     queue: WaitQueue,
 }

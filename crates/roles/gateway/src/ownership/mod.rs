@@ -55,7 +55,7 @@ pub struct Ownership {
     pub epoch: Epoch,
     /// The requests that arrived during the recovery share this lock until they are answered.
     pub early_requests: tokio::sync::RwLock<()>,
-    /// What the reads in progress have asked for.
+    /// How many bytes the reads in progress have asked for.
     pub reading_bytes: Cell<u64>,
     pub recent_requests: RecentRequests,
     session: SessionId,
@@ -150,7 +150,7 @@ impl Ownership {
         self.phase_changed.until(|| self.is_closed()).await;
     }
 
-    /// Stops the volume's tasks, and has every request fail.
+    /// Stops the volume's tasks, and makes every request fail.
     pub fn close(&self) {
         self.enter(Phase::Closed);
         self.tasks.take();
@@ -236,7 +236,7 @@ impl Ownership {
         self.cell.settings().max_extent_slots.min(own as u32)
     }
 
-    /// Has status show `what`, for as long as it keeps being reported.
+    /// Makes status show `what`, for as long as it keeps being reported.
     pub fn report_wait(&self, what: String) {
         self.waits.borrow_mut().insert(what, self.host.now());
     }

@@ -1,4 +1,5 @@
-//! Whether a volume that is starting or leaving is getting anywhere. Waits on it are bounded by that, not by time.
+//! Tracks whether a volume that is starting or leaving is making progress. Waits for it are bounded by that, and not
+//! by a fixed time.
 
 use std::pin::pin;
 use std::time::Duration;

@@ -1,7 +1,7 @@
-//! Reading ahead of sweeps.
+//! Reads ahead of sequential streams.
 //!
 //! A block that was read ahead is used only if the map still points to where it came from. The bytes there never
-//! change, so it cannot be stale. It is handed out once: this is no cache.
+//! change, so it cannot be stale. It is handed out once: this is not a cache.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -24,7 +24,7 @@ pub type ReadAhead = RefCell<Streams<Rc<Window>>>;
 
 pub struct Window {
     first_block: u64,
-    /// This is none until the read has ended. It may have only the first few blocks, or none.
+    /// This is `None` until the read has ended. It may have only the first few blocks, or none.
     blocks: RefCell<Option<Vec<Prefetched>>>,
     ended: Signal,
     _room: OwnedSemaphorePermit,
@@ -32,13 +32,13 @@ pub struct Window {
 
 struct Prefetched {
     from: Option<Location>,
-    /// It is empty once it has been handed out.
+    /// This is empty once it has been handed out.
     data: Bytes,
 }
 
 impl Reader {
-    /// Returns none unless the read is part of a sweep.
-    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<ReadAheadHits<Rc<Window>>> {
+    /// Notes a read, and reads ahead of it if it is part of a sequential stream. Returns `None` if it is not.
+    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
         let open = |ahead: Range<u64>, stride| {
             self.open_window(ahead.start..ahead.end.min(self.ownership.blocks()), stride)
         };
@@ -63,7 +63,7 @@ impl Reader {
         Some(window)
     }
 
-    /// Trouble is left for the client's own read to meet again.
+    /// Reads blocks ahead. Errors are ignored, since the client's own read will meet them again.
     async fn prefetch(&self, blocks: Range<u64>, stride: Stride) -> Option<Vec<Prefetched>> {
         let mut prefetched = Vec::with_capacity((blocks.end - blocks.start) as usize);
         let mut runs = self.runs_of(blocks).await.ok()?;
@@ -87,8 +87,9 @@ impl Reader {
         Some(prefetched)
     }
 
-    /// Returns none if any of the blocks was not read after all, or has been rewritten or moved since.
-    pub(super) async fn take_prefetched(&self, claim: ReadAheadHits<Rc<Window>>) -> Option<Parts> {
+    /// Takes blocks that have been read ahead. Returns `None` if any of the blocks was not read after all, or has
+    /// been rewritten or moved since.
+    pub(super) async fn take_prefetched(&self, claim: Claim<Rc<Window>>) -> Option<Parts> {
         let mut parts = Parts::new();
         for (share, window) in claim {
             window.ended.until(|| window.blocks.borrow().is_some()).await;

@@ -1,7 +1,7 @@
-//! Reading many runs with one call to each node.
+//! Reads many runs with one call to each node.
 //!
-//! After random writes a long read is a hundred runs or more, and a call costs more than a short run's bytes.
-//! Only the healthy case is handled here: at any trouble, each run goes on by itself.
+//! After random writes a long read is a hundred runs or more, and a call costs more than a short run's bytes. Only
+//! the healthy case is handled here: at any trouble, each run goes on by itself.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -28,7 +28,7 @@ const CALLS_AT_ONCE: usize = 64;
 
 /// A run that lies in one piece.
 struct RunRead {
-    /// Its place in the reply to the client.
+    /// The run's place in the reply to the client.
     nth: usize,
     run: Run,
     first: Location,
@@ -63,7 +63,7 @@ impl Reader {
         Ok(numbered.into_iter().flat_map(|(_, parts)| parts).collect())
     }
 
-    /// Also returns the runs that no healthy node is to be asked for.
+    /// Sorts the runs into batches by node. It also returns the runs that no healthy node is to be asked for.
     fn sort_by_node(&self, runs: &[Run], caching: Caching) -> (Vec<Batch>, Vec<(usize, Run)>) {
         let (mut batches, mut unbatched) = (Vec::<Batch>::new(), Vec::new());
         let (mut runs, mut rest) = (runs.iter().copied(), None);
@@ -131,7 +131,8 @@ impl Reader {
         try_join_all(run_reads.iter().zip(starts).map(retry_run)).await
     }
 
-    /// While the call is only late it is not made again, which would add to the load of a busy disk.
+    /// Reads one run of a batch that is late or has failed. While the call is only late it is not made again, which
+    /// would add to the load of a busy disk.
     async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
         if answer.peek().is_none() {
             let direct = pin!(

@@ -1,4 +1,4 @@
-//! What a volume's reads tell the nodes' flash caches. The decisions are in [`weir_cache::volume`].
+//! The hints that a volume's reads give to the nodes' flash caches. The decisions are in [`weir_cache::volume`].
 
 use std::ops::Range;
 use std::rc::Rc;
@@ -20,20 +20,21 @@ const MAX_CARRYING_READS: u32 = 32;
 /// What a read means for flash.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Caching {
-    /// It says nothing about what will be read again, so it neither promotes nor counts.
+    /// The read says nothing about what will be read again, so it neither promotes nor counts.
     Ignore,
     Count,
-    /// It promotes, but its granule has just been counted.
+    /// The read promotes, but its granule has just been counted.
     Repeat,
 }
 
 impl Reader {
-    /// The heat of a block's granule, which is at least [`Heat::UNREAD`].
+    /// Returns the heat of a block's granule, which is at least [`Heat::UNREAD`].
     pub fn heat_of(&self, block: u64) -> Heat {
         self.locality.borrow().heat_of(&self.read_counts.borrow(), self.ownership.info.id, block)
     }
 
-    /// The same for the version of the block that lies `at`, counting the reads of all the volumes that share it.
+    /// Returns the heat of the version of the block that lies `at`, counting the reads of all the volumes that share
+    /// it.
     pub(super) fn heat_at(&self, block: u64, at: Location) -> Heat {
         self.locality.borrow().heat_of(&self.read_counts.borrow(), self.extent_reader.creator_of(at), block)
     }
@@ -73,7 +74,8 @@ impl Reader {
         }
     }
 
-    /// How to read a `run` that begins `at` a slot. It names the neighbours that one seek would also bring in.
+    /// Returns the options for reading a `run` that begins `at` a slot. They name the neighbours that one seek would
+    /// also bring in.
     pub(super) fn options_for(&self, run: &Run, at: Location, caching: Caching) -> ReadOptions {
         if caching == Caching::Ignore {
             return ReadOptions::plain(Class::Client);
@@ -102,7 +104,8 @@ impl Reader {
         self.extent_reader.invalidate(old, listener);
     }
 
-    /// Has the node that serves these blocks keep them on flash. It waits behind clients, destaging and repair.
+    /// Makes the node that serves these blocks keep them on flash. The read waits behind clients, destaging and
+    /// repair.
     async fn warm(&self, blocks: Range<u64>) {
         let found = self.map.borrow().locate(blocks.start);
         if let (Ok(Some(at)), false) = (found, self.ownership.is_closed()) {

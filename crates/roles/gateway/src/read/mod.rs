@@ -1,7 +1,8 @@
-//! Reading blocks: from a range of bytes to runs of slots, which are [fetched](crate::fetch) and checked.
+//! Reads blocks. A range of bytes is turned into runs of slots, which are [fetched](crate::fetch) and checked.
 //!
-//! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [read ahead of](ahead).
-//! Other reads carry [hints] for the flash caches of the nodes. Clones share their reads of a [`template`].
+//! A read of many runs is [gathered](gather) into one call for each node. A sequential reader is [read ahead
+//! of](ahead). Other reads carry [hints] for the flash caches of the nodes. Clones share their reads of a
+//! [`template`].
 
 mod ahead;
 mod gather;
@@ -114,7 +115,7 @@ impl Reader {
         })
     }
 
-    /// Drops what was read ahead for readers that have stopped.
+    /// Drops what was read ahead for streams that have stopped.
     pub fn expire_read_ahead(&self) {
         self.read_ahead.borrow_mut().expire(self.ownership.host.now());
     }

@@ -1,7 +1,7 @@
-//! Bringing the hot blocks of a node that is away to other nodes' flash, before their readers miss them.
+//! Brings the hot blocks of a node that is away to other nodes' flash, before their readers miss them.
 //!
-//! A dead node cannot say what it had, so the gateway goes by its own read counts and the part of its maps that is in
-//! memory. It does not wait for the node to be declared lost.
+//! A dead node cannot say what it had, so the gateway goes by its own read counts and the part of its maps that is
+//! in memory. It does not wait for the node to be declared lost.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -40,7 +40,8 @@ const PROMPT: Duration = Duration::from_millis(120);
 const SHORTEST_SEEK: Duration = Duration::from_millis(4);
 const FIRST_WINDOW: usize = 12;
 const WINDOWS: (usize, usize) = (2, 128);
-/// A node in maintenance has passed on its hottest blocks before it stops. The rest are left for this long.
+/// A node in maintenance has passed on its hottest blocks before it stops. The rest are not rewarmed for this long,
+/// since it may only be restarting.
 const RESTART_TAKES: Duration = Duration::from_secs(2);
 const DEMOTED_PER_CALL: usize = 256;
 
@@ -66,7 +67,7 @@ async fn rewarm_in_order(host: &Host, stretches: Vec<(&Reader, Stretch)>, began:
     for next in stretches {
         while running.len() >= window {
             let took: Duration = running.next().await.expect("the window is not empty");
-            // One that needed no seek says nothing about the spindles.
+            // A stretch that needed no seek says nothing about the spindles.
             if took > PROMPT {
                 window = WINDOWS.0.max(window - 1);
             } else if took > SHORTEST_SEEK && host.now() - began > URGENT_FOR {
@@ -108,7 +109,7 @@ async fn plan<'a>(
     stretches.into_iter().map(|(_, reader, stretch)| (reader, stretch)).collect()
 }
 
-/// Has other nodes give up what they kept for the nodes that are `back`, so that each block is on flash only once.
+/// Makes other nodes give up what they kept for the nodes that are `back`, so that each block is on flash only once.
 pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<NodeId>) {
     let mut by_substitute = BTreeMap::new();
     for reader in readers {

@@ -1,7 +1,8 @@
-//! Reading a clone's template, which hundreds of other clones may be reading too.
+//! Reads a clone's template, which hundreds of other clones may be reading too.
 //!
-//! What one clone reads only once is hot for all of them together. So reads are counted under the volume that created
-//! the extent, a sweep is promoted like any other read, and clones that want the same slots at once share one read.
+//! What one clone reads only once is hot for all of them together. So reads are counted under the volume that
+//! created the extent, a sequential stream is promoted like any other read, and clones that want the same slots at
+//! once share one read.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -15,14 +16,14 @@ use crate::extents::Location;
 use crate::fetch::{Failure, ReadOptions};
 use crate::shared_work::SharedWork;
 
-/// A clone's sweeps promote this many of its template's blocks in a period. That is 1 GiB, which is more than a boot
-/// reads. A backup of the clone soon goes beyond it, and from then on leaves flash alone.
+/// A clone's sequential streams promote this many of its template's blocks in a period. That is 1 GiB, which is more
+/// than a boot reads. A backup of the clone soon goes beyond it, and from then on leaves flash alone.
 const SWEPT_BLOCKS: (u64, Duration) = (1 << 18, Duration::from_secs(3600));
 
 /// The reads of templates that a thread's volumes have under way, by their first slot and their length.
 pub type TemplateReads = SharedWork<(ExtentId, u32, u32), Bytes>;
 
-/// How many blocks have been swept since when.
+/// How many of a template's blocks sequential streams have read, and since when.
 #[derive(Default)]
 pub struct Swept(Cell<(u64, Instant)>);
 
@@ -51,7 +52,8 @@ impl Reader {
         location.map_or(self.ownership.info.id, |at| self.extents.creator_of(at.extent()))
     }
 
-    /// Whether `count` blocks of a sweep, which begin at `first`, are worth promoting because they are a template's.
+    /// Whether `count` blocks of a sequential stream, which begin at `first`, are worth promoting because they are a
+    /// template's.
     pub(super) fn promotes_sweep(&self, first: Option<Location>, count: u64) -> bool {
         first.is_some_and(|at| self.extents.is_template(at.extent()))
             && self.swept.admit(count, self.ownership.cell.latency.last_reading())

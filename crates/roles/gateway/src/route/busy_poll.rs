@@ -8,9 +8,9 @@ use std::time::Duration;
 
 use weir_host::{Host, Instant};
 
-/// The longest that is worth polling for a node's answer, or for the client's next request.
+/// The longest time that is worth polling for a node's answer, or for the client's next request.
 const SOON: Duration = Duration::from_micros(250);
-/// Requests in a row that came soon and alone.
+/// Polling begins after this many requests in a row have each come soon and alone.
 const LEAST_STREAK: u32 = 16;
 
 #[derive(Default)]

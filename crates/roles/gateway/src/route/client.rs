@@ -1,4 +1,4 @@
-//! What a protocol must tell about the client at the other end of a session.
+//! The interface through which a protocol tells the gateway about the client at the other end of a session.
 
 use std::rc::Rc;
 
@@ -46,7 +46,8 @@ pub trait Client: Caller {
     /// Takes a drained client off this thread, unless it has gone. Here it counts as disconnected from then on.
     fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>>;
 
-    /// Returns the mark for a request that has just arrived, given the latest that this gateway has heard of.
+    /// Returns the write sequence for a request that has just arrived, given the latest that this gateway has heard
+    /// of.
     fn mark_request(&self, _now: Instant, latest: WriteSequence) -> WriteSequence {
         latest
     }

@@ -1,4 +1,4 @@
-//! Requests that one gateway passes to another, at both ends.
+//! Both ends of forwarding, by which one gateway passes requests to the volume's owner.
 
 use std::pin::Pin;
 use std::rc::Rc;
@@ -14,16 +14,16 @@ use weir_wire::rpc::{Link, LinkError};
 use super::{Route, Routes};
 use crate::volume::{Caller, ExecuteError, IoError, Parts, Reply, Request, Volume};
 
-/// Why there is no answer.
+/// Why a forwarded request has no answer.
 pub enum Undelivered {
     /// Nothing was done.
     Certainly,
-    /// Nothing was done, for fear of landing on a later write.
+    /// Nothing was done, because the write might have landed on top of a later one.
     Conflict(Conflict),
     Perhaps,
 }
 
-/// An answer comes with the owner's latest mark.
+/// Forwards a request. The answer comes with the owner's latest write sequence.
 ///
 /// If the client goes meanwhile, the owner is told. Its answer is still waited for, so that all that it holds for a
 /// connection counts against that connection's budget.
@@ -113,13 +113,14 @@ async fn answer(
             hand_over.await;
             return Err(ForwardError::NotOwner);
         }
-        // Unless the recovery is stuck, it is answered first. The volume may be promised to a writer.
+        // Unless the recovery is stuck, the read is answered first. The volume may be promised to a writer.
         route.host.spawn(hand_over);
     }
     let is_within = bytes > 0
         && offset.checked_add(bytes.into()).is_some_and(|end| end <= volume.ownership.limits.size_bytes());
     if !is_within {
-        // It may have grown without our hearing. A report has the controller say so, and the caller tries again.
+        // The volume may have grown without this gateway hearing of it. A report makes the controller say so, and
+        // the caller tries again.
         volume.stats.touch();
     }
     let is_allowed = match operation {

@@ -1,4 +1,5 @@
-//! Between the front and the volumes: who serves a volume's requests, and which connection may write.
+//! The layer between the front end and the volumes. It decides who serves a volume's requests, and which connection
+//! may write.
 //!
 //! The front opens a [`Session`] for each client. All sessions of one volume share its [`Route`], which knows the
 //! owner: this gateway, or one that requests are forwarded to. A connection's first write is cleared with the
@@ -64,13 +65,13 @@ pub struct Route {
     info: VolumeInfo,
     pub limits: Rc<VolumeLimits>,
     owner: RefCell<Owner>,
-    /// Held for each claim and release, so that we never give up an epoch that we are about to hear of.
+    /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
     claiming: tokio::sync::Mutex<()>,
     released: Cell<Option<Epoch>>,
     ask_again_at: Cell<Instant>,
     inquire_again_at: Cell<Instant>,
     owner_trusted_until: Cell<Instant>,
-    /// The latest mark that an owner elsewhere has told us of.
+    /// The latest write sequence that an owner elsewhere has told us of.
     remote_sequence: Cell<WriteSequence>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
     permit: RefCell<Option<Rc<WritePermit>>>,
@@ -156,7 +157,7 @@ impl Route {
         }
     }
 
-    /// What they have queued is dropped, as if they had hung up.
+    /// Disconnects some clients. What they have queued is dropped, as if they had hung up.
     pub fn evict(&self, whom: &Whom) {
         let clients = self.clients.borrow();
         for client in clients.iter().filter(|client| whom.includes(&self.describe(client))) {
@@ -181,8 +182,8 @@ impl Route {
         self.shut_outs.borrow_mut().report(self.info.id, now)
     }
 
-    /// None if the owner has been replaced while it was silent. A link takes up to 6 s to give up on a dead peer, and
-    /// may begin that count just before the lease ends.
+    /// Waits for an answer from the owner. Returns `None` if the owner has been replaced while it was silent. A link
+    /// takes up to 6 s to give up on a dead peer, and may begin that count just before the lease ends.
     async fn while_owner<T>(
         &self,
         link: &Link,
@@ -201,7 +202,8 @@ impl Route {
         }
     }
 
-    /// In a task of its own, since a grant must not be dropped with the request that led to it.
+    /// Asks the controller who the owner is. That runs in a task of its own, since a grant must not be dropped with
+    /// the request that led to it.
     fn inquire(&self, host: &Host) -> Result<(), IoError> {
         if let Some(route) = self.routes()?.get(self.info.id)
             && host.now() >= self.inquire_again_at.get()
@@ -220,7 +222,7 @@ impl Route {
         }
     }
 
-    /// The latest mark that this gateway has heard of. It means something on a shared volume only.
+    /// Returns the latest write sequence that this gateway has heard of. It means something on a shared volume only.
     pub fn sequence(&self) -> WriteSequence {
         match &*self.owner.borrow() {
             Owner::Here(volume) => volume.turns.sequence(),
@@ -232,7 +234,7 @@ impl Route {
         now < self.owner_trusted_until.get()
     }
 
-    /// The owner elsewhere has answered.
+    /// Notes that the owner at another gateway has answered.
     fn note_answer(&self, now: Instant, sequence: WriteSequence) {
         self.owner_trusted_until.set(now + OWNER_TRUSTED_FOR);
         self.remote_sequence.update(|heard| heard.max(sequence));
@@ -366,9 +368,10 @@ impl Route {
         self.owned()
     }
 
-    /// Another gateway has been told that we own `epoch`. A claim of ours that the network held up may have been
-    /// granted since we last asked, even after a hand-over. Or the volume has closed to be attached afresh, and its own
-    /// clients have left. Nobody would serve it until we claimed it again.
+    /// Claims the volume if another gateway has been told that we own `epoch`, and we do not know it. A claim of
+    /// ours that the network held up may have been granted since we last asked, even after a hand-over. Or the
+    /// volume has closed to be attached afresh, and its own clients have left. Nobody would serve it until we
+    /// claimed it again.
     async fn catch_up_with(&self, epoch: Epoch) {
         let has_closed = matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.ownership.is_closed());
         let known = self.owners_epoch();
@@ -407,7 +410,7 @@ impl Route {
         }
     }
 
-    /// The gateway is stopping.
+    /// Disconnects the clients and hands the volume back, because the gateway is stopping.
     pub async fn leave(&self) {
         self.is_shut.set(true);
         self.disconnect_clients();
@@ -417,7 +420,8 @@ impl Route {
         }
     }
 
-    /// The session has ended. What our clients had queued may have been overtaken elsewhere.
+    /// Closes the volume and disconnects its clients, because the gateway's session has ended. What they had queued
+    /// may have been overtaken elsewhere.
     pub fn depose(&self) {
         if let Owner::Here(volume) = self.owner.replace(Owner::Unknown) {
             volume.ownership.close();

@@ -1,4 +1,4 @@
-//! A thread's routes, one for each volume that it has had to do with.
+//! A thread's routes, one for each volume that it has dealt with.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -16,7 +16,7 @@ use crate::cell::CellClient;
 use crate::ownership::Phase;
 use crate::volume::{Resources, Volume};
 
-/// This outlasts the pauses between the connections of one backup.
+/// An idle snapshot is kept for this long, which outlasts the pauses between the connections of one backup.
 const SNAPSHOT_KEPT_FOR: Duration = Duration::from_secs(10);
 
 pub struct Routes {
@@ -24,7 +24,7 @@ pub struct Routes {
     pub resources: Resources,
     pub(super) busy_poll: Rc<BusyPoll>,
     routes: RefCell<BTreeMap<VolumeId, Rc<Route>>>,
-    /// To other gateways, by address.
+    /// The links to other gateways, by address.
     peers: RefCell<BTreeMap<String, Rc<Link>>>,
 }
 
@@ -39,7 +39,8 @@ impl Routes {
         }
     }
 
-    /// The route also learns from `info`, if that is newer than what it knows.
+    /// Returns a volume's route, which is made if need be. The route also learns from `info`, if that is newer than
+    /// what it knows.
     pub fn to(self: &Rc<Self>, cell: &Rc<CellClient>, info: VolumeInfo) -> Rc<Route> {
         let mut routes = self.routes.borrow_mut();
         let route =
@@ -78,7 +79,7 @@ impl Routes {
         self.get(id)?.owned()
     }
 
-    /// The volume has been deleted, or has moved to another thread.
+    /// Removes the route of a volume that has been deleted, or has moved to another thread.
     pub fn remove(&self, id: VolumeId) {
         let route = self.routes.borrow_mut().remove(&id);
         route.inspect(|route| route.shut());

@@ -19,7 +19,7 @@ const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Dur
 /// No client is expected to give up on a request sooner than this.
 pub const LEAST_CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 
-/// The route lists the client until this is dropped.
+/// One client's session with a volume. The route lists the client until this is dropped.
 pub struct Session {
     host: Host,
     route: Rc<Route>,
@@ -41,8 +41,9 @@ impl From<IoError> for Undone {
 }
 
 impl Session {
-    /// The route lists the client at once. On a shared volume, the session is ready only when the requests that older
-    /// clients have sent so far are ahead of ours. One of them may be a connection that our client has given up.
+    /// Opens a session. The route lists the client at once. On a shared volume, the session is ready only when the
+    /// requests that older clients have sent so far are ahead of ours. One of them may be a connection that our
+    /// client has given up.
     pub fn open(route: Rc<Route>, id: ConnectionId, client: Rc<dyn Client>) -> impl Future<Output = Self> {
         let older = if route.info.shared { route.clients.borrow().clone() } else { Vec::new() };
         route.clients.borrow_mut().push(client.clone());
@@ -60,8 +61,8 @@ impl Session {
         &self.route
     }
 
-    /// After [`IoError::Closed`] or [`IoError::Cancelled`] the client must be disconnected, and not be sent an error. It then connects and sends
-    /// the request again, and its guest notices nothing.
+    /// Carries out a request. After [`IoError::Closed`] or [`IoError::Cancelled`] the client must be disconnected,
+    /// and not be sent an error. It then connects and sends the request again, and its guest notices nothing.
     pub async fn execute(&self, request: &Request, arrived: Instant) -> Result<Reply, IoError> {
         self.route.count_work(request);
         if request.operation.writes() && !self.route.info.shared {
@@ -78,8 +79,9 @@ impl Session {
                 Err(Undone::Failed(error)) => return Err(error),
                 Err(Undone::Conflict(conflict)) => conflict,
             };
-            // A rival that came this long after the write may be the same client's next. Whatever held the write up
-            // may hold up the hang-up for any time, so only the client can say that the write is still wanted.
+            // A conflicting write that came this long after this one may be the same client's next. Whatever held
+            // the write up may hold up the hang-up for any time, so only the client can say that the write is still
+            // wanted.
             if conflict.age.is_some_and(|age| self.host.now() - arrived > age + LEAST_CLIENT_TIMEOUT) {
                 return Err(IoError::Closed);
             }
@@ -181,7 +183,8 @@ impl Session {
                             );
                             return Ok(outcome?.0);
                         }
-                        // Sent again, it might be applied twice, with another client's write in between.
+                        // If the write were sent again, it might be applied twice, with another client's write in
+                        // between.
                         Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed.into()),
                         Err(Undelivered::Conflict(conflict)) => return Err(Undone::Conflict(conflict)),
                         Err(_) => route.forget_owner(epoch),

@@ -1,4 +1,4 @@
-//! The clients of one volume that were lately disconnected for trying to write, remembered for status.
+//! Remembers, for status, the clients of one volume that were lately disconnected for trying to write.
 
 use std::collections::VecDeque;
 

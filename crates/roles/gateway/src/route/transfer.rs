@@ -1,8 +1,8 @@
-//! Moving a volume and its clients to another thread of this gateway.
+//! Moves a volume and its clients to another thread of this gateway.
 //!
-//! The clients stop taking requests, and are answered what they have asked. Then the volume is closed as for a
-//! hand-over, but not released. The other thread claims it again under the same session, which gives it a new epoch, and
-//! serves the same connections under the same fencing tokens. The clients notice only a pause.
+//! The clients stop taking requests, and get the replies to those that have been taken. Then the volume is closed as
+//! for a hand-over, but not released. The other thread claims it again under the same session, which gives it a new
+//! epoch, and serves the same connections under the same fencing tokens. The clients notice only a pause.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -27,12 +27,12 @@ pub struct Transfer {
     session: Option<SessionId>,
     was_owned: bool,
     warm_pages: WarmPages,
-    /// The oldest comes first.
+    /// The oldest client comes first.
     clients: Vec<Resume>,
     shut_outs: ShutOutLog,
 }
 
-/// The move would have held the volume's clients up for too long, so all is as it was.
+/// The move would have held the volume's clients up for too long, so nothing has been changed.
 pub struct Busy;
 
 impl Routes {

@@ -41,7 +41,8 @@ pub(super) struct Rule {
     /// Work starts after this long even without capacity, because what runs may be stuck, or may be waiting for it.
     pub longest_wait: Option<Duration>,
     pub pacing: Pacing,
-    /// Clients yield to a piece of this work for its first so long. One that takes longer is waiting for something else.
+    /// Clients yield to a piece of this work for this long after it starts. One that takes longer is waiting for
+    /// something else.
     pub preempts_for: Duration,
 }
 

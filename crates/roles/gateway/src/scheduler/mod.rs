@@ -19,7 +19,7 @@ use weir_host::{Host, Instant, Signal};
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Urgency {
     CanWait,
-    /// It is not paced, but can still be put off for a moment.
+    /// The work is not paced, but can still be put off for a moment.
     IsBehind,
     ClientsAreWaiting,
 }
@@ -119,8 +119,8 @@ impl Scheduler {
         Permit { host, queue, started_at: host.now(), _capacity }
     }
 
-    /// Holds back the work of a class that can wait. So that it cannot be starved, this does nothing until it has had
-    /// four times as long to catch up from the last time.
+    /// Holds back the work of a class that can wait. So that the class cannot be starved, this does nothing until
+    /// four times `period` has passed since the last hold ended.
     pub fn put_off(&self, class: Class, period: Duration) {
         let (until, now) = (&self.queue(class).put_off_until, self.host.now());
         if until.get() == Instant::default() || now >= until.get() + 4 * period {
@@ -138,7 +138,7 @@ impl Scheduler {
         self.queue(class).pacer.borrow().is_ready(self.host.now())
     }
 
-    /// Runs `work`, and has its class outrank clients meanwhile for as long as its rule allows.
+    /// Runs `work`, and lets its class outrank clients meanwhile for as long as its rule allows.
     pub async fn run_first<T>(&self, class: Class, work: impl Future<Output = T>) -> T {
         let (queue, mut work) = (self.queue(class), pin!(work));
         queue.preempting.update(|count| count + 1);

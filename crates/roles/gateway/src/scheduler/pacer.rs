@@ -1,4 +1,4 @@
-//! Works out when the next piece of a class's work may start. It is pure.
+//! Works out when the next piece of a class's work may start. Nothing here does I/O.
 
 use std::time::Duration;
 

@@ -18,14 +18,14 @@ use crate::scheduler::Class;
 /// For this long after a node has failed, its readers need all the time that the spindles can spare.
 const CLEANING_PUT_OFF_FOR: Duration = Duration::from_millis(1500);
 
-/// The gateway's standing in a cell. Every shard is sent each new one, in order.
+/// The gateway's state in a cell. Every shard is sent each new one, in order.
 #[derive(Clone)]
 pub struct CellState {
     pub shared: Arc<SharedCell>,
-    /// None once the session has ended.
+    /// This is `None` once the session has ended.
     pub lease: Option<Lease>,
     pub terms: Option<(Settings, Space)>,
-    /// None while the gateway is not in the cell.
+    /// This is `None` while the gateway is not in the cell.
     pub nodes: Option<Arc<[NodeView]>>,
 }
 
@@ -36,7 +36,8 @@ pub(super) struct KnownCell {
 }
 
 impl Shard {
-    /// The main thread tells every shard of a cell before it mentions any of the cell's volumes.
+    /// Returns the client of a cell. The main thread tells every shard of a cell before it mentions any of the
+    /// cell's volumes.
     pub fn cell(&self, id: CellId) -> Rc<CellClient> {
         self.cells.borrow()[&id].client.clone()
     }

@@ -1,4 +1,4 @@
-//! The one slow clock of a shard, so that an idle volume needs no timer of its own.
+//! A shard's periodic work. It has one slow timer, so that an idle volume needs none of its own.
 
 use std::cmp::Reverse;
 use std::rc::Rc;
@@ -17,7 +17,7 @@ const TICK: Duration = Duration::from_millis(250);
 const CHANGED_PAGES_PER_STORED: usize = 4;
 /// A byte of a bitmap serves 64 times as many blocks as a byte of a page, so bitmaps may take up to a third of the cache.
 const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
-/// A connection is closed when it has not been used between two sweeps.
+/// A connection is closed when it has not been used between two checks, which are this many ticks apart.
 const TICKS_PER_SWEEP: u64 = 240;
 
 pub async fn keep_house(shard: Rc<Shard>) {
@@ -71,7 +71,8 @@ fn pages_of(volumes: &[Rc<Volume>]) -> usize {
     volumes.iter().map(|volume| volume.map.borrow().pages_in_memory()).sum()
 }
 
-/// A clock sweep over the volumes. The first turn forgets what was used, and the second evicts.
+/// Evicts pages with the clock algorithm, over the volumes. The first pass forgets what was used, and the second
+/// evicts.
 fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
     let mut pages = pages_of(volumes);
     for _ in 0..2 * volumes.len() {

@@ -1,7 +1,7 @@
-//! Dividing the memory for block maps among the shards.
+//! Divides the memory for block maps among the shards.
 //!
-//! A shard may use whatever the others leave free, and may always grow to an equal share, for which the others then make
-//! room at their next tick.
+//! A shard may use whatever the others leave free, and may always grow to an equal share, for which the others then
+//! make room at their next tick.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 

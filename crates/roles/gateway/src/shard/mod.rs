@@ -34,7 +34,7 @@ pub struct Shard {
     cells: RefCell<BTreeMap<CellId, KnownCell>>,
     map_cache: MapCacheShare,
     flood_control: FloodControlShare,
-    /// As they were when the load was last measured.
+    /// The clocks as they were when the load was last measured.
     clocks: Cell<Clocks>,
 }
 

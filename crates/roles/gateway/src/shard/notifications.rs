@@ -1,4 +1,4 @@
-//! Acting on what the controller says about one of the shard's volumes.
+//! Acts on the controller's notifications about the shard's volumes.
 
 use weir_core::CellId;
 use weir_wire::control::Notification;

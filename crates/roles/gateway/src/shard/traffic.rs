@@ -1,4 +1,5 @@
-//! How a shard's recent requests are spread over its volumes, and what follows from that. It is pure.
+//! Measures how a shard's recent requests are spread over its volumes, and decides what follows from that. Nothing
+//! here does I/O.
 
 /// Above this share of its time, a thread paces the work that can wait.
 const BUSY_ABOVE: f32 = 0.4;
@@ -7,9 +8,10 @@ const LEAST_VOLUMES_TO_PACE: usize = 4;
 
 pub struct Traffic {
     used_volumes: usize,
-    /// As many equally busy volumes would be as likely to have any two requests in common. It is small where one
-    /// volume makes most of the requests. The thread then does not pause between its turns, since such a volume, with
-    /// its fixed number of requests in flight, is held back by every microsecond.
+    /// The effective number of busy volumes: with this many equally busy ones, two requests would be as likely to be
+    /// for the same volume. It is small where one volume makes most of the requests. The thread then does not pause
+    /// between its turns, since such a volume, with its fixed number of requests in flight, is held back by every
+    /// microsecond.
     pub streams: usize,
 }
 
@@ -24,7 +26,7 @@ impl Traffic {
         Self { used_volumes, streams: (sum * sum / f64::max(sum_of_squares, 1.0)).round() as usize }
     }
 
-    /// `working` is the share of its time in which the thread had work.
+    /// Whether background work should be paced. `working` is the share of its time in which the thread had work.
     pub fn keeps_thread_busy(&self, working: f32) -> bool {
         working > BUSY_ABOVE && self.used_volumes >= LEAST_VOLUMES_TO_PACE
     }

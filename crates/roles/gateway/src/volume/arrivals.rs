@@ -1,4 +1,5 @@
-//! The latest writes to a shared volume, counted, to tell whether another connection has written some bytes since a mark.
+//! Remembers the latest writes to a shared volume, to tell whether another connection has written some bytes since a
+//! given write sequence.
 
 use std::cell::{Cell, RefCell};
 use std::collections::VecDeque;
@@ -10,7 +11,7 @@ use weir_wire::forward::{Conflict, WriteSequence, Writer};
 
 use super::range_locks::overlap;
 
-/// Any write before these is taken for a rival.
+/// Any write that is older than these is assumed to conflict.
 const REMEMBERED_WRITES: usize = 4096;
 
 #[derive(Default)]
@@ -35,7 +36,7 @@ impl Arrivals {
         WriteSequence { epoch: self.epoch, writes: self.count.get() }
     }
 
-    /// Even a write that has a rival counts, since it may yet be carried out.
+    /// Counts a write, and fails if it has a conflict. It counts even then, since it may yet be carried out.
     pub fn enter(&self, bytes: Range<u64>, writer: Writer, now: Instant) -> Result<(), Conflict> {
         let (Writer { fencing_token, sequence }, mut recent) = (writer, self.recent.borrow_mut());
         let unheard = self.count.get().checked_sub(sequence.writes).filter(|_| sequence.epoch == self.epoch);

@@ -1,11 +1,11 @@
-//! Slowing a volume's requests for work that [outranks](crate::scheduler::Scheduler::outranks_clients) them.
+//! Slows a volume's requests for work that [outranks](crate::scheduler::Scheduler::outranks_clients) them.
 //!
 //! While other volumes are being recovered, one that has only just been recovered runs a few requests at a time.
 //! Among many volumes that still keeps the network busy.
 //!
-//! While the maps' pages change faster than checkpoints store them, writes wait. A changed page cannot be evicted, so
-//! nothing else would bound their memory. A volume waits only for its own checkpoint to begin, so one that is stuck
-//! stops no other.
+//! While the maps' pages change faster than checkpoints store them, writes wait. A changed page cannot be evicted,
+//! so nothing else would bound their memory. A volume waits only for its own checkpoint to begin, so one that is
+//! stuck stops no other.
 //!
 //! While a volume [floods](crate::floods) the gateway at the expense of quiet ones, its requests are spaced out.
 
@@ -56,7 +56,7 @@ impl Volume {
             && self.ownership.host.now() < self.ownership.progressed_at() + CATCHING_UP_FOR
     }
 
-    /// The request keeps the result until it has been carried out.
+    /// Waits for a permit, which the request keeps until it has been carried out.
     pub(super) async fn yield_to_recoveries(&self) -> Option<SemaphorePermit<'_>> {
         let (host, backpressure) = (&self.ownership.host, &self.backpressure);
         let deadline = host.now() + LONGEST_WAIT;

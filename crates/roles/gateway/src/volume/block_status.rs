@@ -1,4 +1,4 @@
-//! Block status, which the map answers alone.
+//! Answers requests for block status, which needs only the map.
 
 use std::ops::Range;
 

@@ -1,4 +1,5 @@
-//! Filling out partial blocks in the background: read the old block, lay the fragments over it, and log it whole.
+//! Completes partial blocks in the background. It reads the old block, lays the fragments over it, and logs it
+//! whole.
 //!
 //! That changes no byte that a client can see, so it does not matter whether the record survives a crash. It is put
 //! off while there is room, since most partial blocks are soon completed by later writes, and then need no read.
@@ -26,7 +27,8 @@ pub(super) const FILL_OUT_ABOVE: f64 = 0.5;
 /// Above this share writes are about to wait, so the old blocks are read as if for clients.
 const URGENT_ABOVE: f64 = 0.75;
 const OLD_AFTER: Duration = Duration::from_secs(60);
-/// All are filled out once the volume has gone unwritten for this long, which is before it counts as at rest.
+/// All partial blocks are filled out once the volume has gone unwritten for this long, which is before it counts as
+/// at rest.
 const IDLE_AFTER: Duration = Duration::from_secs(3);
 const BLOCKS_PER_ROUND: usize = 128;
 const BLOCKS_AT_ONCE: usize = 32;
@@ -87,7 +89,8 @@ impl Volume {
         })
     }
 
-    /// Returns none if the block could not be read or logged, or is being written. No lock is held during the read.
+    /// Fills out one block. Returns `None` if the block could not be read or logged, or is being written. No lock is
+    /// held during the read.
     async fn fill_out(&self, block: u64) -> Option<()> {
         let (blocks, bytes) = (block..block + 1, block * BLOCK..(block + 1) * BLOCK);
         let is_urgent = self.partial_fullness() > URGENT_ABOVE;
@@ -120,7 +123,7 @@ impl Volume {
         Some(())
     }
 
-    /// Makes only one attempt, so that a block which is out of reach holds up no others.
+    /// Reads the old block. It makes only one attempt, so that a block which is out of reach holds up no others.
     async fn read_old_block(&self, block: u64, location: Location, is_urgent: bool) -> Option<Bytes> {
         let class = if is_urgent { node::Class::Client } else { node::Class::Gc };
         let read = self.reader.try_read_block(block, location, class).await;

@@ -1,9 +1,9 @@
-//! Giving a volume up, without throwing away work that the next owner would only have to do again.
+//! Gives a volume up, without throwing away work that the next owner would only have to do again.
 //!
-//! A recovery, and the checkpoint that saves it, are waited for as long as they advance. Any fixed limit would let
-//! a client that keeps changing gateways restart a longer one for ever. Each step is one of finitely many, so the
-//! wait ends. An owner that is stuck goes at once, since the next may reach the nodes that it cannot. One that is
-//! dead is replaced when its lease ends, whatever it was doing.
+//! A recovery, and the checkpoint that saves it, are waited for as long as they advance. Any fixed limit would let a
+//! client that keeps changing gateways restart a longer one for ever. Each step is one of finitely many, so the wait
+//! ends. An owner that is stuck goes at once, since the next may reach the nodes that it cannot. One that is dead is
+//! replaced when its lease ends, whatever it was doing.
 
 use std::time::Duration;
 
@@ -14,16 +14,18 @@ use crate::error::IoError;
 use crate::map::WarmPages;
 use crate::ownership::Phase;
 
-/// This is longer than it takes to give up on a node and go around it.
+/// A recovery is stuck after this long without progress, which is longer than it takes to give up on a node and go
+/// around it.
 const RECOVERY_STUCK_AFTER: Duration = Duration::from_secs(3);
-/// This much is spent on work that the next owner can do without.
+/// This much time is spent on work that the next owner can do without.
 const SAVE_WITHIN: Duration = Duration::from_secs(1);
 /// A checkpoint that takes longer shows that the cell is too slow just now for a volume to leave unnoticed.
 const PREPARE_WITHIN: Duration = Duration::from_millis(250);
 const QUIESCE_AGAIN_AFTER: Duration = Duration::from_millis(10);
 
 impl Volume {
-    /// Saves what it can while it still serves, so that leaving is quick. Returns whether it is likely to be.
+    /// Takes a checkpoint while the volume still serves, so that leaving is quick. Returns whether leaving is likely
+    /// to be quick.
     pub async fn prepare_to_leave(&self) -> bool {
         if self.ownership.phase() != Phase::Serving || !self.checkpointer.has_unsaved_records() {
             return self.ownership.phase() == Phase::Serving;
@@ -35,7 +37,7 @@ impl Volume {
         matches!(host.timeout(PREPARE_WITHIN, saved).await, Ok(Ok(())))
     }
 
-    /// Closes, after leaving as little as it can for the next owner to recover.
+    /// Closes the volume, after leaving as little as it can for the next owner to recover.
     pub async fn leave(&self) {
         let recovered = self.ownership.recovery_ended();
         self.ownership.while_progressing(RECOVERY_STUCK_AFTER, recovered).await;
@@ -77,7 +79,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Background work that was under way may append once more, which opens another extent.
+    /// Seals the log, repeatedly if need be. Background work that was under way may append once more, which opens
+    /// another extent.
     async fn seal_log(&self) {
         self.log.quiesce();
         while self.ownership.host.timeout(QUIESCE_AGAIN_AFTER, self.log.all_sealed()).await.is_err() {

@@ -101,7 +101,7 @@ pub struct Volume {
     pub checkpointer: Rc<Checkpointer>,
     collector: Collector,
     cutter: Cutter,
-    /// It runs only for a snapshot, and the collector and the cutter only for a head.
+    /// The squeezer runs only for a snapshot, and the collector and the cutter only for a head.
     squeezer: Squeezer,
     scheduler: Rc<Scheduler>,
 
@@ -218,26 +218,27 @@ impl Volume {
         self.partial_budget.charge(0);
     }
 
-    /// Has an open extent sealed, at the controller's wish. The cleaner's extents are soon sealed in any case.
+    /// Seals an open extent because the controller has asked for that. The cleaner's extents are soon sealed in any
+    /// case.
     pub async fn close_extent(&self, number: ExtentNumber) {
         if self.extents.seal_unless_in_use(number).await == Some(Origin::Log) {
             self.log.move_on_from(number);
         }
     }
 
-    /// Has a snapshot taken, as soon as the volume has been recovered.
+    /// Orders a snapshot, which is taken as soon as the volume has been recovered.
     pub fn cut(&self, order: CutOrder) {
         self.used_at.set(self.ownership.host.now());
         self.cutter.take_order(order);
     }
 
-    /// Has the extents that the volume has inherited looked at, as soon as it has been recovered.
+    /// Asks for the extents that the volume has inherited to be looked at, as soon as it has been recovered.
     pub fn review(&self) {
         self.collector.request_review();
         self.squeezer.request_review();
     }
 
-    /// Returns what it has answered in the `elapsed` time since it was last asked, unless it has been idle.
+    /// Returns what the volume has answered in the `elapsed` time since it was last asked, unless it has been idle.
     pub fn activity(&self, elapsed: Duration) -> Option<Activity> {
         let (usage, ownership) = (self.stats.take(elapsed)?, &self.ownership);
         Some(Activity { volume: ownership.info.id, revision: ownership.limits.revision(), usage })
@@ -254,7 +255,7 @@ impl Volume {
         (self.extents.all().memory_bytes() + self.map.borrow().summary().memory_bytes()) as u64
     }
 
-    /// Returns how many requests it has begun since the last call.
+    /// Returns how many requests the volume has begun since the last call.
     pub fn take_request_count(&self) -> u64 {
         self.request_count.take()
     }
@@ -263,7 +264,7 @@ impl Volume {
         self.ownership.host.now() - self.used_at.get()
     }
 
-    /// Whether nobody has used it for that long, and it has no garbage to collect.
+    /// Whether nobody has used the volume for that long, and it has no garbage to collect.
     pub fn has_been_idle_for(&self, period: Duration) -> bool {
         let has_nothing_due = match self.ownership.info.is_snapshot {
             true => self.squeezer.has_nothing_due(),

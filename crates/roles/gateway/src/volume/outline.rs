@@ -1,4 +1,4 @@
-//! A snapshot's [outline](weir_wire::outline), which the map answers alone.
+//! Answers requests for a snapshot's [outline](weir_wire::outline), which needs only the map.
 
 use std::ops::Range;
 

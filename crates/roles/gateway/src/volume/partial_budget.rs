@@ -1,4 +1,4 @@
-//! Bounding the fragments of partial blocks, which take memory and are stored again with every checkpoint.
+//! Bounds the fragments of partial blocks, which take memory and are stored again with every checkpoint.
 
 use std::cell::Cell;
 use std::ops::Range;
@@ -48,7 +48,7 @@ impl PartialBudget {
 }
 
 impl Volume {
-    /// Returns none if there is no room for the fragments that a write of `range` would leave.
+    /// Reserves room for the fragments that a write of `range` would leave. Returns `None` if there is no room.
     pub(super) fn reserve_partial(&self, range: &Range<u64>) -> Option<Reservation<'_>> {
         let (budget, blocks) = (&self.partial_budget, blocks_of(range));
         let whole_blocks = (range.start.div_ceil(BLOCK)..range.end / BLOCK).count() as u64;
@@ -62,7 +62,7 @@ impl Volume {
         (fullness <= 1.0 || bytes == 0).then_some(reservation)
     }
 
-    /// Returns the share that is in use of what this volume may have.
+    /// Returns the share of this volume's budget that is in use.
     pub(super) fn partial_fullness(&self) -> f64 {
         let (ownership, budget) = (&self.ownership, &self.partial_budget);
         let own_bytes = self.map.borrow().partial().memory_bytes() + budget.reserved_bytes.get();

@@ -1,4 +1,4 @@
-//! Keeps other writes away from a range, such as a block that is being completed from its present bytes.
+//! Locks that keep other writes away from a range, such as a block that is being completed from its present bytes.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -21,7 +21,7 @@ struct Lock {
     is_exclusive: bool,
 }
 
-/// A place in the queue, and in time the lock. Dropping it gives up either.
+/// A request for a lock, which in time is granted. Dropping it leaves the queue, or releases the lock.
 #[must_use]
 pub struct Place {
     locks: Rc<RangeLocks>,

@@ -1,4 +1,5 @@
-//! Becoming able to serve a volume: end its open extents, read its checkpoint, and replay the log after it.
+//! Recovers a volume so that it can be served. That ends its open extents, reads its checkpoint, and replays the log
+//! after it.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -112,7 +113,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let replay = lap();
 
     if let Some(frozen) = frozen {
-        // Its checkpoint has all of it, so nothing was replayed, and no record may follow.
+        // A snapshot's checkpoint has all of its data, so nothing was replayed, and no record may follow.
         volume.log.close();
         ownership.spawn(tasks::squeeze(volume.clone(), frozen));
         return Ok(());
@@ -121,12 +122,13 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     ownership.spawn(tasks::write_log(volume.clone()));
     ownership.spawn(tasks::seal_extents(volume.clone()));
     if !under_replicated.is_empty() {
-        // The empty ones may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
+        // Empty extents may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
         grant.extents.retain(|extent| extents.get(extent.number).is_some());
         let rewriting = pin!(re_replicate(volume, under_replicated));
         select(rewriting, pin!(watch_lacking(volume, &grant))).await.factor_first().0?;
     }
-    // They are sealed only now, so that a successor who interrupts us knows that their ends may still lack copies.
+    // The extents are sealed only now, so that a successor who interrupts us knows that their ends may still lack
+    // copies.
     if !ended.is_empty() {
         extents
             .seal(&ended.iter().map(|end| (end.number, end.under_replicated_from)).collect::<Vec<_>>())
@@ -142,7 +144,7 @@ async fn end_open_extents(ownership: &Ownership, grant: &Grant) -> Vec<Ended> {
     join_all(open.map(|extent| end_extent(ownership, extent))).await
 }
 
-/// Gives the log's tail its full count of copies before any of it is served, by writing again what of it is live. The
+/// Gives the log's tail its full count of copies before any of it is served, by writing its live blocks again. The
 /// checkpoint then leaves nothing that needs the old tail, which is cut off.
 async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoError> {
     let (mut slots, mut pins) = (BytesMut::new(), Vec::new());

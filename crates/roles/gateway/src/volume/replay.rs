@@ -1,10 +1,10 @@
-//! Bringing the map up to date from a checkpoint and the log after it.
+//! Brings the map up to date from a checkpoint and the log after it.
 //!
-//! Only the tags are fetched. The tails of all the volumes of a dead gateway may be gigabytes, and their clients
-//! are waiting. The exception is the records of partial blocks, which are fetched last, if nothing has replaced them.
+//! Only the tags are fetched. The tails of all the volumes of a dead gateway may be gigabytes, and their clients are
+//! waiting. The exception is the records of partial blocks, which are fetched last, if nothing has replaced them.
 //!
-//! A tail of random writes touches more pages than can be read in a second, so a replayed block waits in the map
-//! for its leaf, which is read when a request needs it, or else in the background.
+//! A tail of random writes touches more pages than can be read in a second, so a replayed block waits in the map for
+//! its leaf, which is read when a request needs it, or else in the background.
 
 use std::collections::BTreeMap;
 use std::ops::Range;
@@ -29,9 +29,10 @@ use crate::map::{LeafPin, Summary};
 /// A tail lies on one spindle of each copy, so the copies take turns, with a read that is not so long as to look late.
 const READ_SLOTS: u32 = 512;
 const SLOTS_AT_ONCE: usize = 3 * READ_SLOTS as usize;
-/// Small extents make small reads.
+/// Small extents make small reads, so many may be needed to fill the window.
 const READS_AT_ONCE: usize = 16;
-/// This is several tails' worth. Only a run of owners that each died young gets here, and then replay reads the leaves.
+/// This is several tails' worth. It is reached only after several owners in a row have failed soon after their
+/// recovery, and then replay reads the leaves.
 const MAX_DEFERRED_BLOCKS: usize = 1 << 16;
 
 /// Records of partial blocks that are no further apart than this many slots are fetched with one read.

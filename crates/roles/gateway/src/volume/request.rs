@@ -1,7 +1,8 @@
-//! A request's way through a volume: the wait for recovery and caps, the operation, and then the lease.
+//! The path of a request through a volume. It waits for recovery and for the caps, is carried out, and then waits
+//! for the lease.
 //!
-//! Nothing is answered without a look at the lease: sealed extents answer anyone, so only that stops a deposed
-//! owner.
+//! Nothing is answered without checking the lease. Nodes let anyone read sealed extents, so only that check stops an
+//! owner that has been replaced.
 
 use std::ops::Range;
 use std::pin::pin;
@@ -21,7 +22,7 @@ use crate::error::IoError;
 use crate::floods::Meter;
 use crate::stopwatch;
 
-/// It lies within the volume, and is not empty.
+/// A client's request. Its range lies within the volume, and is not empty.
 #[derive(Clone)]
 pub struct Request {
     pub operation: Operation,
@@ -58,7 +59,7 @@ impl From<IoError> for ExecuteError {
 }
 
 impl Volume {
-    /// Carries out a request, once it is its turn if it writes to a shared volume.
+    /// Carries out a request. A write to a shared volume first waits for earlier writes of the same bytes.
     pub async fn execute(
         self: &Rc<Self>,
         request: &Request,
@@ -77,7 +78,8 @@ impl Volume {
         caller.while_waiting(&self.ownership.host, pin!(place.granted())).await
     }
 
-    /// The writes of a shared volume must go through [`Self::execute`] instead, which has them take turns.
+    /// Carries out a request. The writes of a shared volume must go through [`Self::execute`] instead, which orders
+    /// them.
     pub async fn carry_out(
         self: &Rc<Self>,
         request: &Request,
@@ -176,7 +178,7 @@ impl Volume {
         Ok(parts)
     }
 
-    /// Returns whether it had to wait.
+    /// Waits until the volume's caps allow the request, and returns whether it had to wait.
     async fn wait_for_caps(&self, bytes: u64, caller: &dyn Caller) -> Result<bool, IoError> {
         let is_wanted = || self.ownership.takes_requests() && !caller.has_hung_up();
         let has_waited = self.ownership.limits.admit(&self.ownership.host, bytes, is_wanted).await;

@@ -44,12 +44,12 @@ impl IoStats {
         }
     }
 
-    /// Has the volume reported on, though it has answered nothing.
+    /// Makes the volume appear in the next report, even though it has answered nothing.
     pub fn touch(&self) {
         self.0.borrow_mut().get_or_insert_default();
     }
 
-    /// Returns none if the volume has been idle.
+    /// Returns the traffic since the last call, or `None` if the volume has been idle.
     pub fn take(&self, elapsed: Duration) -> Option<Usage> {
         let window = self.0.take()?;
         let requests = window.reads.latencies.count() + window.writes.latencies.count();

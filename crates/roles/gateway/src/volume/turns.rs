@@ -1,10 +1,11 @@
-//! Keeps a write whose client has gone from landing on what that client wrote next, on a shared volume.
+//! Orders the writes to a shared volume, so that a write whose client has gone cannot land on what that client wrote
+//! next.
 //!
-//! Only the gateway that has the connection sees its client hang up, and it may be frozen or cut off just after
-//! it has looked. So the owner counts arrivals, and each write brings a *mark*: the count as its gateway had heard
-//! it before that look. If another connection has written any of the same bytes since the mark, the look came too
-//! early to mean anything, and the write is turned back. Writes of the same bytes take turns in order of arrival,
-//! so one that has been let through cannot be overtaken. No clock is involved in that.
+//! Only the gateway that has the connection sees its client hang up, and it may be frozen or cut off just after it
+//! has checked. So the owner counts the writes that arrive, and each write carries a *write sequence*: the count as
+//! its gateway had heard it before that check. If another connection has written any of the same bytes since then,
+//! the check came too early to mean anything, and the write is refused as a conflict. Writes of the same bytes are
+//! carried out in order of arrival, so one that has been accepted cannot be overtaken. No clock is involved in that.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -19,20 +20,21 @@ use weir_wire::forward::{Conflict, WriteSequence, Writer};
 use super::Arrivals;
 use super::range_locks::{Place, RangeLocks};
 
-/// A write that is turned back keeps its place this long. Otherwise a busy rival would turn it back for ever.
+/// A write that has a conflict keeps its place in the queue for this long. Otherwise a busy writer of the same bytes
+/// would keep it out for ever.
 const PLACE_KEPT_FOR: Duration = Duration::from_millis(50);
 
 pub struct Turns {
     arrivals: Arrivals,
     locks: Rc<RangeLocks>,
-    /// By connection and range.
+    /// The places that are being kept, by connection and range.
     kept: RefCell<BTreeMap<(FencingToken, u64, u64), Rc<Kept>>>,
 }
 
 struct Kept {
-    /// Only what had arrived by then is ahead of it.
+    /// Only the writes that had arrived by this sequence are ahead of the place.
     sequence: WriteSequence,
-    /// Taken by the write when it comes again, or else by a task that waits out its time.
+    /// This is taken by the write when it is sent again, or else by a task once its time is up.
     place: Cell<Option<Place>>,
 }
 
@@ -46,7 +48,7 @@ impl Turns {
         self.arrivals.sequence()
     }
 
-    /// The place must be waited for, and then held until the write is over.
+    /// Queues a write. The lock must be waited for, and then held until the write is over.
     pub fn line_up(&self, host: &Host, bytes: Range<u64>, writer: Writer) -> Result<Place, Conflict> {
         let (key, mut all_kept) = ((writer.fencing_token, bytes.start, bytes.end), self.kept.borrow_mut());
         let kept = all_kept.get(&key).filter(|kept| writer.sequence >= kept.sequence);

@@ -1,11 +1,12 @@
-//! Writes that begin or end within a block, and reads of the blocks that they leave partial.
+//! Handles writes that begin or end within a block, and reads of the blocks that they leave partial.
 //!
-//! If the rest of such a block is known without a read, the block is logged whole. Otherwise only the bytes that were
-//! written are logged. They then lie in memory [over the old block](crate::map::PartialBlocks), until later writes
-//! complete it, as most often happens, or it is [filled out](super::fill_out). Only when that memory is
-//! [used up](super::partial_budget) does a write wait for the rest of its blocks to be read.
+//! If the rest of such a block is known without a read, the block is logged whole. Otherwise only the bytes that
+//! were written are logged. They then lie in memory [over the old block](crate::map::PartialBlocks), until later
+//! writes complete it, as most often happens, or it is [filled out](super::fill_out). Only when that memory is [used
+//! up](super::partial_budget) does a write wait for the rest of its blocks to be read.
 //!
-//! Whoever logs bytes that it was not given holds an exclusive lock, from its look at them until they are in the map.
+//! Whoever logs bytes that it was not given holds an exclusive lock, from when it reads them until they are in the
+//! map.
 
 use std::ops::Range;
 use std::rc::Rc;

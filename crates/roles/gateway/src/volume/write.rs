@@ -1,4 +1,4 @@
-//! Writes, zeros and trims: from bytes to records, and from acknowledged records to the map.
+//! Carries out writes, zeroings and trims. It turns bytes into records, and enters acknowledged records in the map.
 //!
 //! A write waits for no read, of data or of the map, except to keep what is pending within its bounds.
 
@@ -86,8 +86,9 @@ impl Volume {
         Some(if grows { Need::NewBlocks } else { Need::Overwrite })
     }
 
-    /// While the cell has room for anything, it does not matter whether the blocks are new. Otherwise, or if the cell
-    /// fills up before they are logged, their leaves are read to find out, since overwrites are not to be refused.
+    /// Appends blocks whose leaves are not in memory. While the cell has room for anything, it does not matter
+    /// whether the blocks are new. Otherwise, or if the cell fills up before they are logged, their leaves are read
+    /// to find out, since overwrites are not to be refused.
     async fn append_without_leaves(
         &self,
         mut blocks: Range<u64>,
@@ -150,7 +151,7 @@ impl Volume {
         Ok(())
     }
 
-    /// Writes zeros there, unless the block is a hole. A trim must never allocate one.
+    /// Writes zeros to a part of a block, unless the block is a hole. A trim must never allocate one.
     async fn trim_part_of_block(&self, range: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let blocks = blocks_of(&range);
         let _pin = self.map.pin(&blocks).await?;
@@ -171,13 +172,14 @@ impl Volume {
         if are_holes { self.trim_holes(blocks, caller).await } else { self.log_trim(blocks, caller).await }
     }
 
-    /// This changes nothing, but like any other write it is answered only after all that is in the log ahead of it.
-    /// Some of that may be from a connection that its client has given up, and must not become visible later.
+    /// Trims blocks that are holes already. That changes nothing, but like any other write it is answered only after
+    /// all that is in the log ahead of it. Some of that may be from a connection that its client has given up, and
+    /// must not become visible later.
     async fn trim_holes(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         if self.log.is_quiet() { Ok(()) } else { self.log_trim(blocks, caller).await }
     }
 
-    /// The caller has locked the blocks, and pinned their leaves.
+    /// Logs a trim. The caller has locked the blocks, and pinned their leaves.
     async fn log_trim(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let mut slot = BytesMut::with_capacity(SLOT_BYTES);
         Record::Trim(blocks).push(&mut slot, self.ownership.info.id, &[]);

@@ -1,4 +1,4 @@
-//! When a node's hot blocks should be brought to other nodes' flash, and when those may give them up again.
+//! Decides when a node's hot blocks should be brought to other nodes' flash, and when those may give them up again.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,15 +12,15 @@ const BACK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Absence {
-    /// Whether it has been announced since it was ejected, and since its maintenance began.
+    /// Whether the node has been announced as away since it was ejected, and since its maintenance began.
     is_announced_down: Cell<bool>,
     is_announced_in_maintenance: Cell<bool>,
-    /// When it was last seen to be away, until its return has been announced.
+    /// When the node was last seen to be away. This is kept until its return has been announced.
     seen_away_at: Cell<Option<Instant>>,
 }
 
 impl Node {
-    /// Whether it is ejected, or may be stopped at any moment.
+    /// Whether the node is ejected, or may be stopped at any moment.
     pub fn is_away(&self) -> bool {
         self.is_ejected() || self.is_in_maintenance()
     }

@@ -1,4 +1,4 @@
-//! What this gateway makes of one node, as a pure state machine. [`probing`](super::probing) feeds it.
+//! This gateway's judgement of one node's health, as a pure state machine. [`probing`](super::probing) feeds it.
 //!
 //! The controller takes a second or more to suspect a node, so each gateway judges for itself too. A *healthy* node
 //! that is late becomes *suspect*, and is probed. If it fails a probe, new extents *avoid* it until it has passed a
@@ -39,11 +39,11 @@ pub struct Suspicion {
     is_silent: bool,
 }
 
-/// What came of a probe of reads.
+/// The outcome of a read probe.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum ReadProbe {
     Prompt,
-    /// It was late, but the [reference probe](crate::cell::reference_probe) was no quicker.
+    /// The probe was late, but the [reference probe](crate::cell::reference_probe) was no quicker.
     AsLateAsOthers,
     LaterThanOthers,
     Refused,
@@ -63,7 +63,8 @@ pub enum Event {
         appends_passed: bool,
         in_panic_mode: bool,
     },
-    /// The wait for the last probe's answer is over. The node is slow if that was late, and yet it was heard from.
+    /// The wait for the last probe's answer is over. The node is slow if that answer was late, although other
+    /// messages came from the node.
     Timed {
         is_slow: bool,
     },

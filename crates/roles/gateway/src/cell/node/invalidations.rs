@@ -15,11 +15,11 @@ const MAX_RANGES: usize = 64;
 const REPLY_AWAITED: Duration = Duration::from_secs(1);
 
 pub trait HeatListener {
-    /// The dead versions of these blocks, which are in one granule, had been read.
+    /// Reports that the dead versions of these blocks, which are in one granule, had been read.
     fn was_read(self: Rc<Self>, blocks: Range<u64>, heat: Heat);
 }
 
-/// Whom to tell if a dead slot turns out to have been read, and which block it held.
+/// The listener to tell if a dead slot turns out to have been read, and which block it held.
 pub type Listening = Option<(Weak<dyn HeatListener>, u64)>;
 
 pub struct DeadRange {

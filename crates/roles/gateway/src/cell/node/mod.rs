@@ -64,15 +64,15 @@ pub struct Node {
     distance: Cell<Distance>,
     links: RefCell<Links>,
     health: Cell<Health>,
-    /// How many times somebody has found it late.
+    /// How many times the node has been found to be late.
     times_late: Cell<u64>,
-    /// When it was last ejected although it was only slow.
+    /// When the node was last ejected although it was only slow.
     ejected_while_slow_at: Cell<Option<Instant>>,
-    /// When a read last waited for it so long that a disk might have hung.
+    /// When a read last waited for the node so long that a disk might have hung.
     stuck_at: Cell<Option<Instant>>,
     absence: Absence,
     is_dismissed: Cell<bool>,
-    /// How often it had been heard from when it was found to [seem frozen](Self::seems_frozen).
+    /// How often the node had been heard from when it was found to [seem frozen](Self::seems_frozen).
     frozen_after_hearing: Cell<Option<u64>>,
     /// The incarnation in which the controller last listed it as up. The signal is raised when that changes.
     last_up_as: Cell<Option<Incarnation>>,
@@ -87,7 +87,7 @@ pub struct Node {
     dead_ranges: RefCell<Vec<DeadRange>>,
 }
 
-/// An append, which counts against its node's window until it is dropped.
+/// An append in flight, which counts against its node's window until it is dropped.
 pub struct Appending {
     pub node: Rc<Node>,
     pub answer: Pending<Append>,
@@ -159,7 +159,7 @@ impl Node {
         bulk.close_if_idle();
     }
 
-    /// Ends its probes, which would otherwise keep it for as long as it is down.
+    /// Ends the node's probes, which would otherwise keep this object alive for as long as the node is down.
     pub(super) fn dismiss(&self) {
         self.is_dismissed.set(true);
     }
@@ -184,7 +184,8 @@ impl Node {
         self.viewed(|view| view.state == NodeState::Up)
     }
 
-    /// Returns what to add to a complaint about its absence. That is nothing until it has been waited for in vain.
+    /// Returns the advice to add to a warning about the node's absence. There is `None` until the node has been
+    /// declared lost.
     pub fn last_resort(&self) -> String {
         match self.viewed(|view| view.state == NodeState::Lost) {
             true => format!(
@@ -222,12 +223,13 @@ impl Node {
         });
     }
 
-    /// Whether its appends are late, or soon will be.
+    /// Whether the node's appends are late, or soon will be.
     pub fn is_lagging(&self, now: Instant) -> bool {
         self.health().avoided_since().is_some() || now < self.above_watermark_until.get()
     }
 
-    /// Whether more appends would only lengthen its queue, until it refused some and they were all sent again.
+    /// Whether more appends would only lengthen the node's queue, until it refused some and they were all sent
+    /// again.
     pub fn is_window_full(&self, now: Instant) -> bool {
         self.unanswered_slots.get() >= LAGGING_WINDOW_SLOTS && self.is_lagging(now)
     }
@@ -257,12 +259,12 @@ impl Node {
         self.stuck_at.get().is_some_and(|at| self.host.now() - at < period)
     }
 
-    /// Whether reads should start elsewhere.
+    /// Whether reads should avoid this node and start elsewhere.
     pub fn is_ejected(&self) -> bool {
         self.health().is_unresponsive() || !(self.is_up() || self.is_spared_by_panic_mode())
     }
 
-    /// Whether it has failed a probe that others passed, or cannot be reached.
+    /// Whether the node has failed a probe that others passed, or cannot be reached.
     pub fn is_unresponsive(&self) -> bool {
         self.health().is_unresponsive()
     }
@@ -271,7 +273,7 @@ impl Node {
         self.health().is_late_with_reads()
     }
 
-    /// Whether it is late even with probes of its reads, and yet is heard from.
+    /// Whether the node is late even with read probes, and yet is heard from.
     fn is_slow(&self) -> bool {
         self.health().is_slow()
     }

@@ -1,4 +1,4 @@
-//! Probing a suspect node, and telling its [`Health`](super::health::Health) what comes of that.
+//! Probes a suspect node, and updates its [`Health`](super::health::Health) with the results.
 
 use std::pin::pin;
 use std::rc::Rc;
@@ -129,7 +129,7 @@ impl Node {
         }
     }
 
-    /// Also returns the call, if it is still unanswered.
+    /// Sends one read probe, and returns its outcome. It also returns the call if that is still unanswered.
     async fn probe_reads(&self, limit: Duration) -> (ReadProbe, Option<Pending<Probe>>) {
         let mut answer = self.call(&Probe::Read, Bytes::new());
         let (answer, if_sound) = match self.host.timeout(limit, &mut answer).await {
@@ -145,7 +145,8 @@ impl Node {
         (if matches!(answer, Ok((Ok(()), _))) { if_sound } else { ReadProbe::Refused }, None)
     }
 
-    /// This needs no reference probe, because no node is left for lagging unless [most keep up](crate::cell::Nodes::most_keep_up).
+    /// Sends one append probe, and returns whether it passed. This needs no reference probe, because no log leaves a
+    /// lagging node unless [most keep up](crate::cell::Nodes::most_keep_up).
     async fn probe_appends(&self, limit: Duration) -> bool {
         let answer = self.host.timeout(limit, self.call(&Probe::Append, Bytes::new())).await;
         let passed = matches!(answer, Ok(Ok((Ok(()), _))));

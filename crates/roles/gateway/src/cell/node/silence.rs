@@ -1,11 +1,12 @@
-//! Noticing that a node has stopped altogether.
+//! Notices that a node has stopped altogether.
 //!
-//! However long a node's queue, something keeps coming out of it. One from which nothing comes, while others answer, is
-//! frozen or cut off. So is one that has been killed, until the kernel has freed its memory and closes its sockets.
+//! However long a node's queue, something keeps coming out of it. One from which nothing comes, while others answer,
+//! is frozen or cut off. So is one that has been killed, until the kernel has freed its memory and closes its
+//! sockets.
 //!
-//! A node that was well *seems frozen* after a short silence. That changes nothing in its health, and ends as soon as it
-//! is heard from, so a mere pause of its machine costs little. A node that was slow already is probed seldom, and is not
-//! ejected in panic mode. After a long silence it is read around until it is heard from again.
+//! A node that was healthy *seems frozen* after a short silence. That changes nothing in its health, and ends as
+//! soon as it is heard from, so a mere pause of its machine costs little. A node that was slow already is probed
+//! seldom, and is not ejected in panic mode. After a long silence it is read around until it is heard from again.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -23,7 +24,8 @@ const SILENT_AFTER: Duration = Duration::from_millis(400);
 const LISTEN_EVERY: Duration = Duration::from_millis(25);
 
 impl Node {
-    /// Whether nothing at all has come from it since it was probed, although another node has answered a later probe.
+    /// Whether nothing at all has come from the node since it was probed, although another node has answered a later
+    /// probe.
     pub fn seems_frozen(&self) -> bool {
         self.frozen_after_hearing.get().is_some_and(|times| times == self.times_heard_on_both_links())
     }
@@ -50,7 +52,7 @@ impl Node {
         outcome
     }
 
-    /// This never returns.
+    /// Ejects a slow node while nothing at all comes from it. This never returns.
     pub(super) async fn watch_for_silence(&self) {
         loop {
             let (heard_before, late_before) = (self.times_heard(), self.times_late.get());
@@ -59,7 +61,8 @@ impl Node {
             if !(is_silent() && self.health().is_slow() && self.times_late.get() > late_before) {
                 continue;
             }
-            // What is awaited may be in a disk's queue.
+            // The late request may only be waiting in a disk's queue, so the node is sent a probe that needs no
+            // disk.
             drop(self.call(&Probe::Read, Bytes::new()));
             let heard_again = async {
                 while is_silent() {

@@ -1,7 +1,9 @@
-//! The requests that lie unread in a socket because the gateway has held back. They matter on a shared volume only.
+//! Tracks the requests that lie unread in a socket because the gateway has held back. They matter on a shared volume
+//! only.
 //!
-//! A client that gives up on such a connection leaves its hang-up stuck behind its writes. They must get their place in
-//! the log before any from the connection that replaces it, so a new connection waits for the backlogs of older ones.
+//! A client that gives up on such a connection leaves its hang-up stuck behind its writes. They must get their place
+//! in the log before any from the connection that replaces it, so a new connection waits for the backlogs of older
+//! ones.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -12,9 +14,9 @@ use weir_host::Signal;
 use super::connection::Connection;
 use crate::volume::Caller;
 
-/// More than the socket buffers at both ends can hold.
+/// This is more than the socket buffers at both ends can hold.
 const SOCKET_BUFFER_BYTES: u64 = 16 << 20;
-/// Each request counts as at least this much, so that a backlog of trims is through in the end too.
+/// Each request counts as at least this much, so that a backlog of trims also comes to an end.
 const LEAST_REQUEST_BYTES: u64 = 4096;
 /// How long a new connection waits for an older one whose client is not reading its replies.
 const STALLED_READER_TIMEOUT: Duration = Duration::from_secs(2);
@@ -28,7 +30,7 @@ pub struct Backlog {
 }
 
 impl Backlog {
-    /// For a connection that has come from another thread, and so has not been read for a while.
+    /// Returns the backlog of a connection that has come from another thread, and so has not been read for a while.
     pub fn after_move(is_fenced: bool) -> Self {
         Self { submitted_bytes: Some(0).into(), is_fenced: is_fenced.into(), changed: Signal::default() }
     }
@@ -42,13 +44,14 @@ impl Backlog {
         self.submitted_bytes.update(|bytes| bytes.or(Some(0)));
     }
 
-    /// `data_bytes` came with the request. What a read asks for took no room in the socket.
+    /// Counts a request that came with `data_bytes` of data. What a read asks for took no room in the socket.
     pub fn note_submitted(&self, data_bytes: u64) {
         self.submitted_bytes.update(|bytes| bytes.map(|bytes| bytes + data_bytes.max(LEAST_REQUEST_BYTES)));
         self.changed.raise();
     }
 
-    /// A request of which a part has come was sent before now, so it is still fenced.
+    /// Notes that the socket is empty. A request that has arrived in part was sent before now, so it is still
+    /// fenced.
     pub fn note_nothing_to_read(&self, is_between_requests: bool) {
         self.submitted_bytes.set(None);
         if is_between_requests {

@@ -1,4 +1,4 @@
-//! Answering a request for block status, in each context that the client has selected.
+//! Answers a request for block status, in each context that the client has selected.
 
 use std::pin::pin;
 
@@ -12,7 +12,7 @@ use crate::volume::{Caller, IoError, Reply, Request};
 
 /// A reply may stop short of the request, and the client then asks for the rest.
 const MAX_SPANS: usize = 4096;
-/// The longest reply in one context.
+/// The size of the longest reply for one context.
 pub const REPLY_BYTES: u64 = 8 * MAX_SPANS as u64;
 
 pub async fn answer(

@@ -20,7 +20,7 @@ use crate::volume::Caller;
 
 pub struct Connection {
     host: Host,
-    /// It is taken out when the connection moves to another thread.
+    /// The stream is taken out when the connection moves to another thread.
     pub stream: RefCell<Option<Rc<dyn Stream>>>,
     pub admission: Admission,
     pub replies: Replies,
@@ -30,7 +30,8 @@ pub struct Connection {
     pub backlog: Backlog,
     pub liveness: LivenessCheck,
     pub pause: Pause,
-    /// What it sent before is then still wanted, even if it has closed its end.
+    /// Whether the client has sent a disconnect request. What it sent before that is still wanted, even if it has
+    /// closed its end.
     pub has_said_goodbye: Cell<bool>,
 }
 
@@ -60,12 +61,12 @@ impl Connection {
         &self.host
     }
 
-    /// Returns None once the connection has moved away.
+    /// Returns `None` once the connection has moved away.
     pub fn with_stream<T>(&self, look: impl FnOnce(&dyn Stream) -> T) -> Option<T> {
         self.stream.borrow().as_deref().map(look)
     }
 
-    /// How many bytes of our replies the client's end has acknowledged.
+    /// Returns how many bytes of our replies the client's end has acknowledged.
     pub fn received_bytes(&self) -> u64 {
         self.with_stream(|stream| self.replies.outbox.received(stream)).unwrap_or(0)
     }

@@ -21,14 +21,14 @@ const ACK_POLLS: Backoff = Backoff { first: Duration::from_millis(1), longest: D
 
 pub struct LivenessCheck {
     last_request_at: Cell<Instant>,
-    /// It is set from a silence until the client has shown that it is still there.
+    /// This is set from a silence until the client has shown that it is still there.
     awaited: Cell<Option<AckProof>>,
-    /// The latest mark that had been heard of when the client was last known to be there.
+    /// The latest write sequence that had been heard of when the client was last known to be there.
     confirmed_sequence: Cell<WriteSequence>,
 }
 
-/// The client has outlived a silence if it has not hung up at `not_before`, and has then received more than
-/// `beyond_bytes` of our replies.
+/// The client is known to be there after a silence if it has not hung up at `not_before`, and has then received more
+/// than `beyond_bytes` of our replies.
 #[derive(Clone, Copy)]
 struct AckProof {
     not_before: Instant,
@@ -44,8 +44,9 @@ impl AckProof {
 }
 
 impl LivenessCheck {
-    /// For a client that has sent no request before `opened_at`. If the connection has been slow to reach its thread,
-    /// the client may have given up on a request since, and the `latest` mark cannot count as confirmed.
+    /// Returns the check for a client that has sent no request before `opened_at`. If the connection has been slow
+    /// to reach its thread, the client may have given up on a request since, and the `latest` write sequence cannot
+    /// count as confirmed.
     pub fn new(opened_at: Instant, now: Instant, latest: WriteSequence) -> Self {
         let confirmed_sequence =
             if now - opened_at < LEAST_CLIENT_TIMEOUT { latest } else { WriteSequence::default() };

@@ -1,4 +1,5 @@
-//! NBD: accepting clients, and their handshakes. `requests` serves a connection from then on, on its volume's shard.
+//! Accepts NBD clients, and carries out their handshakes. [`requests`] serves a connection from then on, on its
+//! volume's shard.
 
 mod backlog;
 mod block_status;
@@ -21,7 +22,7 @@ use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
 use super::Front;
 use super::exports::{self, Export, OpenError};
 
-/// Long enough to outlast the absence of a controller, since it takes one to find a volume.
+/// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 

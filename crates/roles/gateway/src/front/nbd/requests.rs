@@ -1,4 +1,4 @@
-//! A connection after its handshake: reading its requests, and a task that answers each.
+//! Serves a connection after its handshake. It reads the requests, and starts a task to answer each.
 
 use std::convert::Infallible;
 use std::future::poll_fn;
@@ -143,7 +143,8 @@ async fn take_requests(
     Err(Stop::Failed(io::ErrorKind::ConnectionAborted.into()))
 }
 
-/// A move to another thread does not wait for this, since it may be what relieves this one.
+/// Waits until the thread has caught up. A move to another thread does not wait for this, since the move may be what
+/// relieves this thread.
 async fn wait_for_turn(connection: &Connection) -> Result<(), Stop> {
     let (host, pause) = (connection.host(), &connection.pause);
     if !host.is_behind() {

@@ -14,7 +14,7 @@ const UNRESERVED_REPLY_BYTES: usize = 256 << 10;
 /// How long a client may take over one write or reply while others lack the room that it holds.
 const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(15);
 
-/// The room is given back when this is dropped.
+/// Room in the budgets for one request. It is given back when this is dropped.
 pub struct Reservation {
     pub connection: Rc<Connection>,
     bytes: u64,
@@ -72,7 +72,8 @@ impl Reservation {
     }
 }
 
-/// The principal's comes first. Those who wait for either listen to the gateway's.
+/// Returns the principal's budget and then the gateway's. Whoever waits for either listens to the signal of the
+/// gateway's.
 fn shared_budgets(connection: &Connection) -> [&SharedBudget; 2] {
     [&connection.admission.principal_budget, &connection.admission.gateway_budget]
 }

@@ -17,7 +17,7 @@ use crate::changes::Base;
 use crate::front::budget::SharedBudget;
 use crate::route::{Client, Resume};
 
-/// What was settled in the handshake. It holds for the connection on every thread.
+/// What was agreed in the handshake. It holds for the connection on every thread.
 #[derive(Clone)]
 pub struct Admission {
     pub id: ConnectionId,
@@ -48,7 +48,7 @@ pub enum Origin {
     },
 }
 
-/// Between the task that reads a connection and a route that wants to move it.
+/// The state that is shared by the task that reads a connection and a route that wants to move it.
 #[derive(Default)]
 pub struct Pause {
     pub is_wanted: Cell<bool>,
