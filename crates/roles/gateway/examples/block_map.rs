@@ -88,7 +88,7 @@ impl Volume {
             let packed = map_page::pack(changes.iter().map(|change| (change.key, &*change.entries)));
             for page in packed.pages {
                 (*count, *bytes) = (*count + 1, *bytes + page.stored_bytes as usize);
-                let home = page.home.map(|home| location(self.slots + home as u64));
+                let home = page.block_index.map(|home| location(self.slots + home as u64));
                 self.map.stored(&mut image, page.key, page.stored_bytes, home);
             }
             self.slots += packed.blocks.len() as u64;

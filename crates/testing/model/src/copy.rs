@@ -51,7 +51,7 @@ impl Copy {
             Response::Fenced { slots, witness, intact } => {
                 Answer::Fenced(Fenced { slots: slots.into(), acknowledged_slots: 0, witness, intact })
             }
-            _ if self.written_off => Answer::WrittenOff,
+            _ if self.written_off => Answer::MarkedLost,
             _ => Answer::Silent,
         }
     }

@@ -17,13 +17,13 @@ impl Lease {
         held: Option<Lease>,
         session: SessionId,
         sent_at: Instant,
-        terms: LeaseGrant,
+        grant: LeaseGrant,
         now: Instant,
     ) -> Self {
         let mut until = held.filter(|held| held.session == session).map_or([sent_at; 2], |held| held.until);
-        for (until, revives) in until.iter_mut().zip(terms.revives) {
+        for (until, revives) in until.iter_mut().zip(grant.revives) {
             if revives || now < *until {
-                *until = (sent_at + terms.lasts).max(*until);
+                *until = (sent_at + grant.lasts).max(*until);
             }
         }
         Self { session, until }

@@ -107,9 +107,9 @@ impl CellClient {
         self.shared.seen()
     }
 
-    /// Records the metadata version of an answer. See [`SharedCell::see`].
-    pub fn see(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
-        self.shared.see(metadata_version, asked_with);
+    /// Records the metadata version of an answer. See [`SharedCell::observe_version`].
+    pub fn observe_version(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
+        self.shared.observe_version(metadata_version, asked_with);
     }
 
     pub fn settings(&self) -> Settings {
@@ -124,7 +124,7 @@ impl CellClient {
         self.space.get()
     }
 
-    pub fn hear_of(&self, space: Space) {
+    pub fn set_space(&self, space: Space) {
         self.space.set(space);
     }
 }

@@ -30,7 +30,7 @@ impl SharedCell {
     /// Records the metadata version of an answer. The version from an earlier answer is kept if it is newer. It is
     /// also kept if it arrived after this call was sent, since the controller's present term has then not been
     /// checked against it.
-    pub fn see(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
+    pub fn observe_version(&self, metadata_version: MetadataVersion, asked_with: Option<MetadataVersion>) {
         let is_superseded = |seen: MetadataVersion| {
             metadata_version.follows(seen)
                 && (metadata_version.term_nonce == seen.term_nonce || Some(seen) == asked_with)

@@ -14,10 +14,10 @@ use weir_core::FencingToken;
 use weir_host::Signal;
 use weir_wire::writers::ConnectionId;
 
-use crate::route::{Client, Resume, Route, Session};
+use crate::route::{Client, ClientSession, Resume, Route};
 use crate::volume::{Caller, IoError, Reply, Request};
 
-type Question = (Request, oneshot::Sender<Result<Reply, IoError>>);
+type BaseRequest = (Request, oneshot::Sender<Result<Reply, IoError>>);
 
 /// A handle to the base, which can be used from any thread. The base is closed when the last handle has been
 /// dropped.
@@ -25,15 +25,15 @@ type Question = (Request, oneshot::Sender<Result<Reply, IoError>>);
 pub struct Base {
     size_bytes: u64,
     /// This channel needs no bound, because a comparison limits how many of its requests are under way.
-    questions: mpsc::UnboundedSender<Question>,
+    requests: mpsc::UnboundedSender<BaseRequest>,
 }
 
 impl Base {
     /// Returns a handle and the job that opens the base, which must be run with the base's route. `name` describes
     /// the client to an operator.
     pub fn new(size_bytes: u64, id: ConnectionId, name: String, tenant: Option<String>) -> (Self, Resume) {
-        let (questions, received) = mpsc::unbounded();
-        (Self { size_bytes, questions }, BaseReader::resumption(id, name, tenant, received))
+        let (requests, received) = mpsc::unbounded();
+        (Self { size_bytes, requests }, BaseReader::resumption(id, name, tenant, received))
     }
 
     pub(super) fn size_bytes(&self) -> u64 {
@@ -42,7 +42,7 @@ impl Base {
 
     pub(super) async fn ask(&self, request: Request) -> Result<Reply, IoError> {
         let (answer, answered) = oneshot::channel();
-        self.questions.unbounded_send((request, answer)).map_err(|_| IoError::Closed)?;
+        self.requests.unbounded_send((request, answer)).map_err(|_| IoError::Closed)?;
         answered.await.unwrap_or(Err(IoError::Closed))
     }
 }
@@ -52,7 +52,7 @@ struct BaseReader {
     name: String,
     tenant: Option<String>,
     /// This is taken out when the reader is disconnected, or moves to another thread.
-    questions: RefCell<Option<mpsc::UnboundedReceiver<Question>>>,
+    requests: RefCell<Option<mpsc::UnboundedReceiver<BaseRequest>>>,
     is_paused: Cell<bool>,
     under_way: Cell<usize>,
     changed: Signal,
@@ -63,20 +63,20 @@ impl BaseReader {
         id: ConnectionId,
         name: String,
         tenant: Option<String>,
-        questions: mpsc::UnboundedReceiver<Question>,
+        requests: mpsc::UnboundedReceiver<BaseRequest>,
     ) -> Resume {
         Box::new(move |route: Rc<Route>| {
             let (is_paused, under_way, changed) = Default::default();
-            let questions = Some(questions).into();
-            let reader = Rc::new(Self { id, name, tenant, questions, is_paused, under_way, changed });
-            let (host, opening) = (route.host.clone(), Session::open(route, id, reader.clone()));
+            let requests = Some(requests).into();
+            let reader = Rc::new(Self { id, name, tenant, requests, is_paused, under_way, changed });
+            let (host, opening) = (route.host.clone(), ClientSession::open(route, id, reader.clone()));
             host.spawn(async move { reader.serve(Rc::new(opening.await)).await });
         })
     }
 
-    async fn serve(self: Rc<Self>, session: Rc<Session>) {
+    async fn serve(self: Rc<Self>, session: Rc<ClientSession>) {
         let host = &session.route().host;
-        while let Some((request, answer)) = self.next_question().await {
+        while let Some((request, answer)) = self.next_request().await {
             self.under_way.update(|count| count + 1);
             let (reader, session, arrived) = (self.clone(), session.clone(), host.now());
             host.spawn(async move {
@@ -88,13 +88,13 @@ impl BaseReader {
         self.disconnect();
     }
 
-    async fn next_question(&self) -> Option<Question> {
+    async fn next_request(&self) -> Option<BaseRequest> {
         poll_fn(|cx| {
             self.changed.register(cx);
-            match &mut *self.questions.borrow_mut() {
+            match &mut *self.requests.borrow_mut() {
                 None => Poll::Ready(None),
                 Some(_) if self.is_paused.get() => Poll::Pending,
-                Some(questions) => questions.poll_next_unpin(cx),
+                Some(requests) => requests.poll_next_unpin(cx),
             }
         })
         .await
@@ -121,12 +121,12 @@ impl Client for BaseReader {
     }
 
     fn disconnect(&self) {
-        self.questions.take();
+        self.requests.take();
         self.changed.raise();
     }
 
     fn is_disconnected(&self) -> bool {
-        self.questions.borrow().is_none()
+        self.requests.borrow().is_none()
     }
 
     fn set_paused(&self, is_paused: bool) {
@@ -140,9 +140,9 @@ impl Client for BaseReader {
 
     fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>> {
         Box::pin(async {
-            let questions = self.questions.take()?;
+            let requests = self.requests.take()?;
             self.changed.raise();
-            Some(Self::resumption(self.id, self.name.clone(), self.tenant.clone(), questions))
+            Some(Self::resumption(self.id, self.name.clone(), self.tenant.clone(), requests))
         })
     }
 }

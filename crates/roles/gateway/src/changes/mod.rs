@@ -18,7 +18,7 @@ use weir_wire::outline::{Level, Source};
 
 use crate::blocks::BLOCK;
 use crate::map::outline::parts_of;
-use crate::route::Session;
+use crate::route::ClientSession;
 use crate::volume::{IoError, Reply, Request};
 
 /// At most 1 GiB is compared at a time.
@@ -39,7 +39,7 @@ impl Changes {
     /// Describes the start of a range of the session's snapshot: the length of each span, and whether it has changed.
     pub async fn spans(
         &self,
-        session: &Session,
+        session: &ClientSession,
         range: Range<u64>,
         most_spans: usize,
     ) -> Result<Vec<(u32, bool)>, IoError> {

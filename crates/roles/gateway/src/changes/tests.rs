@@ -11,12 +11,12 @@ use crate::map::outline::blocks_per_part;
 /// A fake snapshot. It has the number of the last write to each block, and the source of a page is the last write
 /// under it.
 #[derive(Clone, Default)]
-struct Pretend {
+struct FakeSnapshot {
     writes: BTreeMap<u64, u64>,
     parts_listed: Cell<usize>,
 }
 
-impl Outlined for Pretend {
+impl Outlined for FakeSnapshot {
     async fn outline(&self, level: Level, blocks: Range<u64>) -> Result<Vec<Source>, IoError> {
         let each = blocks_per_part(level);
         let source = |part: u64| {
@@ -29,15 +29,16 @@ impl Outlined for Pretend {
     }
 }
 
-fn before_and_after(old: impl IntoIterator<Item = u64>, new: &BTreeSet<u64>) -> (Pretend, Pretend) {
-    let before = Pretend { writes: old.into_iter().map(|block| (block, 1)).collect(), ..Pretend::default() };
+fn before_and_after(old: impl IntoIterator<Item = u64>, new: &BTreeSet<u64>) -> (FakeSnapshot, FakeSnapshot) {
+    let before =
+        FakeSnapshot { writes: old.into_iter().map(|block| (block, 1)).collect(), ..FakeSnapshot::default() };
     let mut after = before.clone();
     after.writes.extend(new.iter().copied().zip(2..));
     (before, after)
 }
 
 /// Compares as often as it takes to get through the blocks.
-fn changed_among(old: &Pretend, new: &Pretend, mut blocks: Range<u64>) -> BTreeSet<u64> {
+fn changed_among(old: &FakeSnapshot, new: &FakeSnapshot, mut blocks: Range<u64>) -> BTreeSet<u64> {
     let mut changed = BTreeSet::new();
     while !blocks.is_empty() {
         let comparison = Comparison::of(old, new, blocks.clone()).now_or_never().unwrap().unwrap();

@@ -33,7 +33,7 @@ use crate::dispatch::Dispatcher;
 const DIRECTORY_WITHIN: Duration = Duration::from_millis(500);
 const VISIT_EVERY: Duration = Duration::from_secs(1);
 /// A connection is closed when it has not been used between two checks, which are this far apart.
-const BETWEEN_SWEEPS: Duration = Duration::from_secs(60);
+const BETWEEN_IDLE_CHECKS: Duration = Duration::from_secs(60);
 const MAX_REMEMBERED: usize = 65_536;
 
 pub struct CellLocator {
@@ -79,7 +79,7 @@ impl CellLocator {
     /// Stops renewing the lease in every cell.
     pub fn leave(&self) {
         self.addresses.take();
-        self.cells.take().values().for_each(|cell| cell.stop_duties());
+        self.cells.take().values().for_each(|cell| cell.stop_renewing());
     }
 
     pub async fn run(self: Rc<Self>) {
@@ -88,7 +88,7 @@ impl CellLocator {
 
     async fn keep_closing_idle_links(&self) {
         loop {
-            self.host.sleep(BETWEEN_SWEEPS).await;
+            self.host.sleep(BETWEEN_IDLE_CHECKS).await;
             self.directory.iter().for_each(Controllers::close_idle_links);
             self.cells().iter().for_each(|cell| cell.controllers.close_idle_links());
         }
@@ -181,7 +181,7 @@ impl CellLocator {
             return Some(found);
         }
         let find = FindCell { name: name.into() };
-        let id = match select(pin!(directory.call(&find)), pin!(self.ask_around(lookup))).await {
+        let id = match select(pin!(directory.call(&find)), pin!(self.ask_every_cell(lookup))).await {
             Either::Left((id, _)) => id?,
             Either::Right((id, _)) => id,
         };
@@ -203,7 +203,7 @@ impl CellLocator {
     }
 
     /// Asks every cell again and again, and returns only when one of them has the name.
-    async fn ask_around(&self, lookup: &Lookup) -> CellId {
+    async fn ask_every_cell(&self, lookup: &Lookup) -> CellId {
         let ask = async |(id, cell): (CellId, Controllers)| {
             cell.try_each(lookup, DIRECTORY_WITHIN).await.ok().flatten().map(|_| id)
         };

@@ -35,7 +35,7 @@ pub struct Membership {
     pub(super) controllers: Rc<Controllers>,
     state: RefCell<CellState>,
     is_joined: Cell<bool>,
-    duties: RefCell<Option<Task>>,
+    session_task: RefCell<Option<Task>>,
     guards: Cell<usize>,
     last_guard_dropped: Cell<Instant>,
 }
@@ -44,7 +44,7 @@ impl Membership {
     pub(super) fn new(host: &Host, dispatcher: Rc<Dispatcher>, id: CellId, addresses: &[String]) -> Self {
         let controllers = Rc::new(Controllers::new(host, addresses));
         let shared = Arc::new(SharedCell::new(id, ControllerProxy(host.share(controllers.clone()))));
-        let state = CellState { shared: shared.clone(), lease: None, terms: None, nodes: None };
+        let state = CellState { shared: shared.clone(), lease: None, settings_and_space: None, nodes: None };
         dispatcher.update_cell(&state);
         Self {
             host: host.clone(),
@@ -53,7 +53,7 @@ impl Membership {
             controllers,
             state: state.into(),
             is_joined: Cell::default(),
-            duties: RefCell::default(),
+            session_task: RefCell::default(),
             guards: Cell::default(),
             last_guard_dropped: Cell::default(),
         }
@@ -88,8 +88,8 @@ impl Membership {
     }
 
     /// Stops renewing the lease, because the gateway is stopping.
-    pub(super) fn stop_duties(&self) {
-        self.duties.take();
+    pub(super) fn stop_renewing(&self) {
+        self.session_task.take();
     }
 }
 
@@ -102,7 +102,8 @@ impl SessionGuard {
     pub(super) fn begin(locator: &Rc<CellLocator>, cell: Rc<Membership>) -> Self {
         cell.guards.update(|guards| guards + 1);
         if !cell.is_joined.replace(true) {
-            cell.duties.replace(Some(cell.host.spawn_scoped(run_session(locator.clone(), cell.clone()))));
+            cell.session_task
+                .replace(Some(cell.host.spawn_scoped(run_session(locator.clone(), cell.clone()))));
         }
         Self { cell }
     }

@@ -71,17 +71,17 @@ async fn renew_until_ended(cell: &Rc<Membership>, session: SessionId) {
             Ok(Ok(renewal)) => {
                 report_all = cursor.is_none_or(|old| old.term != renewal.cursor.term);
                 cursor = Some(renewal.cursor);
-                cell.shared.see(renewal.metadata_version, renew.seen);
+                cell.shared.observe_version(renewal.metadata_version, renew.seen);
                 cell.update(|state| {
                     state.lease =
                         Some(Lease::renewed(state.lease, session, sent_at, renewal.lease, host.now()));
-                    state.terms = Some((renewal.settings, renewal.space));
+                    state.settings_and_space = Some((renewal.settings, renewal.space));
                     state.nodes = renewal.nodes.map(Into::into).or(state.nodes.take());
                 });
                 renewal
                     .notifications
                     .into_iter()
-                    .for_each(|notifications| pass_on(cell, session, notifications));
+                    .for_each(|notification| pass_on(cell, session, notification));
             }
             Ok(Err(Refusal::SessionEnded)) => return,
             Ok(Err(refusal)) => wait_after(cell, refusal).await,
@@ -124,15 +124,15 @@ async fn wait_after(cell: &Membership, refusal: Refusal) {
     cell.host.sleep(RETRY_WHEN_REFUSED).await;
 }
 
-fn pass_on(cell: &Rc<Membership>, session: SessionId, notifications: Notification) {
-    let volume = match notifications {
+fn pass_on(cell: &Rc<Membership>, session: SessionId, notification: Notification) {
+    let volume = match notification {
         Notification::Moved(volume, _)
         | Notification::HandOver(volume, _)
         | Notification::Deleted(volume) => volume,
         Notification::Adopt(ref info) | Notification::Altered(ref info) | Notification::Review(ref info) => {
             info.id
         }
-        Notification::SharedMoved(..) => return cell.dispatcher.tell_all(cell.shared.id, &notifications),
+        Notification::SharedMoved(..) => return cell.dispatcher.tell_all(cell.shared.id, &notification),
         Notification::Cut(ref order) => order.info.id,
         Notification::Close(extent) => extent.volume,
         Notification::ListClients(poll, volumes, evicted) => {
@@ -148,5 +148,5 @@ fn pass_on(cell: &Rc<Membership>, session: SessionId, notifications: Notificatio
             });
         }
     };
-    cell.dispatcher.tell(cell.shared.id, volume, notifications);
+    cell.dispatcher.tell(cell.shared.id, volume, notification);
 }

@@ -32,7 +32,7 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             });
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {
-            clients.withdraw(volume, fencing_token);
+            clients.cancel(volume, fencing_token);
             responder.reply(());
         }
     };

@@ -20,12 +20,12 @@ pub struct RemoteClients(RefCell<BTreeMap<Key, Weak<RemoteClient>>>);
 pub struct RemoteClient {
     all: Rc<RemoteClients>,
     key: Key,
-    has_withdrawn: Arc<AtomicBool>,
+    has_cancelled: Arc<AtomicBool>,
 }
 
 /// Those who wait for one request, as a shard sees them: a client, and the gateway that has its connection.
 pub struct RemoteCaller {
-    has_withdrawn: Arc<AtomicBool>,
+    has_cancelled: Arc<AtomicBool>,
     gateway: Presence,
 }
 
@@ -33,21 +33,21 @@ impl RemoteClients {
     pub fn get(self: &Rc<Self>, volume: VolumeId, fencing_token: FencingToken) -> Rc<RemoteClient> {
         let (key, mut clients) = ((volume, fencing_token), self.0.borrow_mut());
         clients.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let client = Rc::new(RemoteClient { all: self.clone(), key, has_withdrawn: Arc::default() });
+            let client = Rc::new(RemoteClient { all: self.clone(), key, has_cancelled: Arc::default() });
             clients.insert(key, Rc::downgrade(&client));
             client
         })
     }
 
-    pub fn withdraw(&self, volume: VolumeId, fencing_token: FencingToken) {
+    pub fn cancel(&self, volume: VolumeId, fencing_token: FencingToken) {
         let client = self.0.borrow().get(&(volume, fencing_token)).and_then(Weak::upgrade);
-        client.inspect(|client| client.has_withdrawn.store(true, Ordering::SeqCst));
+        client.inspect(|client| client.has_cancelled.store(true, Ordering::SeqCst));
     }
 }
 
 impl RemoteClient {
     pub fn caller(&self, gateway: Presence) -> RemoteCaller {
-        RemoteCaller { has_withdrawn: self.has_withdrawn.clone(), gateway }
+        RemoteCaller { has_cancelled: self.has_cancelled.clone(), gateway }
     }
 }
 
@@ -59,6 +59,6 @@ impl Drop for RemoteClient {
 
 impl Caller for RemoteCaller {
     fn has_hung_up(&self) -> bool {
-        self.has_withdrawn.load(Ordering::SeqCst) || self.gateway.is_gone()
+        self.has_cancelled.load(Ordering::SeqCst) || self.gateway.is_gone()
     }
 }

@@ -75,9 +75,9 @@ impl Dispatcher {
     }
 
     /// Passes a notification about one volume to its shard.
-    pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, notifications: Notification) {
+    pub fn tell(self: &Rc<Self>, cell: CellId, volume: VolumeId, notification: Notification) {
         if matches!(
-            notifications,
+            notification,
             Notification::HandOver(..)
                 | Notification::Adopt(_)
                 | Notification::Altered(_)
@@ -86,18 +86,18 @@ impl Dispatcher {
         ) {
             self.place(volume);
         }
-        let is_deleted = matches!(notifications, Notification::Deleted(_));
-        self.send(volume, move |shard| shard.hear(cell, notifications));
+        let is_deleted = matches!(notification, Notification::Deleted(_));
+        self.send(volume, move |shard| shard.handle_notification(cell, notification));
         if is_deleted {
             self.host.spawn(self.clone().forget(volume));
         }
     }
 
     /// Passes a notification about a shared extent to every shard, since any of their volumes may read it.
-    pub fn tell_all(&self, cell: CellId, notifications: &Notification) {
+    pub fn tell_all(&self, cell: CellId, notification: &Notification) {
         for handle in self.shards.borrow().values() {
-            let notifications = notifications.clone();
-            handle.thread.send(move |shard| shard.hear(cell, notifications));
+            let notification = notification.clone();
+            handle.thread.send(move |shard| shard.handle_notification(cell, notification));
         }
     }
 

@@ -78,7 +78,7 @@ impl Extents {
         match opened {
             Opened::Extent { extent, grade, space, garbage_weight, metadata_version } => {
                 self.garbage_weight.set(garbage_weight);
-                cell.hear_of(space);
+                cell.set_space(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }
                     if *capacity_slots <= MAX_EXTENT_SLOTS && incarnations.len() == extent.layout.pieces().len());
                 if !is_sound || extent.number != number {
@@ -88,11 +88,11 @@ impl Extents {
                 Ok(Placed { extent, grade, metadata_version, avoided: [open.avoid, open.lagging].concat() })
             }
             Opened::Wait { space } => {
-                cell.hear_of(space);
+                cell.set_space(space);
                 Err(OpenError::NoRoomYet)
             }
             Opened::Full { space } => {
-                cell.hear_of(space);
+                cell.set_space(space);
                 Err(OpenError::Full(ownership.write_admission()))
             }
         }

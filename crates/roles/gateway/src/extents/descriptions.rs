@@ -35,8 +35,8 @@ impl Descriptions {
         known_version: u32,
     ) -> Result<Option<Extent>, IoError> {
         if let Some((heard_at, extent)) = self.latest.borrow().get(&id) {
-            let is_news = extent.as_ref().is_some_and(|extent| extent.version > known_version);
-            if is_news || ownership.host.now() - *heard_at < CURRENT_FOR {
+            let is_new = extent.as_ref().is_some_and(|extent| extent.version > known_version);
+            if is_new || ownership.host.now() - *heard_at < CURRENT_FOR {
                 return Ok(extent.clone());
             }
         }

@@ -28,10 +28,10 @@ const LONGEST_QUEUE: Duration = Duration::from_secs(4);
 
 /// Why a piece is read around. Other nodes keep its slots on flash only if it is unavailable.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Trouble {
+pub(super) enum DegradedCause {
     Late,
     /// Its node is ejected, or has answered with an error, as one does that has lost a disk or has come back empty.
-    Out,
+    Unavailable,
 }
 
 impl ExtentReader {
@@ -70,8 +70,8 @@ impl ExtentReader {
     pub(super) async fn until_stuck(&self, node: &Node) {
         self.host().sleep(STUCK_AFTER).await;
         node.note_stuck_read();
-        let patient_until = self.host().now() + LONGEST_QUEUE;
-        let is_queued = || self.host().now() < patient_until && self.nodes().have_long_queues();
+        let queued_until = self.host().now() + LONGEST_QUEUE;
+        let is_queued = || self.host().now() < queued_until && self.nodes().have_long_queues();
         while self.nodes().are_overloaded() || is_queued() {
             self.host().sleep(STUCK_AFTER).await;
         }
@@ -103,14 +103,14 @@ impl ExtentReader {
     ) -> Result<Bytes, Failure> {
         let instead = Box::pin(async {
             is_time.await;
-            self.read_from_peers(first, piece_read, Trouble::Late).await
+            self.read_from_peers(first, piece_read, DegradedCause::Late).await
         });
         match select(&mut direct, instead).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
             Either::Left((Err(failure), instead)) => {
                 // The hedged read may hold the right to decode, for which the next attempt would wait for ever.
                 drop(instead);
-                self.read_from_peers(first, piece_read, Trouble::Out)
+                self.read_from_peers(first, piece_read, DegradedCause::Unavailable)
                     .await
                     .map_err(|other| other.max(failure))
             }
@@ -128,7 +128,7 @@ impl ExtentReader {
         first: Location,
         piece_read: &PieceRead,
     ) -> Result<Bytes, Failure> {
-        match self.read_from_peers(first, piece_read, Trouble::Out).await {
+        match self.read_from_peers(first, piece_read, DegradedCause::Unavailable).await {
             Ok(slots) => Ok(slots),
             Err(other) => {
                 self.final_wait(piece_read, piece_read.run()).await.map_err(|failure| other.max(failure))
@@ -142,11 +142,11 @@ impl ExtentReader {
         piece_read: &PieceRead,
         answer: impl Future<Output = Result<Bytes, Failure>>,
     ) -> Result<Bytes, Failure> {
-        let out_for_long = async {
+        let unresponsive_for_long = async {
             self.host().sleep(GIVE_UP_AFTER).await;
             piece_read.node.found_unresponsive().await;
         };
-        match select(pin!(answer), pin!(out_for_long)).await {
+        match select(pin!(answer), pin!(unresponsive_for_long)).await {
             Either::Left((answer, _)) => answer,
             Either::Right(_) if piece_read.node.is_forgotten() => Err(Failure::Gone),
             Either::Right(_) => Err(Failure::OutOfReach),
@@ -170,10 +170,10 @@ impl ExtentReader {
         &self,
         first: Location,
         piece_read: &PieceRead,
-        trouble: Trouble,
+        cause: DegradedCause,
     ) -> Result<Bytes, Failure> {
         let (extent, began) = (self.extent_for(first, piece_read)?, self.host().now());
-        let slots = stopwatch::time(began, self.ask_peers(&extent, piece_read, trouble)).await?;
+        let slots = stopwatch::time(began, self.ask_peers(&extent, piece_read, cause)).await?;
         // The laps are taken only now, because the first piece might have answered after all.
         let is_decoded = extent.layout.scheme().data_pieces() > 1;
         stopwatch::lap(Stage::Retry, began);
@@ -185,21 +185,24 @@ impl ExtentReader {
         &self,
         extent: &ExtentLayout,
         piece_read: &PieceRead,
-        trouble: Trouble,
+        cause: DegradedCause,
     ) -> Result<Bytes, Failure> {
         let mut peers = self.peers_of(&extent.layout, piece_read);
-        let is_out =
-            trouble == Trouble::Out || piece_read.node.is_ejected() || piece_read.node.seems_frozen();
+        let is_unavailable = cause == DegradedCause::Unavailable
+            || piece_read.node.is_ejected()
+            || piece_read.node.seems_frozen();
         match extent.layout.scheme() {
             Scheme::Copies(_) => {
                 // A hedge must not leave a second copy on flash.
-                let promotion = piece_read.read.promotion.filter(|_| is_out);
+                let promotion = piece_read.read.promotion.filter(|_| is_unavailable);
                 peers.iter_mut().for_each(|copy| copy.read.promotion = promotion);
                 Ok(self.run_until_enough(peers, 1).await?.remove(0).1)
             }
             // A reconstruction cache is filled with far more than was asked for.
             Scheme::Stripe(stripe)
-                if piece_read.read.promotion.is_some() && is_out && !self.nodes().are_overloaded() =>
+                if piece_read.read.promotion.is_some()
+                    && is_unavailable
+                    && !self.nodes().are_overloaded() =>
             {
                 self.read_from_reconstruction_cache((extent, stripe), piece_read, peers).await
             }

@@ -24,7 +24,7 @@ use std::time::Duration;
 
 pub use bitmap_cache::BitmapCache;
 use bytes::Bytes;
-use degraded::Trouble;
+use degraded::DegradedCause;
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
 use preferred::{PreferredPiece, preferred_piece};
@@ -227,9 +227,11 @@ impl ExtentReader {
             let mut direct = pin!(piece_read.run());
             match self.host().timeout(LATE_AFTER, &mut direct).await {
                 Ok(Ok(slots)) => return Ok(slots),
-                Ok(Err(failure)) => Box::pin(self.read_from_peers(first, &piece_read, Trouble::Out))
-                    .await
-                    .map_err(|other| other.max(failure)),
+                Ok(Err(failure)) => {
+                    Box::pin(self.read_from_peers(first, &piece_read, DegradedCause::Unavailable))
+                        .await
+                        .map_err(|other| other.max(failure))
+                }
                 Err(_) => Box::pin(self.read_late(first, &piece_read, direct)).await,
             }
         };

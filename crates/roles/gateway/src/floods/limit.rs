@@ -15,8 +15,8 @@ const QUIET_PER_DELAYED: u32 = 20;
 const DECREASE: f64 = 0.88;
 const INCREASE: f64 = 1.01;
 /// After this many steps in a row without congestion, the limit rises faster, since more room has probably appeared.
-const STEPS_UNTIL_HASTE: u32 = 40;
-const INCREASE_IN_HASTE: f64 = 1.1;
+const STEPS_UNTIL_FAST_INCREASE: u32 = 40;
+const FAST_INCREASE: f64 = 1.1;
 /// The floods together keep at least this much of what they had. Delays that outlast that have some other cause.
 const LEAST_SHARE_KEPT: f64 = 2.0 / 3.0;
 /// A limit that has been as low as it may go for this many steps, with the quiet volumes no better off, is of no use.
@@ -111,8 +111,8 @@ impl RateLimit {
         limit.rate = match limit.calm_steps {
             0 if is_lowest => limit.rate,
             0 => limit.rate.min(heaviest_rate) * DECREASE,
-            1..STEPS_UNTIL_HASTE if quiet_requests > 0 => limit.rate * INCREASE,
-            _ => limit.rate * INCREASE_IN_HASTE,
+            1..STEPS_UNTIL_FAST_INCREASE if quiet_requests > 0 => limit.rate * INCREASE,
+            _ => limit.rate * FAST_INCREASE,
         };
         Some(limit).filter(|limit| is_congested || heaviest_rate > NEEDLESS_BELOW * limit.rate)
     }

@@ -18,8 +18,8 @@ const MAX_BYTES_PER_PRINCIPAL: u64 = 128 << 20;
 const MAX_BYTES: u64 = 256 << 20;
 /// Several principals must not shut out another either. So a principal with less than this may go on, up to a second
 /// limit.
-const MODEST_BYTES: u64 = 4 << 20;
-const MAX_BYTES_WITH_THE_MODEST: u64 = 512 << 20;
+const LIGHT_USER_BYTES: u64 = 4 << 20;
+const MAX_BYTES_WITH_LIGHT_USERS: u64 = 512 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
 
@@ -67,8 +67,8 @@ impl SharedBudget {
     pub fn admits_from(&self, principal: &SharedBudget, connection: &Budget, bytes: u64) -> bool {
         connection.bytes.get() + bytes <= ASSURED_BYTES
             || !self.is_short_for(principal)
-            || (principal.bytes.load(SeqCst) < MODEST_BYTES
-                && self.bytes.load(SeqCst) < MAX_BYTES_WITH_THE_MODEST)
+            || (principal.bytes.load(SeqCst) < LIGHT_USER_BYTES
+                && self.bytes.load(SeqCst) < MAX_BYTES_WITH_LIGHT_USERS)
     }
 
     /// Whether the gateway, or `principal`'s share of it, is full.

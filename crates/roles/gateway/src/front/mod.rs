@@ -1,4 +1,4 @@
-//! The front end turns a protocol into requests on a [session](crate::route::Session). Nothing below it knows a
+//! The front end turns a protocol into requests on a [session](crate::route::ClientSession). Nothing below it knows a
 //! protocol.
 //!
 //! Each protocol has a folder. The files beside those hold what every protocol would need: who may open which

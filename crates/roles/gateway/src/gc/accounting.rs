@@ -10,7 +10,7 @@ use weir_host::Instant;
 use weir_wire::control::{Garbage, Renew};
 use weir_wire::versions::Review;
 
-use super::frozen::FrozenExtent;
+use super::squeeze_plan::SnapshotExtent;
 use super::victims::{Candidate, GcStats};
 use crate::error::IoError;
 use crate::extents::{Entry, Extents, Stage};
@@ -86,11 +86,11 @@ impl Accounting {
     }
 
     /// Returns about what deleting and squeezing would give back, if a snapshot kept the volume's extents below `cut`.
-    pub fn garbage_if_frozen(&self, cut: ExtentNumber) -> Garbage {
+    pub fn garbage_after_cut(&self, cut: ExtentNumber) -> Garbage {
         let (map, extents) = (self.map.borrow(), self.extents.all());
         let mut live_bytes = map.summary().usage.in_order();
         let passing = extents.entries_from(self.extents.kept_from()).take_while(|entry| entry.number < cut);
-        let frozen = passing.map(|entry| FrozenExtent::of(entry, live_bytes(entry.number)));
+        let frozen = passing.map(|entry| SnapshotExtent::of(entry, live_bytes(entry.number)));
         Garbage(frozen.map(|extent| extent.garbage_bytes()).sum())
     }
 

@@ -16,7 +16,7 @@ use weir_wire::control::{Commit, Origin};
 use weir_wire::versions::{Holding, Keeping};
 
 use super::Accounting;
-use super::precedence::Precedence;
+use super::cut_priority::CutPriority;
 use crate::error::IoError;
 use crate::extents::{Extents, Location, Stage};
 use crate::log::{Log, Need, Record, Remainder};
@@ -33,7 +33,7 @@ const PAGES_PER_BATCH: usize = 512;
 /// Encoding a page takes as long as copying or checking about this many bytes.
 const COST_OF_A_PAGE: usize = 16 << 10;
 /// Preparing a cut takes less than this.
-const A_MOMENT: Duration = Duration::from_millis(100);
+const CUT_PREPARED_WITHIN: Duration = Duration::from_millis(100);
 
 /// A checkpoint whose contents have been fixed, and not yet stored.
 pub(super) struct Begun {
@@ -60,7 +60,7 @@ pub struct Checkpointer {
     scheduler: Rc<Scheduler>,
     /// The task that takes the checkpoints sleeps on this. It is woken when one becomes due.
     pub(super) wakeup: Wakeup,
-    pub(super) precedence: Precedence,
+    pub(super) cut_priority: CutPriority,
     running: Mutex<()>,
     /// The slots of the last checkpoint's summary.
     last_summary: RefCell<Vec<Location>>,
@@ -90,7 +90,7 @@ impl Checkpointer {
             accounting,
             scheduler,
             wakeup: Wakeup::default(),
-            precedence: Precedence::default(),
+            cut_priority: CutPriority::default(),
             running: Mutex::default(),
             last_summary: RefCell::default(),
             serial: Cell::new(0),
@@ -155,7 +155,7 @@ impl Checkpointer {
     /// Takes a checkpoint. If this is cancelled the volume must be closed, because its map then treats pages as
     /// stored that are not.
     pub async fn checkpoint(&self) -> Result<(), IoError> {
-        let _turn = self.turn().await;
+        let _lock = self.lock().await;
         let _permit = self.scheduler.admit_metadata(self.ownership.info.size_bytes).await;
         self.check_sound()?;
         let commit = self.store(self.begin(self.log.applied()), Destination::Log).await?;
@@ -165,7 +165,7 @@ impl Checkpointer {
     }
 
     /// Takes the lock that must be held from the beginning of a checkpoint until it has been committed.
-    pub(super) async fn turn(&self) -> MutexGuard<'_, ()> {
+    pub(super) async fn lock(&self) -> MutexGuard<'_, ()> {
         self.running.lock().await
     }
 
@@ -248,7 +248,7 @@ impl Checkpointer {
 
     /// Returns how many slots a checkpoint that began in a moment is likely to take at most.
     pub(super) fn expected_slots(&self) -> u32 {
-        let coming_records = self.log.slots_in(A_MOMENT);
+        let coming_records = self.log.slots_in(CUT_PREPARED_WITHIN);
         if self.is_up_to_date() && self.log.is_quiet() && coming_records == 0 {
             return 0;
         }
@@ -282,8 +282,13 @@ impl Checkpointer {
         let mut batches = stream::iter(std::iter::from_fn(next_batch)).map(encode).buffered(2);
         while let Some((slots, pages)) = batches.next().await {
             let locations = self.append(slots, self.map.page_heat(), to).await?;
-            for PackedPage { key, stored_bytes, home } in pages {
-                self.map.borrow_mut().stored(image, key, stored_bytes, home.map(|home| locations[home]));
+            for PackedPage { key, stored_bytes, block_index } in pages {
+                self.map.borrow_mut().stored(
+                    image,
+                    key,
+                    stored_bytes,
+                    block_index.map(|block_index| locations[block_index]),
+                );
             }
         }
         Ok(())
@@ -297,7 +302,7 @@ impl Checkpointer {
     ) -> Result<Vec<Location>, IoError> {
         let mut locations = match to {
             Destination::Log => Vec::new(),
-            Destination::BelowCut(remainder, patience) => remainder.append(&mut slots, heat, *patience).await,
+            Destination::BelowCut(remainder, timeout) => remainder.append(&mut slots, heat, *timeout).await,
         };
         let heat = if heat == Heat::COLD { Vec::new() } else { vec![heat; slots.len() / SLOT_BYTES] };
         locations.extend(self.log.append(slots, heat, Need::Gc, None).await?);

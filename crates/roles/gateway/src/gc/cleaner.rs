@@ -202,7 +202,7 @@ impl Cleaner {
 
     /// Every long wait of a round goes through this, except for a checkpoint and for calls to the controller.
     async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Result<T, Stop> {
-        self.checkpointer.precedence.unless_cut(work).await.ok_or(Stop::Failed)
+        self.checkpointer.cut_priority.unless_cut(work).await.ok_or(Stop::Failed)
     }
 
     /// Waits for the scheduler's permit. Returns `None` if a cut is waiting.

@@ -66,7 +66,7 @@ impl Collector {
         let call =
             FinishFlatten { volume: ownership.info.id, epoch: ownership.epoch, refers_from: keeping.from };
         ownership.limits.learn(&ownership.change(&call).await?);
-        Ok(Step::DoneAtLeisure)
+        Ok(Step::DoneOptional)
     }
 }
 

@@ -19,11 +19,11 @@ use weir_host::Signal;
 use weir_wire::control::{Commit, Garbage};
 use weir_wire::versions::{CommitCut, CutCommitted, CutId, CutOrder, CutStage};
 
+use super::barrier::CutBarrier;
 use super::checkpoint::{Begun, Checkpointer, Destination};
-use super::meeting::Meeting;
 use crate::error::IoError;
 use crate::extents::Extents;
-use crate::log::{Cutting, Goal, Log, NoRoom, Order, Remainder};
+use crate::log::{CutAttempt, Goal, Log, NoRoom, Order, Remainder};
 use crate::ownership::Ownership;
 use crate::scheduler::{Class, Scheduler, Urgency};
 
@@ -32,7 +32,7 @@ const ATTEMPTS_PER_ORDER: u32 = 3;
 /// Each failure in a row doubles the room for the checkpoint and every time limit, up to this many times.
 const MAX_DOUBLINGS: u32 = 5;
 /// The nodes below the cut are given this long for each append.
-const PATIENCE: Duration = Duration::from_millis(200);
+const APPEND_TIMEOUT: Duration = Duration::from_millis(200);
 /// Writes are held for no longer than this while other volumes are cut.
 const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// The other volumes may have to be recovered first. This one takes no checkpoint meanwhile.
@@ -55,8 +55,8 @@ pub struct Cutter {
 
 /// A cut that has been fixed. Its checkpoint must be finished, unless the volume closes.
 struct Fixed<'a> {
-    cutting: Cutting<'a>,
-    _turns: [MutexGuard<'a, ()>; 2],
+    attempt: CutAttempt<'a>,
+    _locks: [MutexGuard<'a, ()>; 2],
 }
 
 enum Attempt {
@@ -107,9 +107,9 @@ impl Cutter {
             // The other volumes' cuts are consistent only with this volume's first attempt, so a second attempt
             // needs a new order.
             self.ended.set(Some(order.id));
-            let meeting = Meeting::new(&self.ownership, order.id);
-            if !matches!(self.attempt(order, Some(&meeting)).await?, Attempt::Committed) {
-                meeting.give_up().await?;
+            let barrier = CutBarrier::new(&self.ownership, order.id);
+            if !matches!(self.attempt(order, Some(&barrier)).await?, Attempt::Committed) {
+                barrier.give_up().await?;
             }
             return Ok(());
         }
@@ -127,23 +127,23 @@ impl Cutter {
         Ok(())
     }
 
-    async fn attempt(&self, order: &CutOrder, meeting: Option<&Meeting<'_>>) -> Result<Attempt, IoError> {
+    async fn attempt(&self, order: &CutOrder, barrier: Option<&CutBarrier<'_>>) -> Result<Attempt, IoError> {
         let factor = 1 << self.failures.get().max(order.attempt).min(MAX_DOUBLINGS);
         // The work is polled first, so a cut that the writer has just fixed is never dropped.
-        let (fixing, leaving) = (pin!(self.fix(meeting, factor)), pin!(self.ownership.stopped_serving()));
+        let (fixing, leaving) = (pin!(self.fix(barrier, factor)), pin!(self.ownership.stopped_serving()));
         let Either::Left((fixed, _)) = select(fixing, leaving).await else { return Ok(Attempt::NotBegun) };
         let Some(fixed) = fixed? else { return Ok(Attempt::NotBegun) };
-        let is_in_step = match meeting {
-            Some(meeting) => meeting.all_reach(CutStage::Fixed, LONGEST_HOLD * factor).await?,
+        let is_in_step = match barrier {
+            Some(barrier) => barrier.all_reach(CutStage::Fixed, LONGEST_HOLD * factor).await?,
             None => true,
         };
-        fixed.cutting.resume();
+        fixed.attempt.resume();
 
         let (mut remainder, begun) = self.changed.until_some(|| self.passed.take()).await;
         let start = remainder.start();
         let commit = match begun {
             Some(begun) => {
-                let destination = Destination::BelowCut(&mut remainder, PATIENCE * factor);
+                let destination = Destination::BelowCut(&mut remainder, APPEND_TIMEOUT * factor);
                 self.checkpointer.store(begun, destination).await?
             }
             None => self.checkpointer.reuse_last(start),
@@ -162,10 +162,10 @@ impl Cutter {
     }
 
     /// Prepares and fixes the cut. The future may be dropped at any point before it returns.
-    async fn fix(&self, meeting: Option<&Meeting<'_>>, factor: u32) -> Result<Option<Fixed<'_>>, IoError> {
-        let _turns = [self.checkpointer.precedence.turn_to_cut().await, self.checkpointer.turn().await];
+    async fn fix(&self, barrier: Option<&CutBarrier<'_>>, factor: u32) -> Result<Option<Fixed<'_>>, IoError> {
+        let _locks = [self.checkpointer.cut_priority.lock_for_cut().await, self.checkpointer.lock().await];
         self.checkpointer.check_sound()?;
-        let cutting = self.log.begin_cut();
+        let attempt = self.log.begin_cut();
         // The simulator has a first attempt ask for too little room.
         let factor_on_room = if factor == 1 && self.ownership.host.buggify() { 0 } else { factor };
         let order = |goal| Order {
@@ -174,9 +174,9 @@ impl Cutter {
             goal,
         };
         let mut outcome = Ok(());
-        if let Some(meeting) = meeting {
-            outcome = cutting.carry_out(order(Goal::Prepare)).await;
-            if outcome.is_ok() && !meeting.all_reach(CutStage::Ready, OTHERS_READY_WITHIN * factor).await? {
+        if let Some(barrier) = barrier {
+            outcome = attempt.carry_out(order(Goal::Prepare)).await;
+            if outcome.is_ok() && !barrier.all_reach(CutStage::Ready, OTHERS_READY_WITHIN * factor).await? {
                 return Ok(None);
             }
             // The simulator has one owner fix its cut well after the others.
@@ -185,22 +185,22 @@ impl Cutter {
             }
         }
         if outcome.is_ok() {
-            outcome = cutting.carry_out(order(meeting.map_or(Goal::Fix, |_| Goal::FixAndHold))).await;
+            outcome = attempt.carry_out(order(barrier.map_or(Goal::Fix, |_| Goal::FixAndHold))).await;
         }
         match outcome {
-            Ok(()) => Ok(Some(Fixed { cutting, _turns })),
+            Ok(()) => Ok(Some(Fixed { attempt, _locks })),
             Err(NoRoom) => Ok(None),
         }
     }
 
     async fn commit_cut(&self, cut: CutId, at: ExtentNumber, mut commit: Commit) -> Result<(), IoError> {
         commit.garbage = Garbage(0);
-        let snapshot_garbage = self.checkpointer.accounting.garbage_if_frozen(at);
+        let snapshot_garbage = self.checkpointer.accounting.garbage_after_cut(at);
         let call = CommitCut { commit, cut, at, snapshot_garbage };
         let info = loop {
             match self.ownership.change(&call).await? {
                 CutCommitted::Done(info) => break info,
-                CutCommitted::StillOpen(numbers) => self.delete_strays(numbers).await?,
+                CutCommitted::StillOpen(numbers) => self.delete_orphans(numbers).await?,
             }
         };
         self.ownership.limits.learn(&info);
@@ -210,7 +210,7 @@ impl Cutter {
 
     /// Deletes open extents that nothing uses. A late repeat of an opening that was given up on leaves an extent
     /// that nobody writes to.
-    async fn delete_strays(&self, numbers: Vec<ExtentNumber>) -> Result<(), IoError> {
+    async fn delete_orphans(&self, numbers: Vec<ExtentNumber>) -> Result<(), IoError> {
         for number in numbers {
             if self.extents.seal_unless_in_use(number).await.is_some() {
                 let broken = format_args!("extent {number} is in use below a snapshot's cut");

@@ -3,19 +3,19 @@
 //! Each volume has one task for it, which sleeps until it is woken. It [measures](accounting) the garbage, chooses
 //! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does so
 //! only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and [goes before
-//! cleaning](precedence). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
+//! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
 //! keep by [`copying_out`].
 
 mod accounting;
+mod barrier;
 mod checkpoint;
 mod cleaner;
 mod copying_out;
+mod cut_priority;
 mod cutter;
-mod frozen;
-mod meeting;
 mod merging;
 mod output;
-mod precedence;
+mod squeeze_plan;
 mod squeezer;
 mod victims;
 
@@ -79,7 +79,7 @@ pub struct Collector {
 enum Step {
     Done,
     /// Work was done that nobody is waiting for.
-    DoneAtLeisure,
+    DoneOptional,
     /// There was no room, or a node did not do its part.
     Failed,
     NothingDue,
@@ -128,7 +128,7 @@ impl Collector {
             let began = host.now();
             let pause = match Box::pin(self.take_a_step()).await? {
                 Step::Done => continue,
-                Step::DoneAtLeisure => (host.now() - began).min(LONGEST_STEP) * PAUSE_PER_OPTIONAL_STEP,
+                Step::DoneOptional => (host.now() - began).min(LONGEST_STEP) * PAUSE_PER_OPTIONAL_STEP,
                 Step::Failed => AFTER_A_FAILURE,
                 Step::NothingDue => {
                     self.has_nothing_due.set(true);
@@ -198,7 +198,7 @@ impl Collector {
     }
 
     async fn take_a_step(&self) -> Result<Step, IoError> {
-        let _turn = self.checkpointer.precedence.turn_to_clean().await;
+        let _lock = self.checkpointer.cut_priority.lock_for_cleaning().await;
         self.map.check_sound()?;
         if self.is_review_wanted.take() {
             self.accounting.review().await?;
@@ -254,6 +254,6 @@ impl Collector {
         self.log.quiesce();
         let is_urgent = self.is_under_pressure()
             || stats.scattered > f64::from(space.garbage_allowance.min(1.0)) * stats.live;
-        Ok(if is_urgent { Step::Done } else { Step::DoneAtLeisure })
+        Ok(if is_urgent { Step::Done } else { Step::DoneOptional })
     }
 }

@@ -16,12 +16,12 @@ use weir_host::{Backoff, Signal};
 use weir_wire::control::Garbage;
 use weir_wire::versions::{Review, Squeeze, Squeezed};
 
-use super::frozen::{FrozenExtent, Plan};
+use super::squeeze_plan::{Plan, SnapshotExtent};
 use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::extents::Extents;
 use crate::fetch::ExtentReader;
-use crate::map::{FrozenMap, Scan};
+use crate::map::{Scan, SnapshotMap};
 use crate::ownership::Ownership;
 use crate::scheduler::{Class, Scheduler, Urgency};
 
@@ -74,11 +74,11 @@ impl Squeezer {
     }
 
     /// Runs the task. It returns only once the volume has closed.
-    pub async fn run(&self, map: FrozenMap) -> Result<(), IoError> {
+    pub async fn run(&self, map: SnapshotMap) -> Result<(), IoError> {
         try_join(self.keep_reviewing(&map), self.keep_squeezing(&map)).await.map(drop)
     }
 
-    async fn keep_reviewing(&self, map: &FrozenMap) -> Result<(), IoError> {
+    async fn keep_reviewing(&self, map: &SnapshotMap) -> Result<(), IoError> {
         let Ownership { host, info, epoch, limits, .. } = &*self.ownership;
         loop {
             let is_wanted = self.is_review_wanted.take();
@@ -106,7 +106,7 @@ impl Squeezer {
         }
     }
 
-    async fn keep_squeezing(&self, map: &FrozenMap) -> Result<(), IoError> {
+    async fn keep_squeezing(&self, map: &SnapshotMap) -> Result<(), IoError> {
         let (host, mut failures) = (&self.ownership.host, 0);
         loop {
             self.changed.until(|| self.extents.garbage().0 > 0).await;
@@ -120,7 +120,7 @@ impl Squeezer {
         }
     }
 
-    fn plan(&self, map: &FrozenMap) -> Plan {
+    fn plan(&self, map: &SnapshotMap) -> Plan {
         let (extents, scanned) = (self.extents.all(), self.scanned.borrow());
         let (mut live_bytes, mut summary_slots) = (map.summary.usage.in_order(), BTreeMap::<_, u64>::new());
         map.summary_slots.iter().for_each(|at| *summary_slots.entry(at.extent()).or_default() += 1);
@@ -129,14 +129,14 @@ impl Squeezer {
                 Some(&slots) => u64::from(slots) * BLOCK,
                 None => live_bytes(entry.number) + summary_slots.get(&entry.number).unwrap_or(&0) * BLOCK,
             };
-            FrozenExtent::of(entry, bytes)
+            SnapshotExtent::of(entry, bytes)
         });
         // Once the map has been scanned the cost is paid, so even a little garbage is worth squeezing.
         Plan::of(kept, if scanned.is_empty() { map.summary.page_bytes() } else { 0 })
     }
 
     /// Scans the map once, and squeezes as many extents as one scan serves.
-    async fn squeeze_some(&self, map: &FrozenMap) -> Result<(), IoError> {
+    async fn squeeze_some(&self, map: &SnapshotMap) -> Result<(), IoError> {
         let (mut sparse, mut slots) = (self.plan(map).sparse, 0);
         sparse.retain(|extent| {
             slots += u64::from(extent.original_slots);

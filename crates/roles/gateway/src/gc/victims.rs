@@ -60,7 +60,7 @@ impl Candidate {
     }
 
     /// Returns the space gained for each byte moved, weighted by how long it is likely to stay gained.
-    fn merit(&self) -> f64 {
+    fn cost_benefit(&self) -> f64 {
         self.raw_garbage() / f64::from(self.live_slots()) * (self.age.as_secs_f64() + 0.01).sqrt()
     }
 }
@@ -127,12 +127,12 @@ pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec
         let victims = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, params);
         return if_worth_a_round(victims);
     }
-    let stranded = if_worth_a_round(best_first(
+    let dying = if_worth_a_round(best_first(
         holding().filter(|extent| params.at_rest && extent.is_dying()),
         f64::MAX,
         params,
     ));
-    if stranded.is_empty() { merging::choose(holding(), params) } else { stranded }
+    if dying.is_empty() { merging::choose(holding(), params) } else { dying }
 }
 
 /// Whether the `chosen` are only a few extents of a volume whose garbage is within its allowance.
@@ -146,7 +146,7 @@ fn best_first(
     params: GcParams,
 ) -> Vec<Candidate> {
     let mut ranked: Vec<Candidate> = eligible.collect();
-    ranked.sort_by(|a, b| b.merit().total_cmp(&a.merit()));
+    ranked.sort_by(|a, b| b.cost_benefit().total_cmp(&a.cost_benefit()));
     let (mut victims, mut slots) = (Vec::new(), 0);
     for extent in ranked.into_iter().take(MAX_VICTIMS) {
         let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;

@@ -28,7 +28,7 @@ pub enum Goal {
     /// Open the extents that it takes to fix the cut without delay.
     Prepare,
     Fix,
-    /// Fix the cut, and then send nothing until [`Cutting::resume`].
+    /// Fix the cut, and then send nothing until [`CutAttempt::resume`].
     FixAndHold,
 }
 
@@ -51,7 +51,7 @@ pub enum Next {
 
 /// All that decides how a cut is prepared, besides the order and the open extents.
 #[derive(Clone, Copy, Default)]
-pub struct Circumstances {
+pub struct CutConditions {
     pub is_opening: bool,
     pub is_opening_room: bool,
     /// An opening has been refused since the order came, so the cut makes do with what it has.
@@ -61,8 +61,8 @@ pub struct Circumstances {
 }
 
 impl Order {
-    pub fn next<C: Copies>(&self, log: &LogState<C>, circumstances: Circumstances) -> Next {
-        let Circumstances { is_opening, is_opening_room, was_refused, wants_successor } = circumstances;
+    pub fn next<C: Copies>(&self, log: &LogState<C>, conditions: CutConditions) -> Next {
+        let CutConditions { is_opening, is_opening_room, was_refused, wants_successor } = conditions;
         let mut room = 0;
         for extent in log.extents() {
             if room >= self.slots && extent.is_unused() && extent.number >= self.least {
@@ -83,7 +83,7 @@ impl Order {
 
 /// Carries an order to the writer, and its outcome back.
 #[derive(Default)]
-pub struct Mailbox {
+pub struct OrderSlot {
     /// The order stays here until the writer has reached its goal.
     order: Cell<Option<Order>>,
     outcome: Cell<Option<Result<(), NoRoom>>>,
@@ -92,7 +92,7 @@ pub struct Mailbox {
     is_holding: Cell<bool>,
 }
 
-impl Mailbox {
+impl OrderSlot {
     pub fn order(&self) -> Option<Order> {
         self.order.get()
     }
@@ -114,16 +114,16 @@ impl Mailbox {
 }
 
 /// One attempt to cut the log. Dropping it gives up the room that was set aside, and ends a hold.
-pub struct Cutting<'a>(&'a Log);
+pub struct CutAttempt<'a>(&'a Log);
 
 impl Log {
-    pub fn begin_cut(&self) -> Cutting<'_> {
+    pub fn begin_cut(&self) -> CutAttempt<'_> {
         assert!(!self.cut.is_under_way.replace(true), "a log is cut once at a time");
-        Cutting(self)
+        CutAttempt(self)
     }
 }
 
-impl Cutting<'_> {
+impl CutAttempt<'_> {
     /// Gives the writer an order, and waits for its outcome. Once a cut has been fixed,
     /// [`Event::Cut`](super::Event::Cut) is sure to follow, and must be waited for.
     pub async fn carry_out(&self, order: Order) -> Result<(), NoRoom> {
@@ -140,7 +140,7 @@ impl Cutting<'_> {
     }
 }
 
-impl Drop for Cutting<'_> {
+impl Drop for CutAttempt<'_> {
     fn drop(&mut self) {
         self.0.cut.order.take();
         self.0.cut.is_under_way.set(false);
@@ -156,7 +156,7 @@ mod tests {
     use super::super::open_extent::OpenExtent;
     use super::*;
 
-    const BUSY: Circumstances = Circumstances {
+    const BUSY: CutConditions = CutConditions {
         is_opening: false,
         is_opening_room: false,
         was_refused: false,
@@ -164,12 +164,12 @@ mod tests {
     };
 
     /// The extents are unused, have ten slots each, and are numbered from 1.
-    fn next(extents: u64, least: u64, slots: u32, circumstances: Circumstances) -> Next {
+    fn next(extents: u64, least: u64, slots: u32, conditions: CutConditions) -> Next {
         let mut log = LogState::default();
         for number in (1..=extents).map(ExtentNumber) {
             log.add_extent(OpenExtent::new(number, Grade::NewBlocks, 10, [0, 1], Instant(0)));
         }
-        Order { least: ExtentNumber(least), slots, goal: Goal::Fix }.next(&log, circumstances)
+        Order { least: ExtentNumber(least), slots, goal: Goal::Fix }.next(&log, conditions)
     }
 
     #[test]
@@ -187,7 +187,7 @@ mod tests {
 
     #[test]
     fn a_cut_that_is_refused_room_makes_do_with_any_that_it_has() {
-        let refused = Circumstances { was_refused: true, ..BUSY };
+        let refused = CutConditions { was_refused: true, ..BUSY };
         assert_eq!([next(1, 0, 50, refused), next(0, 0, 50, refused)], [Next::Ready(None), Next::GiveUp]);
         assert_eq!(next(0, 0, 0, refused), Next::Ready(None));
     }

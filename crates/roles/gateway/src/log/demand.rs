@@ -49,7 +49,7 @@ impl<C: Copies> Demand<'_, C> {
         let Self { log, queue, write_admission, .. } = *self;
         let takes_writes = matches!(write_admission, WriteAdmission::Everything | WriteAdmission::Overwrites);
         let is_held_up = queue.is_held_up(log.current_grade(), write_admission);
-        let (upkeep, trims) = (queue.gc_slots(), queue.trim_slots());
+        let (gc, trims) = (queue.gc_slots(), queue.trim_slots());
         let writes = if takes_writes { queue.write_slots() } else { 0 };
         let ahead_of_need = || {
             takes_writes
@@ -61,16 +61,16 @@ impl<C: Copies> Demand<'_, C> {
             // An opening for a checkpoint or for trims may be refused for ever, and the writes behind it are owed an
             // answer.
             _ if is_held_up && log.refusals() % 2 == 1 => Purpose::Growth,
-            _ if upkeep > 0 && log.room_for(Grade::Gc) == 0 => Purpose::Gc,
+            _ if gc > 0 && log.room_for(Grade::Gc) == 0 => Purpose::Gc,
             _ if trims > 0 && log.room_for(Grade::Trims) == 0 => Purpose::Trims,
             _ if is_held_up => Purpose::Growth,
             _ if (writes > 0 && log.room_for(Grade::Overwrites) == 0) || ahead_of_need() => Purpose::Writes,
             _ => return None,
         };
         // The first move after a failure is made at once.
-        let setbacks = log.refusals().max(log.failures().saturating_sub(1));
-        let delay = setbacks.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
-        Some(Request { delay, purpose, ..self.for_writes(upkeep + trims + writes) })
+        let retries = log.refusals().max(log.failures().saturating_sub(1));
+        let delay = retries.checked_sub(1).map_or(Duration::ZERO, |earlier| BACKOFF.after(earlier));
+        Some(Request { delay, purpose, ..self.for_writes(gc + trims + writes) })
     }
 
     /// While openings are slow and room is plenty, asks for all that is queued and all that will come meanwhile. The
@@ -113,7 +113,7 @@ impl<C: Copies> Demand<'_, C> {
 
     fn for_writes(&self, waiting_slots: u32) -> Request {
         let slots = self.rate.extent_slots(self.now, self.most_slots).max(waiting_slots.min(self.most_slots));
-        let avoid = self.log.blamed().to_vec();
+        let avoid = self.log.failed_nodes().to_vec();
         Request {
             delay: Duration::ZERO,
             purpose: Purpose::Writes,

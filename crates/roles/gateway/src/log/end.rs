@@ -15,7 +15,7 @@ use crate::extents::Location;
 pub enum Answer {
     Fenced(Fenced),
     /// The operator has given the node up.
-    WrittenOff,
+    MarkedLost,
     Silent,
 }
 
@@ -29,9 +29,9 @@ impl Answer {
 pub fn find_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
     // What the shortest authoritative copy lacks was never acknowledged, and now that it is fenced never will be.
-    let shortest_witness = copies().filter(|copy| copy.witness).map(|copy| copy.slots).min();
+    let shortest_authoritative = copies().filter(|copy| copy.witness).map(|copy| copy.slots).min();
     let longest = || copies().map(|copy| copy.slots).max().unwrap_or(0);
-    shortest_witness.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
+    shortest_authoritative.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
 }
 
 /// Decides the end when [`find_end`] has waited in vain for a silent copy. Each of two intact copies has every acknowledged slot,
@@ -61,7 +61,7 @@ mod tests {
     }
 
     #[test]
-    fn one_witness_is_enough() {
+    fn one_authoritative_copy_is_enough() {
         assert_eq!(find_end(&[Answer::Silent, copy(2, false), copy(9, true)]), Some(9));
     }
 
@@ -71,9 +71,9 @@ mod tests {
     }
 
     #[test]
-    fn without_a_witness_a_silent_copy_is_waited_for_until_it_is_written_off() {
+    fn without_an_authoritative_copy_a_silent_one_is_waited_for_until_it_is_marked_lost() {
         assert_eq!(find_end(&[copy(4, false), Answer::Silent]), None);
-        assert_eq!(find_end(&[copy(4, false), Answer::WrittenOff]), Some(4));
+        assert_eq!(find_end(&[copy(4, false), Answer::MarkedLost]), Some(4));
     }
 
     #[test]

@@ -53,7 +53,7 @@ pub enum Verdict {
 pub struct Lateness {
     pub waited: Duration,
     /// Every wait is this many times as long as usual, since earlier moves have not helped.
-    pub patience: u32,
+    pub timeout_factor: u32,
     pub is_every_copy_late: bool,
     /// Whether many of the cell's nodes are late even with probes of their reads.
     pub is_overloaded: bool,
@@ -70,8 +70,8 @@ impl Lateness {
                 && (straggler.cause == Cause::SeemsFrozen
                     || (self.waited >= PREPARE_TO_LEAVE_AFTER && !self.is_every_copy_late))
         };
-        match nodes_where(&|straggler| self.waited >= self.limit_for(straggler) * self.patience) {
-            Some(culprits) => Verdict::Leave(culprits),
+        match nodes_where(&|straggler| self.waited >= self.limit_for(straggler) * self.timeout_factor) {
+            Some(failed_nodes) => Verdict::Leave(failed_nodes),
             None => nodes_where(&may_be_given_up).map_or(Verdict::Wait, Verdict::PrepareToLeave),
         }
     }
@@ -95,7 +95,7 @@ mod tests {
 
     fn verdict(cause: Cause, can_be_avoided: bool, waited_ms: u64) -> Verdict {
         let waited = Duration::from_millis(waited_ms);
-        Lateness { waited, patience: 1, is_every_copy_late: false, is_overloaded: false }
+        Lateness { waited, timeout_factor: 1, is_every_copy_late: false, is_overloaded: false }
             .judge(&[Straggler { node: NODE, cause, can_be_avoided }])
     }
 

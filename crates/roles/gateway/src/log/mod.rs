@@ -29,7 +29,7 @@ use std::time::Duration;
 
 use bytes::Bytes;
 use copy::OpenCopy;
-pub use cut::{Cutting, Goal, NoRoom, Order};
+pub use cut::{CutAttempt, Goal, NoRoom, Order};
 pub use queue::{AppendError, Need};
 use queue::{Entry, Queue, Submission};
 use rate::WriteRate;
@@ -65,7 +65,7 @@ pub struct Log {
     /// These open extents should take no more records, even while the log is busy.
     to_close: RefCell<Vec<ExtentNumber>>,
     to_seal: RefCell<Vec<(ExtentNumber, u32)>>,
-    cut: cut::Mailbox,
+    cut: cut::OrderSlot,
     for_writer: Signal,
     for_sealer: Signal,
     sealed: Signal,
@@ -84,7 +84,7 @@ impl Log {
             wants_to_quiesce: Cell::new(false),
             to_close: RefCell::default(),
             to_seal: RefCell::default(),
-            cut: cut::Mailbox::default(),
+            cut: cut::OrderSlot::default(),
             for_writer: Signal::default(),
             for_sealer: Signal::default(),
             sealed: Signal::default(),

@@ -135,7 +135,7 @@ impl Drop for Entry {
 
 #[derive(Default)]
 pub struct Queue {
-    upkeep: VecDeque<Entry>,
+    gc: VecDeque<Entry>,
     trims: VecDeque<Entry>,
     writes: VecDeque<Entry>,
     /// How many of the writes have come since the controller was last asked for room.
@@ -152,7 +152,7 @@ pub struct Destination {
 impl Queue {
     pub fn push(&mut self, entry: Entry) {
         match entry.need {
-            Need::Gc => self.upkeep.push_back(entry),
+            Need::Gc => self.gc.push_back(entry),
             Need::Trim => self.trims.push_back(entry),
             Need::Overwrite | Need::NewBlocks => {
                 self.writes.push_back(entry);
@@ -163,11 +163,11 @@ impl Queue {
 
     /// Takes back entries that were sent and not acknowledged. They go first, in the same order.
     pub fn put_back(&mut self, entries: impl DoubleEndedIterator<Item = Entry>) {
-        entries.rev().for_each(|entry| self.upkeep.push_front(entry));
+        entries.rev().for_each(|entry| self.gc.push_front(entry));
     }
 
     pub fn gc_slots(&self) -> u32 {
-        self.upkeep.iter().map(Entry::count).sum()
+        self.gc.iter().map(Entry::count).sum()
     }
 
     pub fn trim_slots(&self) -> u32 {
@@ -180,12 +180,12 @@ impl Queue {
 
     /// Counts the slots that wait, and stops at `most`.
     pub fn slots_up_to(&self, most: u32) -> u32 {
-        let entries = self.upkeep.iter().chain(&self.trims).chain(&self.writes);
+        let entries = self.gc.iter().chain(&self.trims).chain(&self.writes);
         entries.take(most as usize).map(Entry::count).sum::<u32>().min(most)
     }
 
     pub fn is_empty(&self) -> bool {
-        self.upkeep.is_empty() && self.trims.is_empty() && self.writes.is_empty()
+        self.gc.is_empty() && self.trims.is_empty() && self.writes.is_empty()
     }
 
     /// Whether the next write can go on only with the controller's permission.
@@ -216,7 +216,7 @@ impl Queue {
 
     /// Takes the next slots that may go into `room`.
     pub fn next(&mut self, room: Option<Destination>, write_admission: WriteAdmission) -> Option<Entry> {
-        for lane in [&mut self.upkeep, &mut self.trims, &mut self.writes] {
+        for lane in [&mut self.gc, &mut self.trims, &mut self.writes] {
             while lane.pop_front_if(|entry| entry.is_abandoned()).is_some() {}
         }
         let room = room.filter(|room| room.slots > 0)?;
@@ -224,7 +224,7 @@ impl Queue {
             && write_admission != WriteAdmission::Paused
             && !self.is_held_up(Some(room.grade), write_admission);
         let lane = match () {
-            _ if !self.upkeep.is_empty() => &mut self.upkeep,
+            _ if !self.gc.is_empty() => &mut self.gc,
             _ if !self.trims.is_empty() && room.grade >= Grade::Trims => &mut self.trims,
             _ if takes_writes => &mut self.writes,
             _ => return None,

@@ -51,7 +51,7 @@ impl Remainder {
 
     /// Takes slots from the front until none is left, or there is no room, or no extent answers within `timeout`.
     /// Returns where they went.
-    pub async fn append(&mut self, slots: &mut Bytes, heat: Heat, patience: Duration) -> Vec<Location> {
+    pub async fn append(&mut self, slots: &mut Bytes, heat: Heat, timeout: Duration) -> Vec<Location> {
         let (host, mut locations) = (&self.ownership.host, Vec::new());
         while let Some(extent) = self.extents.front_mut().filter(|_| !slots.is_empty()) {
             let wanted = slot::count(slots).min(MAX_APPEND_SLOTS);
@@ -65,7 +65,7 @@ impl Remainder {
             };
             let (first, sent_at) = (extent.take(&entry, host.now()), host.now());
             let mut answers = extent.send(&[Sent { first, sent_at, entry }], self.ownership.info.id.into());
-            if let Ok(Ok(_)) = host.timeout(patience, poll_fn(|cx| answers.poll(cx, host.now()))).await {
+            if let Ok(Ok(_)) = host.timeout(timeout, poll_fn(|cx| answers.poll(cx, host.now()))).await {
                 extent.acknowledge(count);
                 locations.extend((0..count).map(|nth| first.plus(nth)));
                 *slots = slots.slice(count as usize * SLOT_BYTES..);

@@ -64,7 +64,7 @@ pub struct LogState<C> {
     /// How many openings in a row have found no room.
     refusals: u32,
     /// The nodes that caused the last failure.
-    blamed: Vec<NodeId>,
+    failed_nodes: Vec<NodeId>,
     /// This is a cut that has been fixed, while records below it are in flight.
     cut: Option<ExtentNumber>,
 }
@@ -78,7 +78,7 @@ impl<C> Default for LogState<C> {
             progressed_at: Instant::default(),
             failures: 0,
             refusals: 0,
-            blamed: Vec::new(),
+            failed_nodes: Vec::new(),
             cut: None,
         }
     }
@@ -101,8 +101,8 @@ impl<C: Copies> LogState<C> {
         self.refusals
     }
 
-    pub fn blamed(&self) -> &[NodeId] {
-        &self.blamed
+    pub fn failed_nodes(&self) -> &[NodeId] {
+        &self.failed_nodes
     }
 
     /// Returns the extent of the oldest append in flight, and since when that has held up the log.
@@ -237,18 +237,18 @@ impl<C: Copies> LogState<C> {
         self.extents[index].acknowledge(sent.entry.count());
         self.unacknowledged_slots -= sent.entry.count();
         (self.progressed_at, self.failures) = (now, 0);
-        self.blamed.clear();
+        self.failed_nodes.clear();
         Acknowledgement(sent)
     }
 
     /// Gives up on all appends in flight, and on every extent that has a copy on one of the `failed_nodes`.
-    pub fn abandon_appends(&mut self, queue: &mut Queue, culprits: Vec<NodeId>) {
+    pub fn abandon_appends(&mut self, queue: &mut Queue, failed_nodes: Vec<NodeId>) {
         self.extents.iter_mut().for_each(OpenExtent::abandon_appends);
-        self.close_where(|extent| extent.uses_any(&culprits));
+        self.close_where(|extent| extent.uses_any(&failed_nodes));
         queue.put_back(self.in_flight.drain(..).map(|sent| sent.entry));
         self.unacknowledged_slots = 0;
         self.failures += 1;
-        self.blamed = culprits;
+        self.failed_nodes = failed_nodes;
     }
 
     /// Fixes a cut. No record from the queue goes below `cut` from now on.
@@ -368,7 +368,7 @@ mod tests {
     }
 
     #[test]
-    fn abandoned_records_go_first_into_an_extent_without_the_culprit() {
+    fn abandoned_records_go_first_into_an_extent_without_the_failed_node() {
         let (mut log, mut queue) = log_with(&[[0, 1], [1, 2], [2, 3]], &[1, 2, 1]);
         send_all(&mut log, &mut queue);
         log.acknowledge(NOW);

@@ -48,7 +48,7 @@ impl Silence {
 
     fn remedy(self, node: &Node) -> String {
         match self {
-            Silence::NodeSilent => format!("start the node{}", node.last_resort()),
+            Silence::NodeSilent => format!("start the node{}", node.forget_hint()),
             Silence::DiskFailed => format!("bring back the disk that {} has lost", node.name()),
         }
     }
@@ -90,7 +90,7 @@ pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
     };
 
     // A copy whose node has been given up lacks all of the extent and not only its tail, so it is left to repair.
-    let kept = copies.into_iter().zip(&answers).filter(|(_, answer)| **answer != Answer::WrittenOff);
+    let kept = copies.into_iter().zip(&answers).filter(|(_, answer)| **answer != Answer::MarkedLost);
     let (copies, mut lengths): (Vec<OpenCopy>, Vec<Option<u32>>) =
         kept.map(|(copy, answer)| (copy, answer.fenced().map(|fenced| fenced.slots))).unzip();
     let fenced = answers.iter().filter_map(Answer::fenced);
@@ -114,7 +114,7 @@ pub async fn end_extent(ownership: &Ownership, extent: &Extent) -> Ended {
 
 async fn fence(ownership: &Ownership, copy: &OpenCopy, is_needed: bool) -> Result<Answer, Silence> {
     if copy.node.is_forgotten() {
-        return Ok(Answer::WrittenOff);
+        return Ok(Answer::MarkedLost);
     }
     let fence = copy.node.call(&Fence { piece: copy.piece, incarnation: copy.incarnation }, Bytes::new());
     // A node that is slow fails its probes, and its answer may still be the one that we cannot do without.

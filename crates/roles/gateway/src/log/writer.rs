@@ -11,7 +11,7 @@ use weir_host::{Instant, Sleep};
 use weir_wire::control::WriteAdmission;
 
 use super::Log;
-use super::cut::{Circumstances, Goal, Next, NoRoom};
+use super::cut::{CutConditions, Goal, Next, NoRoom};
 use super::demand::{Demand, Request};
 use super::lateness::{Cause, FROZEN_WAITED_FOR, Lateness, Straggler, Verdict};
 use super::open_extent::OpenExtent;
@@ -83,7 +83,7 @@ impl Writer {
             }
             self.take_answers(cx, queue, now);
             self.close_unwanted_extents(now);
-            let has_asked = self.see_to_cut(queue, now);
+            let has_asked = self.advance_cut(queue, now);
             let has_sent = !log.cut.is_holding() && self.send(queue, now);
             self.retire_finished(queue);
             let has_asked = self.open_if_needed(queue, now) || has_asked;
@@ -148,21 +148,21 @@ impl Writer {
         }
     }
 
-    fn abandon_appends(&mut self, queue: &mut Queue, culprits: Vec<NodeId>) {
-        tracing::debug!(volume = %self.ownership.info.id, ?culprits, "moving the log to another extent");
+    fn abandon_appends(&mut self, queue: &mut Queue, failed_nodes: Vec<NodeId>) {
+        tracing::debug!(volume = %self.ownership.info.id, ?failed_nodes, "moving the log to another extent");
         self.answers.clear();
         self.openings.expect_nothing();
-        self.state.abandon_appends(queue, culprits);
+        self.state.abandon_appends(queue, failed_nodes);
         self.pass_cut();
     }
 
     /// Takes the next step towards a cut, if one is wanted. Returns whether it has asked for an extent.
-    fn see_to_cut(&mut self, queue: &Queue, now: Instant) -> bool {
+    fn advance_cut(&mut self, queue: &Queue, now: Instant) -> bool {
         let Some(order) = self.log.cut.order() else {
             self.was_refused_during_cut &= self.log.cut.is_under_way();
             return false;
         };
-        let circumstances = Circumstances {
+        let conditions = CutConditions {
             is_opening: !self.openings.is_empty(),
             is_opening_room: self.openings.any_is_set_aside() || !self.openings.may_add(),
             was_refused: self.was_refused_during_cut,
@@ -170,7 +170,7 @@ impl Writer {
                 && self.log.unwritten_for() < WRITES_EXPECTED_FOR
                 && self.log.slots_in(WRITES_EXPECTED_FOR) > 0,
         };
-        let request = match order.next(&self.state, circumstances) {
+        let request = match order.next(&self.state, conditions) {
             Next::OpenRoom(slots) => self.with_demand(queue, now, |demand| demand.room_for_cut(slots)),
             Next::OpenSuccessor => self.with_demand(queue, now, |demand| demand.successor()),
             Next::WaitForOpenings => return false,
@@ -286,22 +286,23 @@ impl Writer {
             self.timer = None;
             return false;
         };
-        let (host, patience) = (self.ownership.host.clone(), 1 << self.state.failures().min(MAX_DOUBLINGS));
-        let late_at = since + self.nodes().append_late_after() * patience;
+        let (host, timeout_factor) =
+            (self.ownership.host.clone(), 1 << self.state.failures().min(MAX_DOUBLINGS));
+        let late_at = since + self.nodes().append_late_after() * timeout_factor;
         // A timer that was set for an earlier append is left alone: looking again costs less than moving it.
         self.timer.get_or_insert_with(|| (late_at, host.sleep_until(late_at)));
-        let Some((rang_for, _)) = self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()) else {
+        let Some((fired_for, _)) = self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()) else {
             return false;
         };
-        if rang_for < late_at {
+        if fired_for < late_at {
             return true;
         }
-        let (now, waited, grace) = (host.now(), rang_for - since, host.grace_after(rang_for));
-        match self.judge(waited, patience) {
+        let (now, waited, grace) = (host.now(), fired_for - since, host.grace_after(fired_for));
+        match self.judge(waited, timeout_factor) {
             // If this thread has been held up, the answers may be waiting unread.
             Verdict::Leave(_) | Verdict::PrepareToLeave(_) if grace.is_some() => {}
-            Verdict::Leave(culprits) => {
-                self.abandon_appends(queue, culprits);
+            Verdict::Leave(failed_nodes) => {
+                self.abandon_appends(queue, failed_nodes);
                 return true;
             }
             Verdict::PrepareToLeave(nodes) if self.openings.is_empty() => {
@@ -318,7 +319,7 @@ impl Writer {
     }
 
     /// Probes the copies that owe the oldest answer, and decides by what their probes have shown so far.
-    fn judge(&self, waited: Duration, patience: u32) -> Verdict {
+    fn judge(&self, waited: Duration, timeout_factor: u32) -> Verdict {
         let (Some((extent, since)), Some(answers)) = (self.state.awaited(), self.answers.front()) else {
             return Verdict::Wait;
         };
@@ -332,7 +333,7 @@ impl Writer {
         };
         let stragglers: Vec<Straggler> = answers.stragglers().map(describe).collect();
         let is_every_copy_late = stragglers.len() == extent.copy_count();
-        Lateness { waited, patience, is_every_copy_late, is_overloaded: self.nodes().are_overloaded() }
+        Lateness { waited, timeout_factor, is_every_copy_late, is_overloaded: self.nodes().are_overloaded() }
             .judge(&stragglers)
     }
 

@@ -11,7 +11,7 @@ use super::page::StoredPage;
 use super::{BrokenInvariant, Location, Malformed, PageKey, Summary};
 
 /// A snapshot's checkpoint, which will never change.
-pub struct FrozenMap {
+pub struct SnapshotMap {
     /// The summary as it was stored. A deferred block's old place stays live, since descendants count it until they
     /// merge it.
     pub summary: Summary,
@@ -26,13 +26,13 @@ struct Found {
 }
 
 pub(super) struct LiveSlots<'a> {
-    map: &'a FrozenMap,
+    map: &'a SnapshotMap,
     found: FxHashMap<ExtentNumber, Found>,
 }
 
 impl<'a> LiveSlots<'a> {
     /// Begins a search in these extents, each of which comes with its original length.
-    pub fn new(map: &'a FrozenMap, extents: impl Iterator<Item = (ExtentNumber, u32)>) -> Self {
+    pub fn new(map: &'a SnapshotMap, extents: impl Iterator<Item = (ExtentNumber, u32)>) -> Self {
         let nothing =
             |slots| Found { slots: SlotBitmapBuilder::new(slots), bytes: 0, has_slot_beyond_end: false };
         let mut live = Self { map, found: extents.map(|(number, slots)| (number, nothing(slots))).collect() };
@@ -100,7 +100,7 @@ mod tests {
 
     /// Returns a map whose blocks are in slots 1 and 2 and in another extent, a deferred block in 4, its pages in 6
     /// and 7, and its summary in 9.
-    fn small_map() -> (FrozenMap, [(StoredPage, Location); 2]) {
+    fn small_map() -> (SnapshotMap, [(StoredPage, Location); 2]) {
         let leaf =
             stored(PageKey::Leaf(258), &[(0, at(1)), (1, at(2)), (9, Location::new(ExtentNumber(4), 3))]);
         let index = stored(PageKey::Index(1), &[(2, at(6))]);
@@ -108,11 +108,11 @@ mod tests {
         summary.deferred.insert(258 * page::FANOUT, at(4));
         let live_bytes = 3 * BLOCK_BYTES as u32 + leaf.stored_bytes + index.stored_bytes;
         summary.usage.transfer(None, Some(at(0)), [0, live_bytes]).unwrap();
-        (FrozenMap { summary, summary_slots: vec![at(9)] }, [(index, at(7)), (leaf, at(6))])
+        (SnapshotMap { summary, summary_slots: vec![at(9)] }, [(index, at(7)), (leaf, at(6))])
     }
 
     fn search(
-        map: &FrozenMap,
+        map: &SnapshotMap,
         slots: u32,
         pages: &[(StoredPage, Location)],
     ) -> Result<Vec<u32>, BrokenInvariant> {

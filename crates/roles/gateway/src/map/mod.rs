@@ -33,7 +33,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
 pub use invariants::BrokenInvariant;
-pub use live_slots::FrozenMap;
+pub use live_slots::SnapshotMap;
 pub use neighbours::SparePages;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};

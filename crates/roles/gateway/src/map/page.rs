@@ -118,18 +118,18 @@ pub struct PackedPage {
     pub key: PageKey,
     pub stored_bytes: u32,
     /// The index of the block that holds the page. An empty page has none.
-    pub home: Option<usize>,
+    pub block_index: Option<usize>,
 }
 
 pub fn pack<'a>(pages: impl IntoIterator<Item = (PageKey, &'a Entries)>) -> Packed {
     let mut packed = Packed::default();
     for (key, entries) in pages {
         let encoded = encode(key, entries);
-        let home = encoded.as_deref().map(|page| add_to_last(&mut packed.blocks, page));
+        let block_index = encoded.as_deref().map(|page| add_to_last(&mut packed.blocks, page));
         packed.pages.push(PackedPage {
             key,
             stored_bytes: encoded.map_or(0, |page| page.len() as u32),
-            home,
+            block_index,
         });
     }
     packed
@@ -140,10 +140,10 @@ fn add_to_last(blocks: &mut Vec<Vec<u8>>, page: &[u8]) -> usize {
     if blocks.last().is_none_or(|block| block[0] == u8::MAX || block.len() + page.len() > BLOCK_BYTES) {
         blocks.push(vec![0]);
     }
-    let home = blocks.len() - 1;
-    blocks[home][0] += 1;
-    blocks[home].extend_from_slice(page);
-    home
+    let block_index = blocks.len() - 1;
+    blocks[block_index][0] += 1;
+    blocks[block_index].extend_from_slice(page);
+    block_index
 }
 
 pub fn unpack(block: &[u8]) -> Result<Vec<StoredPage>, Malformed> {

@@ -9,7 +9,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, SlotBitmap};
 use weir_wire::node::Class;
 
-use super::live_slots::{FrozenMap, LiveSlots};
+use super::live_slots::{LiveSlots, SnapshotMap};
 use super::{Location, Malformed, PageKey, page};
 use crate::error::IoError;
 use crate::fetch::{ExtentReader, ReadOptions, Retry, SLICE_SLOTS};
@@ -35,7 +35,7 @@ impl Scan<'_> {
     /// Returns the live slots of these extents, each of which comes with its original length.
     pub async fn find_live_slots(
         &self,
-        map: &FrozenMap,
+        map: &SnapshotMap,
         extents: impl Iterator<Item = (ExtentNumber, u32)>,
     ) -> Result<Vec<(ExtentNumber, SlotBitmap)>, IoError> {
         let mut live = LiveSlots::new(map, extents);

@@ -38,7 +38,7 @@ struct Prefetched {
 
 impl Reader {
     /// Notes a read, and reads ahead of it if it is part of a sequential stream. Returns `None` if it is not.
-    pub(super) fn follow_sweeps(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
+    pub(super) fn follow_streams(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
         let open = |ahead: Range<u64>, stride| {
             self.open_window(ahead.start..ahead.end.min(self.ownership.blocks()), stride)
         };
@@ -71,7 +71,7 @@ impl Reader {
         let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
         let count = stored.iter().map(|run| u64::from(run.count)).sum();
         let caching = match stored.first() {
-            Some(run) if self.promotes_sweep(run.location, count) => self.count_window(&stored),
+            Some(run) if self.promotes_stream(run.location, count) => self.count_window(&stored),
             _ => Caching::Ignore,
         };
         let mut parts = self.read_runs(&stored, caching).await.ok()?.into_iter();

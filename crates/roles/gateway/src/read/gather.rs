@@ -32,7 +32,7 @@ struct RunRead {
     nth: usize,
     run: Run,
     first: Location,
-    want: ReadOptions,
+    options: ReadOptions,
     piece_read: PieceRead,
 }
 
@@ -89,13 +89,13 @@ impl Reader {
     /// Plans a read of as much of the start of a run as is in one piece.
     fn plan_run_read(&self, nth: usize, run: Run, caching: Caching) -> Option<RunRead> {
         let first = run.location?;
-        let want = self.options_for(&run, first, caching);
+        let options = self.options_for(&run, first, caching);
         let piece_read = self
             .extent_reader
-            .piece_read(first, run.count, want)
+            .piece_read(first, run.count, options)
             .ok()
             .filter(|piece_read| !piece_read.node.is_ejected())?;
-        Some(RunRead { nth, run: Run { count: piece_read.read.count, ..run }, first, want, piece_read })
+        Some(RunRead { nth, run: Run { count: piece_read.read.count, ..run }, first, options, piece_read })
     }
 
     async fn read_batch(
@@ -146,7 +146,7 @@ impl Reader {
         }
         match answer.peek() {
             Some(Some(all)) => Ok(run_read.cut_from(all, start)),
-            _ => self.extent_reader.fetch(run_read.first, run_read.run.count, run_read.want).await,
+            _ => self.extent_reader.fetch(run_read.first, run_read.run.count, run_read.options).await,
         }
     }
 }

@@ -15,7 +15,7 @@ use crate::fetch::ReadOptions;
 use crate::map::{PageKey, page};
 
 /// Beyond this many for a volume, rewritten blocks are left for their next reader to promote.
-const MAX_CARRYING_READS: u32 = 32;
+const MAX_WARMING_READS: u32 = 32;
 
 /// What a read means for flash.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -124,11 +124,11 @@ impl Reader {
 impl HeatListener for Reader {
     fn was_read(self: Rc<Self>, blocks: Range<u64>, heat: Heat) {
         self.read_counts.borrow_mut().raise(self.ownership.info.id, blocks.start, heat);
-        if self.carrying_reads.get() < MAX_CARRYING_READS {
-            self.carrying_reads.update(|reads| reads + 1);
+        if self.warming_reads.get() < MAX_WARMING_READS {
+            self.warming_reads.update(|reads| reads + 1);
             self.ownership.host.clone().spawn(async move {
                 self.warm(blocks).await;
-                self.carrying_reads.update(|reads| reads - 1);
+                self.warming_reads.update(|reads| reads - 1);
             });
         }
     }

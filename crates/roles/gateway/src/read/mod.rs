@@ -21,7 +21,7 @@ use bytes::Bytes;
 pub use hints::Caching;
 pub use rewarm::{rewarm, undo_rewarming};
 use smallvec::SmallVec;
-use template::Swept;
+use template::StreamQuota;
 pub use template::TemplateReads;
 use tokio::sync::Semaphore;
 use weir_cache::volume::{Locality, ReadCounts, is_bulk};
@@ -80,12 +80,12 @@ pub struct Reader {
     map: Rc<PagedMap>,
     extent_reader: Rc<ExtentReader>,
     template_reads: Rc<TemplateReads>,
-    swept: Swept,
+    streamed: StreamQuota,
     read_ahead: ReadAhead,
     locality: RefCell<Locality>,
     read_counts: Rc<RefCell<ReadCounts>>,
     /// The reads under way that keep rewritten blocks on flash.
-    carrying_reads: Cell<u32>,
+    warming_reads: Cell<u32>,
     /// This bounds what is read ahead, for all volumes together.
     blocks_ahead: Arc<Semaphore>,
 }
@@ -106,11 +106,11 @@ impl Reader {
             map,
             extent_reader,
             template_reads,
-            swept: Swept::default(),
+            streamed: StreamQuota::default(),
             read_ahead: ReadAhead::default(),
             locality: RefCell::default(),
             read_counts,
-            carrying_reads: Cell::new(0),
+            warming_reads: Cell::new(0),
             blocks_ahead,
         })
     }
@@ -126,9 +126,9 @@ impl Reader {
 
     pub async fn read(self: &Rc<Self>, range: Range<u64>, caller: &dyn Caller) -> Result<Parts, IoError> {
         let blocks = blocks_of(&range);
-        let sweep = self.follow_sweeps(&blocks);
-        let is_ignored = sweep.is_some() && is_bulk(&blocks);
-        if let Some(claim) = sweep.filter(|claim| !claim.is_empty()) {
+        let stream = self.follow_streams(&blocks);
+        let is_ignored = stream.is_some() && is_bulk(&blocks);
+        if let Some(claim) = stream.filter(|claim| !claim.is_empty()) {
             let prefetched = Box::pin(self.take_prefetched(claim)).await;
             // What is read ahead is not promoted, so it is taken to come from spindles.
             stopwatch::lap(Stage::Spindle, self.ownership.host.now());
@@ -138,7 +138,7 @@ impl Reader {
         }
         let creator = self.creator_of_block(blocks.start).await;
         let first = || self.map.borrow().locate_for_read(blocks.start).ok().flatten();
-        let is_ignored = is_ignored && !self.promotes_sweep(first(), blocks.end - blocks.start);
+        let is_ignored = is_ignored && !self.promotes_stream(first(), blocks.end - blocks.start);
         let caching = if is_ignored { Caching::Ignore } else { self.count_read(creator, &blocks) };
         self.read_range(range, caching, caller).await
     }
@@ -205,10 +205,10 @@ impl Reader {
         let Some(first) = run.location else {
             return Ok(Parts::from_iter([Bytes::from_static(&ZEROS[..run.count as usize * BLOCK_BYTES])]));
         };
-        let want = self.options_for(&run, first, caching);
+        let options = self.options_for(&run, first, caching);
         let fetched = match self.extents.is_template(first.extent()) {
-            true => Box::pin(self.fetch_from_template(first, run.count, want)).await,
-            false => self.extent_reader.fetch(first, run.count, want).await,
+            true => Box::pin(self.fetch_from_template(first, run.count, options)).await,
+            false => self.extent_reader.fetch(first, run.count, options).await,
         };
         fetched.and_then(|slots| self.blocks_in(&slots, run)).map_err(|failure| (first, failure))
     }

@@ -18,21 +18,21 @@ use crate::shared_work::SharedWork;
 
 /// A clone's sequential streams promote this many of its template's blocks in a period. That is 1 GiB, which is more
 /// than a boot reads. A backup of the clone soon goes beyond it, and from then on leaves flash alone.
-const SWEPT_BLOCKS: (u64, Duration) = (1 << 18, Duration::from_secs(3600));
+const STREAMED_BLOCKS: (u64, Duration) = (1 << 18, Duration::from_secs(3600));
 
 /// The reads of templates that a thread's volumes have under way, by their first slot and their length.
 pub type TemplateReads = SharedWork<(ExtentId, u32, u32), Bytes>;
 
 /// How many of a template's blocks sequential streams have read, and since when.
 #[derive(Default)]
-pub struct Swept(Cell<(u64, Instant)>);
+pub struct StreamQuota(Cell<(u64, Instant)>);
 
-impl Swept {
+impl StreamQuota {
     fn admit(&self, blocks: u64, now: Instant) -> bool {
-        let (swept, since) =
-            Some(self.0.get()).filter(|&(_, since)| now - since < SWEPT_BLOCKS.1).unwrap_or((0, now));
-        self.0.set((swept + blocks, since));
-        swept < SWEPT_BLOCKS.0
+        let (streamed, since) =
+            Some(self.0.get()).filter(|&(_, since)| now - since < STREAMED_BLOCKS.1).unwrap_or((0, now));
+        self.0.set((streamed + blocks, since));
+        streamed < STREAMED_BLOCKS.0
     }
 }
 
@@ -54,9 +54,9 @@ impl Reader {
 
     /// Whether `count` blocks of a sequential stream, which begin at `first`, are worth promoting because they are a
     /// template's.
-    pub(super) fn promotes_sweep(&self, first: Option<Location>, count: u64) -> bool {
+    pub(super) fn promotes_stream(&self, first: Option<Location>, count: u64) -> bool {
         first.is_some_and(|at| self.extents.is_template(at.extent()))
-            && self.swept.admit(count, self.ownership.cell.latency.last_reading())
+            && self.streamed.admit(count, self.ownership.cell.latency.last_reading())
     }
 
     pub(super) async fn fetch_from_template(
@@ -75,9 +75,9 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_long_sweep_stops_promoting_until_the_next_period() {
-        let (swept, (most, period)) = (Swept::default(), SWEPT_BLOCKS);
-        let admitted = |now| (0..4).filter(|_| swept.admit(most / 2, Instant(0) + now)).count();
+    fn a_long_stream_stops_promoting_until_the_next_period() {
+        let (streamed, (most, period)) = (StreamQuota::default(), STREAMED_BLOCKS);
+        let admitted = |now| (0..4).filter(|_| streamed.admit(most / 2, Instant(0) + now)).count();
         assert_eq!([period, period + period / 2, 2 * period].map(admitted), [2, 0, 2]);
     }
 }

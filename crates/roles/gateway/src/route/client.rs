@@ -48,7 +48,7 @@ pub trait Client: Caller {
 
     /// Returns the write sequence for a request that has just arrived, given the latest that this gateway has heard
     /// of.
-    fn mark_request(&self, _now: Instant, latest: WriteSequence) -> WriteSequence {
+    fn sequence_for_request(&self, _now: Instant, latest: WriteSequence) -> WriteSequence {
         latest
     }
 

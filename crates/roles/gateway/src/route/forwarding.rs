@@ -69,8 +69,8 @@ pub async fn forward(
 
 /// Tries the link with a request that changes nothing, and so can safely be repeated.
 pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, writer: Writer, offset: u64) -> bool {
-    let survey = Forward { volume, epoch, writer, operation: Operation::Survey, offset, bytes: 1 };
-    let answer = link.call_with(&survey, with_checksum(&[])).await;
+    let block_status = Forward { volume, epoch, writer, operation: Operation::Survey, offset, bytes: 1 };
+    let answer = link.call_with(&block_status, with_checksum(&[])).await;
     matches!(answer, Ok((Ok(_) | Err(ForwardError::Unreadable), _)))
 }
 
@@ -145,7 +145,7 @@ async fn answer(
         Err(ExecuteError::Io(IoError::NoSpace)) => return Err(ForwardError::NoSpace),
         Err(ExecuteError::Io(IoError::Unreadable)) => return Err(ForwardError::Unreadable),
     }
-    Ok((Forwarded { sequence: volume.turns.sequence(), spans, outline }, payload))
+    Ok((Forwarded { sequence: volume.write_serializer.sequence(), spans, outline }, payload))
 }
 
 fn with_checksum(parts: &[Bytes]) -> Bytes {

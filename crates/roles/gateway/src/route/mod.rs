@@ -1,16 +1,16 @@
 //! The layer between the front end and the volumes. It decides who serves a volume's requests, and which connection
 //! may write.
 //!
-//! The front opens a [`Session`] for each client. All sessions of one volume share its [`Route`], which knows the
+//! The front opens a [`ClientSession`] for each client. All sessions of one volume share its [`Route`], which knows the
 //! owner: this gateway, or one that requests are forwarded to. A connection's first write is cleared with the
 //! controller, which moves the ownership here, or says why that connection may not write.
 
 mod busy_poll;
 mod client;
+mod client_session;
 mod forwarding;
 mod permit;
 mod routes;
-mod session;
 mod shut_outs;
 mod transfer;
 
@@ -21,9 +21,9 @@ use std::time::Duration;
 
 use busy_poll::BusyPoll;
 pub use client::{Client, Resume};
+pub use client_session::{ClientSession, LEAST_CLIENT_TIMEOUT};
 use permit::WritePermit;
 pub use routes::Routes;
-pub use session::{LEAST_CLIENT_TIMEOUT, Session};
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
 use weir_core::{Epoch, FencingToken, SessionId};
@@ -225,7 +225,7 @@ impl Route {
     /// Returns the latest write sequence that this gateway has heard of. It means something on a shared volume only.
     pub fn sequence(&self) -> WriteSequence {
         match &*self.owner.borrow() {
-            Owner::Here(volume) => volume.turns.sequence(),
+            Owner::Here(volume) => volume.write_serializer.sequence(),
             Owner::Elsewhere(..) | Owner::Unknown => self.remote_sequence.get(),
         }
     }
@@ -323,7 +323,7 @@ impl Route {
         let claimed = cell.controllers.call(&claim).await;
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
-            cell.see(grant.metadata_version, claim.seen);
+            cell.observe_version(grant.metadata_version, claim.seen);
             self.limits.learn(&grant.info);
             self.disconnect_clients_if_deleted();
         }
@@ -415,14 +415,14 @@ impl Route {
         self.is_shut.set(true);
         self.disconnect_clients();
         if let Some(volume) = self.owned() {
-            volume.leave_in_haste().await;
+            volume.leave_for_shutdown().await;
             self.hand_over(volume.ownership.epoch).await;
         }
     }
 
     /// Closes the volume and disconnects its clients, because the gateway's session has ended. What they had queued
     /// may have been overtaken elsewhere.
-    pub fn depose(&self) {
+    pub fn revoke(&self) {
         if let Owner::Here(volume) = self.owner.replace(Owner::Unknown) {
             volume.ownership.close();
         }
@@ -431,7 +431,7 @@ impl Route {
 
     fn shut(&self) {
         self.is_shut.set(true);
-        self.depose();
+        self.revoke();
     }
 
     fn disconnect_clients(&self) {

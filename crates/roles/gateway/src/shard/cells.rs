@@ -24,7 +24,7 @@ pub struct CellState {
     pub shared: Arc<SharedCell>,
     /// This is `None` once the session has ended.
     pub lease: Option<Lease>,
-    pub terms: Option<(Settings, Space)>,
+    pub settings_and_space: Option<(Settings, Space)>,
     /// This is `None` while the gateway is not in the cell.
     pub nodes: Option<Arc<[NodeView]>>,
 }
@@ -46,7 +46,7 @@ impl Shard {
         self.cells.borrow().values().map(|cell| cell.client.clone()).collect()
     }
 
-    pub fn update_cell(&self, CellState { shared, lease, terms, nodes }: CellState) {
+    pub fn update_cell(&self, CellState { shared, lease, settings_and_space, nodes }: CellState) {
         let mut cells = self.cells.borrow_mut();
         let known = cells.entry(shared.id).or_insert_with(|| {
             let client = Rc::new(CellClient::new(&self.host, shared, self.labels.clone()));
@@ -57,11 +57,11 @@ impl Shard {
         let has_ended = cell.session().is_some_and(|old| lease.is_none_or(|new| new.session != old));
         cell.set_lease(lease);
         if has_ended {
-            self.routes.within(cell).iter().for_each(|route| route.depose());
+            self.routes.within(cell).iter().for_each(|route| route.revoke());
         }
-        if let Some((settings, space)) = terms {
+        if let Some((settings, space)) = settings_and_space {
             cell.set_settings(settings);
-            cell.hear_of(space);
+            cell.set_space(space);
         }
         match (std::mem::replace(&mut known.nodes, nodes.clone()), nodes) {
             (Some(old), Some(new)) if Arc::ptr_eq(&old, &new) => {}

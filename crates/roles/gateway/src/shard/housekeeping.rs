@@ -18,16 +18,16 @@ const CHANGED_PAGES_PER_STORED: usize = 4;
 /// A byte of a bitmap serves 64 times as many blocks as a byte of a page, so bitmaps may take up to a third of the cache.
 const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
 /// A connection is closed when it has not been used between two checks, which are this many ticks apart.
-const TICKS_PER_SWEEP: u64 = 240;
+const TICKS_PER_IDLE_CHECK: u64 = 240;
 
-pub async fn keep_house(shard: Rc<Shard>) {
+pub async fn run_housekeeping(shard: Rc<Shard>) {
     let (host, routes, mut hand) = (&shard.host, &shard.routes, 0);
     routes.resources.spare_pages.renew(0, shard.map_cache.most_pages(Usage::default()));
     let mut working_time = host.working_time();
     for tick in 1.. {
         host.sleep(TICK).await;
         let cells = shard.all_cells();
-        if tick % TICKS_PER_SWEEP == 0 {
+        if tick % TICKS_PER_IDLE_CHECK == 0 {
             cells.iter().for_each(|cell| cell.nodes.close_idle_links());
             routes.close_idle_links();
             routes.resources.descriptions.forget_old(host.now());

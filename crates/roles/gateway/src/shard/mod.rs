@@ -77,7 +77,7 @@ impl Shard {
             flood_control: flood_control.share(),
             clocks: Clocks::read(host).into(),
         });
-        host.spawn(housekeeping::keep_house(shard.clone()));
+        host.spawn(housekeeping::run_housekeeping(shard.clone()));
         shard
     }
 

@@ -6,9 +6,9 @@ use weir_wire::control::Notification;
 use super::Shard;
 
 impl Shard {
-    pub fn hear(&self, cell: CellId, notifications: Notification) {
+    pub fn handle_notification(&self, cell: CellId, notification: Notification) {
         let (host, routes, cell) = (&self.host, &self.routes, self.cell(cell));
-        match notifications {
+        match notification {
             Notification::Moved(id, extent) => {
                 routes.owner_of(id).into_iter().for_each(|volume| volume.extents.update(&extent))
             }

@@ -15,7 +15,7 @@ use weir_wire::control::WriteAdmission;
 use weir_wire::node;
 
 use super::Volume;
-use super::range_locks::Place;
+use super::range_locks::RangeLock;
 use crate::blocks::BLOCK;
 use crate::caller::Caller;
 use crate::extents::Location;
@@ -37,9 +37,9 @@ const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: D
 const REFRESH_WITHIN: Duration = Duration::from_millis(250);
 
 /// A block's record gives way to any write or trim that comes before it is sent. On a full cell it may wait long.
-struct GivesWay(Place);
+struct YieldsToWrites(RangeLock);
 
-impl Caller for GivesWay {
+impl Caller for YieldsToWrites {
     fn has_hung_up(&self) -> bool {
         self.0.is_contended()
     }
@@ -117,8 +117,8 @@ impl Volume {
         let mut slot = BytesMut::with_capacity(SLOT_BYTES);
         Record::Block(block).push(&mut slot, self.ownership.info.id, &data);
         // Even if the block was a hole, its room was granted when its first fragment was written.
-        let gives_way: Rc<dyn Caller> = Rc::new(GivesWay(lock));
-        self.append(blocks, slot.freeze(), Need::Overwrite, &gives_way).await.ok()?;
+        let yields_to_writes: Rc<dyn Caller> = Rc::new(YieldsToWrites(lock));
+        self.append(blocks, slot.freeze(), Need::Overwrite, &yields_to_writes).await.ok()?;
         self.ownership.cell.counters.borrow_mut().filled_out_blocks += 1;
         Some(())
     }

@@ -63,7 +63,7 @@ impl Volume {
     }
 
     /// Leaves within a fixed time, because the gateway is stopping.
-    pub async fn leave_in_haste(&self) {
+    pub async fn leave_for_shutdown(&self) {
         if !self.ownership.is_recovering() {
             let _ = self.ownership.host.timeout(SAVE_WITHIN, self.leave()).await;
         }

@@ -3,9 +3,9 @@
 //! A volume puts together a log, a map, a reader and a garbage collector, and passes on what each has to say to the
 //! others. Its life begins in [`recover`] and ends in [`leave`]. Every read and write starts in [`request`].
 
-mod arrivals;
 mod backpressure;
 mod block_status;
+mod conflict_window;
 mod fill_out;
 mod leave;
 mod outline;
@@ -16,28 +16,28 @@ mod replay;
 mod request;
 mod stats;
 mod tasks;
-mod turns;
 mod unaligned;
 mod write;
+mod write_serializer;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use arrivals::Arrivals;
 use backpressure::Backpressure;
+use conflict_window::ConflictWindow;
 use partial_budget::PartialBudget;
 use range_locks::RangeLocks;
 pub use request::{ExecuteError, Reply, Request};
 use stats::IoStats;
 use tokio::sync::Semaphore;
-use turns::Turns;
 use weir_cache::volume::ReadCounts;
 use weir_core::{ExtentNumber, SessionId};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::{Activity, ExtentState, Grant, Origin, Renew};
 use weir_wire::versions::CutOrder;
+use write_serializer::WriteSerializer;
 
 pub use crate::blocks::Parts;
 pub use crate::caller::Caller;
@@ -106,7 +106,7 @@ pub struct Volume {
     scheduler: Rc<Scheduler>,
 
     backpressure: Backpressure,
-    pub turns: Turns,
+    pub write_serializer: WriteSerializer,
     locks: Rc<RangeLocks>,
     partial_budget: PartialBudget,
     /// This is raised when partial blocks may have become due to be filled out.
@@ -190,7 +190,7 @@ impl Volume {
                 scheduler.clone(),
             ),
             backpressure: Backpressure::default(),
-            turns: Turns::new(ownership.epoch),
+            write_serializer: WriteSerializer::new(ownership.epoch),
             locks: Rc::default(),
             partial_budget: PartialBudget::new(partial_bytes.clone()),
             for_filler: Signal::default(),

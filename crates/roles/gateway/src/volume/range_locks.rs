@@ -23,7 +23,7 @@ struct Lock {
 
 /// A request for a lock, which in time is granted. Dropping it leaves the queue, or releases the lock.
 #[must_use]
-pub struct Place {
+pub struct RangeLock {
     locks: Rc<RangeLocks>,
     serial: u64,
 }
@@ -33,17 +33,17 @@ pub fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
 }
 
 impl RangeLocks {
-    pub fn line_up(self: &Rc<Self>, range: Range<u64>, is_exclusive: bool) -> Place {
+    pub fn enqueue(self: &Rc<Self>, range: Range<u64>, is_exclusive: bool) -> RangeLock {
         let serial = self.serial.replace(self.serial.get() + 1);
         self.asked.borrow_mut().insert(serial, Lock { range, is_exclusive });
         self.exclusive_locks.update(|locks| locks + usize::from(is_exclusive));
-        Place { locks: self.clone(), serial }
+        RangeLock { locks: self.clone(), serial }
     }
 
     /// Takes an exclusive lock, if that needs no waiting.
-    pub fn try_exclusive(self: &Rc<Self>, range: Range<u64>) -> Option<Place> {
+    pub fn try_exclusive(self: &Rc<Self>, range: Range<u64>) -> Option<RangeLock> {
         let is_free = !self.asked.borrow().values().any(|other| overlap(&other.range, &range));
-        is_free.then(|| self.line_up(range, true))
+        is_free.then(|| self.enqueue(range, true))
     }
 
     fn is_clear_for(&self, serial: u64) -> bool {
@@ -59,7 +59,7 @@ impl Lock {
     }
 }
 
-impl Place {
+impl RangeLock {
     pub async fn granted(self) -> Self {
         self.locks.released.until(|| self.locks.is_clear_for(self.serial)).await;
         self
@@ -81,7 +81,7 @@ impl Place {
     }
 }
 
-impl Drop for Place {
+impl Drop for RangeLock {
     fn drop(&mut self) {
         let lock = self.locks.asked.borrow_mut().remove(&self.serial);
         self.locks
@@ -100,7 +100,7 @@ mod tests {
         let locks = Rc::new(RangeLocks::default());
         let first = locks.try_exclusive(0..9).unwrap();
         assert!(locks.try_exclusive(8..10).is_none() && !first.is_contended());
-        let later = [8..12, 9..12].map(|range| locks.line_up(range, false));
+        let later = [8..12, 9..12].map(|range| locks.enqueue(range, false));
         let clear = || later.each_ref().map(|place| locks.is_clear_for(place.serial));
         assert_eq!((clear(), first.is_contended()), ([false, true], true));
         first.downgrade();

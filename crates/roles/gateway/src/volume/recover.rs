@@ -15,7 +15,7 @@ use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::log::end::checkpointed_slots;
 use crate::log::{Ended, Need, Record, end_extent};
-use crate::map::{BlockMap, BrokenInvariant, FrozenMap, Malformed, Root, Summary, WarmPages};
+use crate::map::{BlockMap, BrokenInvariant, Malformed, Root, SnapshotMap, Summary, WarmPages};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::Class;
 
@@ -100,10 +100,10 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     }
 
     let stored = if summary.is_empty() { Summary::default() } else { read_summary(volume, &summary).await? };
-    let frozen = ownership
+    let snapshot_map = ownership
         .info
         .is_snapshot
-        .then(|| FrozenMap { summary: stored.clone(), summary_slots: summary.clone() });
+        .then(|| SnapshotMap { summary: stored.clone(), summary_slots: summary.clone() });
     *volume.map.borrow_mut() = BlockMap::new(stored);
     volume.map.borrow_mut().warm_up(warm);
     volume.checkpointer.note_recovered(summary);
@@ -112,10 +112,10 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
 
-    if let Some(frozen) = frozen {
+    if let Some(snapshot_map) = snapshot_map {
         // A snapshot's checkpoint has all of its data, so nothing was replayed, and no record may follow.
         volume.log.close();
-        ownership.spawn(tasks::squeeze(volume.clone(), frozen));
+        ownership.spawn(tasks::squeeze(volume.clone(), snapshot_map));
         return Ok(());
     }
     volume.log.skip_to(extents.next_number());
@@ -180,7 +180,7 @@ async fn watch_lacking(volume: &Volume, grant: &Grant) -> Result<(), IoError> {
             ownership.report_wait(format!(
                 "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one{}",
                 node.name(),
-                node.last_resort()
+                node.forget_hint()
             ));
         }
     }

@@ -15,7 +15,7 @@ use weir_wire::outline::Source;
 use weir_wire::slow::Stage;
 
 use super::Volume;
-use super::range_locks::Place;
+use super::range_locks::RangeLock;
 use crate::blocks::Parts;
 use crate::caller::Caller;
 use crate::error::IoError;
@@ -68,13 +68,13 @@ impl Volume {
     ) -> Result<Reply, ExecuteError> {
         let mut _turn = None;
         if self.ownership.info.shared && request.operation.writes() {
-            let place = self.turns.line_up(&self.ownership.host, request.range(), writer);
+            let place = self.write_serializer.enqueue(&self.ownership.host, request.range(), writer);
             _turn = Some(self.wait_for(place.map_err(ExecuteError::Conflict)?, &*caller).await?);
         }
         Ok(self.carry_out(request, caller).await?)
     }
 
-    pub(super) async fn wait_for(&self, place: Place, caller: &dyn Caller) -> Result<Place, IoError> {
+    pub(super) async fn wait_for(&self, place: RangeLock, caller: &dyn Caller) -> Result<RangeLock, IoError> {
         caller.while_waiting(&self.ownership.host, pin!(place.granted())).await
     }
 

@@ -7,7 +7,7 @@ use std::task::Poll;
 use super::Volume;
 use crate::error::IoError;
 use crate::log::{Event, Writer};
-use crate::map::FrozenMap;
+use crate::map::SnapshotMap;
 
 pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
     let mut writer = Writer::new(volume.ownership.clone(), volume.extents.clone(), volume.log.clone());
@@ -38,7 +38,7 @@ pub async fn collect_garbage(volume: Rc<Volume>) -> Result<(), IoError> {
     volume.collector.run().await
 }
 
-pub async fn squeeze(volume: Rc<Volume>, map: FrozenMap) -> Result<(), IoError> {
+pub async fn squeeze(volume: Rc<Volume>, map: SnapshotMap) -> Result<(), IoError> {
     volume.squeezer.run(map).await
 }
 

@@ -15,7 +15,7 @@ use bytes::Bytes;
 use futures::future::try_join;
 
 use super::Volume;
-use super::range_locks::Place;
+use super::range_locks::RangeLock;
 use crate::blocks::{BLOCK, Parts, blocks_of};
 use crate::caller::Caller;
 use crate::error::IoError;
@@ -55,7 +55,7 @@ impl Volume {
         data: &Bytes,
         need: Need,
         caller: &Rc<dyn Caller>,
-        lock: Place,
+        lock: RangeLock,
     ) -> Result<(), IoError> {
         let extended = |[before, after]: &[Vec<u8>; 2]| {
             range.start - before.len() as u64..range.end + after.len() as u64

@@ -11,7 +11,7 @@ use weir_core::Heat;
 use weir_core::slot::{self, SLOT_BYTES};
 
 use super::Volume;
-use super::range_locks::Place;
+use super::range_locks::RangeLock;
 use crate::blocks::{BLOCK, ZEROS, blocks_of, cut_at_multiples};
 use crate::caller::Caller;
 use crate::error::IoError;
@@ -45,8 +45,8 @@ impl Volume {
         blocks: Range<u64>,
         is_exclusive: bool,
         caller: &Rc<dyn Caller>,
-    ) -> Result<Place, IoError> {
-        self.wait_for(self.locks.line_up(blocks, is_exclusive), &**caller).await
+    ) -> Result<RangeLock, IoError> {
+        self.wait_for(self.locks.enqueue(blocks, is_exclusive), &**caller).await
     }
 
     /// Logs a record for each block, or part of one, in the range. The caller has locked the blocks. An overwrite is

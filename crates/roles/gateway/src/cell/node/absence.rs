@@ -32,9 +32,9 @@ impl Node {
     /// Returns true once for each ejection, and once for each maintenance.
     pub(in crate::cell) fn announce_away(&self) -> bool {
         self.watch_absence();
-        let is_news = |is_announced: &Cell<bool>, holds: bool| !is_announced.replace(holds) && holds;
-        is_news(&self.absence.is_announced_down, self.is_ejected())
-            | is_news(&self.absence.is_announced_in_maintenance, self.is_in_maintenance())
+        let is_new = |is_announced: &Cell<bool>, holds: bool| !is_announced.replace(holds) && holds;
+        is_new(&self.absence.is_announced_down, self.is_ejected())
+            | is_new(&self.absence.is_announced_in_maintenance, self.is_in_maintenance())
     }
 
     /// Returns true once for each absence that has ended. It must be called a few times a second.

@@ -73,7 +73,7 @@ pub struct Node {
     absence: Absence,
     is_dismissed: Cell<bool>,
     /// How often the node had been heard from when it was found to [seem frozen](Self::seems_frozen).
-    frozen_after_hearing: Cell<Option<u64>>,
+    times_heard_when_frozen: Cell<Option<u64>>,
     /// The incarnation in which the controller last listed it as up. The signal is raised when that changes.
     last_up_as: Cell<Option<Incarnation>>,
     restarted: Signal,
@@ -129,7 +129,7 @@ impl Node {
             stuck_at: Cell::new(None),
             absence: Absence::default(),
             is_dismissed: Cell::new(false),
-            frozen_after_hearing: Cell::new(None),
+            times_heard_when_frozen: Cell::new(None),
             last_up_as: Cell::new(None),
             restarted: Signal::default(),
             ejections,
@@ -186,7 +186,7 @@ impl Node {
 
     /// Returns the advice to add to a warning about the node's absence. There is `None` until the node has been
     /// declared lost.
-    pub fn last_resort(&self) -> String {
+    pub fn forget_hint(&self) -> String {
         match self.viewed(|view| view.state == NodeState::Lost) {
             true => format!(
                 ". If {0} will never return, `weir node forget {0}` gives up what it may hold",

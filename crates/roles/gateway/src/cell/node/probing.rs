@@ -95,7 +95,7 @@ impl Node {
             match select(pin!(self.probe_in_rounds()), pin!(restarted)).await {
                 Either::Left(_) => return,
                 Either::Right(_) => {
-                    self.frozen_after_hearing.set(None);
+                    self.times_heard_when_frozen.set(None);
                     self.observe(Event::Restarted);
                 }
             }

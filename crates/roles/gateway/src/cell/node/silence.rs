@@ -27,7 +27,7 @@ impl Node {
     /// Whether nothing at all has come from the node since it was probed, although another node has answered a later
     /// probe.
     pub fn seems_frozen(&self) -> bool {
-        self.frozen_after_hearing.get().is_some_and(|times| times == self.times_heard_on_both_links())
+        self.times_heard_when_frozen.get().is_some_and(|times| times == self.times_heard_on_both_links())
     }
 
     fn times_heard_on_both_links(&self) -> u64 {
@@ -42,13 +42,13 @@ impl Node {
             let is_silent = self.times_heard_on_both_links() == heard_before;
             if is_silent && !self.is_slow() && !self.is_unresponsive() && !self.reference.is_panic_mode() {
                 self.reference.answered(&self.host).await;
-                self.frozen_after_hearing.set(Some(heard_before));
+                self.times_heard_when_frozen.set(Some(heard_before));
                 self.ejections.raise();
             }
             pending().await
         };
         let outcome = select(pin!(probe), pin!(watch)).await.factor_first().0;
-        self.frozen_after_hearing.set(None);
+        self.times_heard_when_frozen.set(None);
         outcome
     }
 

@@ -7,7 +7,7 @@ use weir_nbd::Context;
 use weir_wire::forward::Operation;
 
 use super::connection::Connection;
-use crate::route::Session;
+use crate::route::ClientSession;
 use crate::volume::{Caller, IoError, Reply, Request};
 
 /// A reply may stop short of the request, and the client then asks for the rest.
@@ -17,18 +17,18 @@ pub const REPLY_BYTES: u64 = 8 * MAX_SPANS as u64;
 
 pub async fn answer(
     connection: &Connection,
-    session: &Session,
+    session: &ClientSession,
     cookie: u64,
     offset: u64,
     bytes: u32,
     only_one: bool,
 ) -> Result<(), IoError> {
     let (host, most_spans) = (connection.host(), if only_one { 1 } else { MAX_SPANS });
-    let survey = Request { operation: Operation::Survey, offset, bytes, data: Bytes::new() };
+    let request = Request { operation: Operation::Survey, offset, bytes, data: Bytes::new() };
     let mut answers = Vec::new();
     for context in connection.admission.dialect.contexts() {
         let spans = match context {
-            Context::Allocation => match session.execute(&survey, host.now()).await? {
+            Context::Allocation => match session.execute(&request, host.now()).await? {
                 Reply::Spans(spans) if !spans.is_empty() => {
                     spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)).collect()
                 }
@@ -36,7 +36,7 @@ pub async fn answer(
                 _ => return Err(IoError::Closed),
             },
             Context::Bitmap(place) => {
-                let spans = pin!(connection.changes[place].spans(session, survey.range(), most_spans));
+                let spans = pin!(connection.changes[place].spans(session, request.range(), most_spans));
                 (connection as &dyn Caller).while_waiting(host, spans).await??
             }
         };

@@ -32,7 +32,7 @@ pub struct Connection {
     pub pause: Pause,
     /// Whether the client has sent a disconnect request. What it sent before that is still wanted, even if it has
     /// closed its end.
-    pub has_said_goodbye: Cell<bool>,
+    pub has_sent_disconnect: Cell<bool>,
 }
 
 impl Connection {
@@ -53,7 +53,7 @@ impl Connection {
             backlog,
             liveness,
             pause: Pause::default(),
-            has_said_goodbye: Cell::new(false),
+            has_sent_disconnect: Cell::new(false),
         }
     }
 
@@ -78,7 +78,7 @@ impl Connection {
 
 impl Caller for Connection {
     fn has_hung_up(&self) -> bool {
-        self.is_disconnected() || (!self.has_said_goodbye.get() && self.peer_has_closed())
+        self.is_disconnected() || (!self.has_sent_disconnect.get() && self.peer_has_closed())
     }
 }
 
@@ -132,8 +132,8 @@ impl Client for Connection {
         Box::pin(self.take_off_thread())
     }
 
-    fn mark_request(&self, now: Instant, latest: WriteSequence) -> WriteSequence {
-        self.liveness.mark_request(self, now, latest)
+    fn sequence_for_request(&self, now: Instant, latest: WriteSequence) -> WriteSequence {
+        self.liveness.sequence_for_request(self, now, latest)
     }
 
     fn confirm_presence(&self, latest: WriteSequence) -> LocalBoxFuture<'_, ()> {

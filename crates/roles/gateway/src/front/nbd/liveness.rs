@@ -68,7 +68,7 @@ impl LivenessCheck {
         }
     }
 
-    pub fn mark_request(
+    pub fn sequence_for_request(
         &self,
         connection: &Connection,
         now: Instant,

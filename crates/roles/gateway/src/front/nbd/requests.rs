@@ -17,7 +17,7 @@ use super::block_status;
 use super::connection::Connection;
 use super::reservation::Reservation;
 use super::transfer::Transfer;
-use crate::route::{Client, Route, Session};
+use crate::route::{Client, ClientSession, Route};
 use crate::volume::{IoError, Reply, Request};
 
 /// A write that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
@@ -27,7 +27,7 @@ const REQUESTS_PER_TURN: u32 = 16;
 
 /// Why no more requests are being taken.
 enum Stop {
-    Goodbye,
+    Disconnect,
     Paused,
     Failed(io::Error),
 }
@@ -52,14 +52,14 @@ pub fn start(route: Rc<Route>, Transfer { stream, unread, admission, origin }: T
         drop(stream);
         sender.disconnect();
     });
-    let opening = Box::pin(Session::open(route, connection.admission.id, connection.clone()));
+    let opening = Box::pin(ClientSession::open(route, connection.admission.id, connection.clone()));
     host.spawn(async move {
         serve(&connection, &Rc::new(opening.await), unread).await;
         connection.disconnect();
     });
 }
 
-async fn serve(connection: &Rc<Connection>, session: &Rc<Session>, unread: BytesMut) {
+async fn serve(connection: &Rc<Connection>, session: &Rc<ClientSession>, unread: BytesMut) {
     let mut unread = Some(unread);
     let stream = || connection.stream.borrow().clone();
     while let Some((stream, buffer)) = stream().zip(unread.take()) {
@@ -67,8 +67,8 @@ async fn serve(connection: &Rc<Connection>, session: &Rc<Session>, unread: Bytes
         let Err(stop) = take_requests(connection, session, &mut inbox).await;
         match stop {
             Stop::Paused => unread = connection.wait_out_pause(inbox.into_buffer()).await,
-            Stop::Goodbye => {
-                connection.has_said_goodbye.set(true);
+            Stop::Disconnect => {
+                connection.has_sent_disconnect.set(true);
                 let budget = &connection.budget;
                 budget.eased.until(|| budget.is_idle() || connection.is_disconnected()).await;
                 connection.replies.outbox.drained_to(0).await;
@@ -83,7 +83,7 @@ async fn serve(connection: &Rc<Connection>, session: &Rc<Session>, unread: Bytes
 
 async fn take_requests(
     connection: &Rc<Connection>,
-    session: &Rc<Session>,
+    session: &Rc<ClientSession>,
     inbox: &mut Inbox,
 ) -> Result<Infallible, Stop> {
     let host = connection.host();
@@ -137,7 +137,7 @@ async fn take_requests(
                 connection.replies.error(request.cookie, errno, why);
                 host.spawn(reservation.hold_until_sent());
             }
-            Parsed::Disconnect => return Err(Stop::Goodbye),
+            Parsed::Disconnect => return Err(Stop::Disconnect),
         }
     }
     Err(Stop::Failed(io::ErrorKind::ConnectionAborted.into()))
@@ -177,7 +177,7 @@ async fn fill(connection: &Connection, inbox: &mut Inbox, bytes: usize) -> Resul
     .await
 }
 
-async fn answer(connection: &Connection, session: &Session, request: weir_nbd::Request) {
+async fn answer(connection: &Connection, session: &ClientSession, request: weir_nbd::Request) {
     let replies = &connection.replies;
     let weir_nbd::Request { cookie, offset, bytes, command } = request;
     let (operation, data) = match command {

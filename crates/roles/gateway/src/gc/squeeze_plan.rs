@@ -13,7 +13,7 @@ const SQUEEZE_UNDER_PERCENT: u64 = 80;
 const LEAST_FREED_SLOTS: u32 = 8;
 
 #[derive(Clone, Copy, Debug)]
-pub struct FrozenExtent {
+pub struct SnapshotExtent {
     pub number: ExtentNumber,
     pub scheme: Scheme,
     pub original_slots: u32,
@@ -23,7 +23,7 @@ pub struct FrozenExtent {
     pub live_slots: u32,
 }
 
-impl FrozenExtent {
+impl SnapshotExtent {
     pub fn of(entry: Entry, live_bytes: u64) -> Self {
         Self {
             number: entry.number,
@@ -55,7 +55,7 @@ pub struct Plan {
     /// The extents to delete, in order of number.
     pub dead: Vec<ExtentNumber>,
     /// The extents to squeeze. Those that free the most for each slot that is moved come first.
-    pub sparse: Vec<FrozenExtent>,
+    pub sparse: Vec<SnapshotExtent>,
     /// The raw bytes that squeezing the sparse ones will free.
     pub garbage_bytes: u64,
 }
@@ -63,11 +63,11 @@ pub struct Plan {
 impl Plan {
     /// Makes a plan. Nothing is squeezed if that would free less than the `scan_bytes` of map that must be read for
     /// it.
-    pub fn of(kept: impl Iterator<Item = FrozenExtent>, scan_bytes: u64) -> Self {
+    pub fn of(kept: impl Iterator<Item = SnapshotExtent>, scan_bytes: u64) -> Self {
         let (dead, mut sparse): (Vec<_>, Vec<_>) =
             kept.filter(|extent| extent.garbage_bytes() > 0).partition(|extent| extent.live_slots == 0);
         let dead = dead.iter().map(|extent| extent.number).collect();
-        let garbage_bytes = sparse.iter().map(FrozenExtent::garbage_bytes).sum();
+        let garbage_bytes = sparse.iter().map(SnapshotExtent::garbage_bytes).sum();
         if garbage_bytes < scan_bytes {
             return Self { dead, ..Self::default() };
         }
@@ -82,7 +82,7 @@ mod tests {
 
     /// Takes each extent's stored and live slots.
     fn plan(extents: &[(u32, u32)], scan_bytes: u64) -> Plan {
-        let extent = |(number, &(stored_slots, live_slots))| FrozenExtent {
+        let extent = |(number, &(stored_slots, live_slots))| SnapshotExtent {
             number: ExtentNumber(number),
             scheme: Scheme::Copies(2),
             original_slots: 1000,

@@ -12,23 +12,23 @@ use tokio::sync::{Mutex, MutexGuard};
 use weir_host::Signal;
 
 #[derive(Default)]
-pub struct Precedence {
-    turn: Mutex<()>,
+pub struct CutPriority {
+    lock: Mutex<()>,
     is_cut_waiting: Cell<bool>,
     cut_arrived: Signal,
 }
 
-impl Precedence {
+impl CutPriority {
     /// Takes the lock that must be held from the choice of victims until their copies have been adopted or deleted.
-    pub async fn turn_to_clean(&self) -> MutexGuard<'_, ()> {
-        self.turn.lock().await
+    pub async fn lock_for_cleaning(&self) -> MutexGuard<'_, ()> {
+        self.lock.lock().await
     }
 
-    pub async fn turn_to_cut(&self) -> MutexGuard<'_, ()> {
+    pub async fn lock_for_cut(&self) -> MutexGuard<'_, ()> {
         self.is_cut_waiting.set(true);
         self.cut_arrived.raise();
         let _waited = scopeguard::guard((), |()| self.is_cut_waiting.set(false));
-        self.turn.lock().await
+        self.lock.lock().await
     }
 
     /// Drops `work` and returns `None` as soon as a cut is waiting.

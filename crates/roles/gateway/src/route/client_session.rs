@@ -20,7 +20,7 @@ const BACKOFF: Backoff = Backoff { first: Duration::from_millis(2), longest: Dur
 pub const LEAST_CLIENT_TIMEOUT: Duration = Duration::from_secs(1);
 
 /// One client's session with a volume. The route lists the client until this is dropped.
-pub struct Session {
+pub struct ClientSession {
     host: Host,
     route: Rc<Route>,
     id: ConnectionId,
@@ -28,19 +28,19 @@ pub struct Session {
 }
 
 /// Why a request that went to the volume's owner has no reply.
-enum Undone {
+enum DeliveryError {
     Failed(IoError),
     /// Nothing was done, since another connection has written the same bytes of a shared volume.
     Conflict(Conflict),
 }
 
-impl From<IoError> for Undone {
+impl From<IoError> for DeliveryError {
     fn from(error: IoError) -> Self {
         Self::Failed(error)
     }
 }
 
-impl Session {
+impl ClientSession {
     /// Opens a session. The route lists the client at once. On a shared volume, the session is ready only when the
     /// requests that older clients have sent so far are ahead of ours. One of them may be a connection that our
     /// client has given up.
@@ -69,15 +69,15 @@ impl Session {
             return self.write_exclusively(request).await;
         }
         let sequence = match self.route.info.shared {
-            true => self.client.mark_request(arrived, self.route.sequence()),
+            true => self.client.sequence_for_request(arrived, self.route.sequence()),
             false => WriteSequence::default(),
         };
         let mut writer = Writer { fencing_token: self.id.fencing_token, sequence };
         loop {
             let conflict = match self.deliver(writer, request).await {
                 Ok(reply) => return Ok(reply),
-                Err(Undone::Failed(error)) => return Err(error),
-                Err(Undone::Conflict(conflict)) => conflict,
+                Err(DeliveryError::Failed(error)) => return Err(error),
+                Err(DeliveryError::Conflict(conflict)) => conflict,
             };
             // A conflicting write that came this long after this one may be the same client's next. Whatever held
             // the write up may hold up the hang-up for any time, so only the client can say that the write is still
@@ -142,7 +142,7 @@ impl Session {
     }
 
     /// Takes a request to the owner, whoever that comes to be.
-    async fn deliver(&self, writer: Writer, request: &Request) -> Result<Reply, Undone> {
+    async fn deliver(&self, writer: Writer, request: &Request) -> Result<Reply, DeliveryError> {
         let (route, writes) = (&self.route, request.operation.writes());
         let mut pauses = 0;
         loop {
@@ -155,7 +155,7 @@ impl Session {
                     Ok(reply) => return Ok(reply),
                     Err(ExecuteError::Io(IoError::Closed)) if !writes => {}
                     Err(ExecuteError::Io(error)) => return Err(error.into()),
-                    Err(ExecuteError::Conflict(conflict)) => return Err(Undone::Conflict(conflict)),
+                    Err(ExecuteError::Conflict(conflict)) => return Err(DeliveryError::Conflict(conflict)),
                 },
                 // An idle link may be dead without knowing it, and a write lost in it costs the client its
                 // connection. So the link is tried first.
@@ -186,7 +186,9 @@ impl Session {
                         // If the write were sent again, it might be applied twice, with another client's write in
                         // between.
                         Err(Undelivered::Perhaps) if writes => return Err(IoError::Closed.into()),
-                        Err(Undelivered::Conflict(conflict)) => return Err(Undone::Conflict(conflict)),
+                        Err(Undelivered::Conflict(conflict)) => {
+                            return Err(DeliveryError::Conflict(conflict));
+                        }
                         Err(_) => route.forget_owner(epoch),
                     }
                 }
@@ -207,7 +209,7 @@ impl Session {
     }
 }
 
-impl Drop for Session {
+impl Drop for ClientSession {
     fn drop(&mut self) {
         self.route.clients.borrow_mut().retain(|other| !Rc::ptr_eq(other, &self.client));
         self.route.permit.borrow_mut().take_if(|permit| permit.fencing_token == self.id.fencing_token);

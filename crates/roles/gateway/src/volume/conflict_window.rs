@@ -15,7 +15,7 @@ use super::range_locks::overlap;
 const REMEMBERED_WRITES: usize = 4096;
 
 #[derive(Default)]
-pub struct Arrivals {
+pub struct ConflictWindow {
     epoch: Epoch,
     count: Cell<u64>,
     recent: RefCell<VecDeque<Write>>,
@@ -27,7 +27,7 @@ struct Write {
     arrived: Instant,
 }
 
-impl Arrivals {
+impl ConflictWindow {
     pub fn new(epoch: Epoch) -> Self {
         Self { epoch, ..Self::default() }
     }
@@ -64,34 +64,34 @@ mod tests {
     use super::*;
 
     fn is_let_through(
-        arrivals: &Arrivals,
+        conflict_window: &ConflictWindow,
         fencing_token: u64,
         bytes: Range<u64>,
         sequence: WriteSequence,
     ) -> bool {
-        arrivals
+        conflict_window
             .enter(bytes, Writer { fencing_token: FencingToken(fencing_token), sequence }, Instant(0))
             .is_ok()
     }
 
     #[test]
-    fn a_write_is_turned_back_only_if_another_connection_has_written_its_bytes_since_its_mark() {
-        let arrivals = Arrivals::new(Epoch(1));
-        let before = arrivals.sequence();
-        assert!(is_let_through(&arrivals, 1, 10..20, before));
-        assert!(is_let_through(&arrivals, 1, 10..20, before));
-        assert!(is_let_through(&arrivals, 2, 20..30, before));
-        assert!(!is_let_through(&arrivals, 2, 19..30, before));
-        assert!(is_let_through(&arrivals, 2, 19..30, arrivals.sequence()));
+    fn a_write_conflicts_only_if_another_connection_has_written_its_bytes_since_its_sequence() {
+        let conflict_window = ConflictWindow::new(Epoch(1));
+        let before = conflict_window.sequence();
+        assert!(is_let_through(&conflict_window, 1, 10..20, before));
+        assert!(is_let_through(&conflict_window, 1, 10..20, before));
+        assert!(is_let_through(&conflict_window, 2, 20..30, before));
+        assert!(!is_let_through(&conflict_window, 2, 19..30, before));
+        assert!(is_let_through(&conflict_window, 2, 19..30, conflict_window.sequence()));
     }
 
     #[test]
-    fn a_mark_from_before_what_is_remembered_lets_nothing_through() {
-        let arrivals = Arrivals::new(Epoch(2));
-        assert!(!is_let_through(&arrivals, 1, 0..1, Arrivals::new(Epoch(1)).sequence()));
-        let before = arrivals.sequence();
+    fn a_sequence_from_before_what_is_remembered_lets_nothing_through() {
+        let conflict_window = ConflictWindow::new(Epoch(2));
+        assert!(!is_let_through(&conflict_window, 1, 0..1, ConflictWindow::new(Epoch(1)).sequence()));
+        let before = conflict_window.sequence();
         (0..=REMEMBERED_WRITES)
-            .for_each(|_| assert!(is_let_through(&arrivals, 1, 0..1, arrivals.sequence())));
-        assert!(!is_let_through(&arrivals, 2, 5..6, before));
+            .for_each(|_| assert!(is_let_through(&conflict_window, 1, 0..1, conflict_window.sequence())));
+        assert!(!is_let_through(&conflict_window, 2, 5..6, before));
     }
 }

@@ -10,12 +10,12 @@ use weir_wire::versions::{CutId, CutStage, Meet, Met};
 use crate::error::IoError;
 use crate::ownership::Ownership;
 
-pub struct Meeting<'a> {
+pub struct CutBarrier<'a> {
     ownership: &'a Ownership,
     cut: CutId,
 }
 
-impl<'a> Meeting<'a> {
+impl<'a> CutBarrier<'a> {
     pub fn new(ownership: &'a Ownership, cut: CutId) -> Self {
         Self { ownership, cut }
     }

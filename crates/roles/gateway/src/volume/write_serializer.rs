@@ -17,15 +17,15 @@ use weir_core::{Epoch, FencingToken};
 use weir_host::Host;
 use weir_wire::forward::{Conflict, WriteSequence, Writer};
 
-use super::Arrivals;
-use super::range_locks::{Place, RangeLocks};
+use super::ConflictWindow;
+use super::range_locks::{RangeLock, RangeLocks};
 
 /// A write that has a conflict keeps its place in the queue for this long. Otherwise a busy writer of the same bytes
 /// would keep it out for ever.
 const PLACE_KEPT_FOR: Duration = Duration::from_millis(50);
 
-pub struct Turns {
-    arrivals: Arrivals,
+pub struct WriteSerializer {
+    conflict_window: ConflictWindow,
     locks: Rc<RangeLocks>,
     /// The places that are being kept, by connection and range.
     kept: RefCell<BTreeMap<(FencingToken, u64, u64), Rc<Kept>>>,
@@ -35,28 +35,28 @@ struct Kept {
     /// Only the writes that had arrived by this sequence are ahead of the place.
     sequence: WriteSequence,
     /// This is taken by the write when it is sent again, or else by a task once its time is up.
-    place: Cell<Option<Place>>,
+    place: Cell<Option<RangeLock>>,
 }
 
-impl Turns {
+impl WriteSerializer {
     pub fn new(epoch: Epoch) -> Self {
         let (locks, kept) = Default::default();
-        Self { arrivals: Arrivals::new(epoch), locks, kept }
+        Self { conflict_window: ConflictWindow::new(epoch), locks, kept }
     }
 
     pub fn sequence(&self) -> WriteSequence {
-        self.arrivals.sequence()
+        self.conflict_window.sequence()
     }
 
     /// Queues a write. The lock must be waited for, and then held until the write is over.
-    pub fn line_up(&self, host: &Host, bytes: Range<u64>, writer: Writer) -> Result<Place, Conflict> {
+    pub fn enqueue(&self, host: &Host, bytes: Range<u64>, writer: Writer) -> Result<RangeLock, Conflict> {
         let (key, mut all_kept) = ((writer.fencing_token, bytes.start, bytes.end), self.kept.borrow_mut());
         let kept = all_kept.get(&key).filter(|kept| writer.sequence >= kept.sequence);
         if let Some(place) = kept.and_then(|kept| kept.place.take()) {
             return Ok(place);
         }
-        let place = self.locks.line_up(bytes.clone(), true);
-        let Err(conflict) = self.arrivals.enter(bytes, writer, host.now()) else {
+        let place = self.locks.enqueue(bytes.clone(), true);
+        let Err(conflict) = self.conflict_window.enter(bytes, writer, host.now()) else {
             return Ok(place);
         };
         let kept = Rc::new(Kept { sequence: conflict.sequence, place: Some(place).into() });
