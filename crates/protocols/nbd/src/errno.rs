@@ -22,7 +22,7 @@ pub enum Errno {
 }
 
 impl Errno {
-    /// The protocol has clients take any number that they do not know for `Invalid`.
+    /// The protocol tells clients to treat any number that they do not know as `Invalid`.
     pub(crate) fn from_wire(number: u32) -> Self {
         use Errno::*;
         [NotPermitted, Io, NoMemory, NoSpace, Overflow, NotSupported, Shutdown]

@@ -1,6 +1,6 @@
-//! The Network Block Device protocol, both ends.
+//! Both ends of the Network Block Device protocol.
 //!
-//! A server calls [`negotiate`], and then runs its own loop around the [`Dialect`] that comes of it and its
+//! A server calls [`negotiate`], and then runs its own loop around the [`Dialect`] that it returns, and its
 //! [`Replies`], which do no I/O. The [`Client`] is for the simulator and the benchmark.
 
 mod client;

@@ -1,4 +1,4 @@
-//! The protocol's numbers, and a reader for its fields. All is big-endian.
+//! The protocol's numbers, and a reader for its fields. All integers are big-endian.
 
 use bytes::Buf;
 
@@ -40,7 +40,7 @@ pub mod option_reply {
     pub const SERVER: u32 = 2;
     pub const INFO: u32 = 3;
     pub const META_CONTEXT: u32 = 4;
-    /// Set in every kind of refusal.
+    /// This bit is set in every kind of refusal.
     pub const ERROR: u32 = 1 << 31;
     pub const UNSUPPORTED: u32 = ERROR | 1;
     pub const POLICY: u32 = ERROR | 2;
@@ -97,7 +97,7 @@ pub mod chunk {
     pub const DATA: u16 = 1;
     pub const HOLE: u16 = 2;
     pub const BLOCK_STATUS: u16 = 5;
-    /// Set in every kind of error.
+    /// This bit is set in every kind of error.
     pub const ERROR_BIT: u16 = 1 << 15;
     pub const ERROR: u16 = ERROR_BIT | 1;
 }
@@ -139,7 +139,7 @@ impl<'a> Fields<'a> {
         self.0.split_off(..count)
     }
 
-    /// UTF-8, after its length.
+    /// Takes a length, and then a UTF-8 string of that length.
     pub fn string(&mut self) -> Option<&'a str> {
         let length = self.u32()? as usize;
         str::from_utf8(self.bytes(length)?).ok().filter(|_| length <= MAX_STRING_BYTES)
@@ -150,7 +150,7 @@ impl<'a> Fields<'a> {
     }
 }
 
-/// As much of `message` as the protocol lets us send.
+/// Returns as much of `message` as the protocol lets us send.
 pub fn clipped(message: &str) -> &[u8] {
     &message.as_bytes()[..message.floor_char_boundary(MAX_STRING_BYTES)]
 }

@@ -1,4 +1,4 @@
-//! Writing during a handshake, when the stream may yet be replaced and so has no outbox.
+//! Writes during a handshake, when the stream may yet be replaced and so has no outbox.
 
 use std::future::poll_fn;
 use std::io::{self, IoSlice};

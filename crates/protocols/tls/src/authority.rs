@@ -13,12 +13,12 @@ use weir_core::{Identity, Role};
 use weir_host::tls::{Credentials, DOMAIN};
 
 use crate::certificate::{self, Issued};
+use crate::credentials::CredentialsError;
 use crate::endpoint::Endpoint;
-use crate::terms::CredentialsError;
 
-/// A certificate is good at once, even on a machine whose clock is behind.
+/// A certificate is backdated by this much, so that it is valid at once even on a machine whose clock is behind.
 const BACKDATED: Duration = Duration::from_secs(24 * 3600);
-/// A list stands until it is replaced: were it to lapse, QEMU would refuse every gateway.
+/// A revocation list is valid until it is replaced. If it expired, QEMU would refuse every gateway.
 const LIST_LIFETIME: Duration = Duration::from_secs(100 * 365 * 24 * 3600);
 
 #[derive(Debug, thiserror::Error)]
@@ -35,7 +35,7 @@ pub enum AuthorityError {
     Signing(#[from] rcgen::Error),
 }
 
-/// In PEM. Whoever has the key can become anyone in the cluster.
+/// An authority's certificate and key, in PEM. Whoever has the key can become anyone in the cluster.
 pub struct Authority {
     pub certificate: String,
     pub key: String,
@@ -48,7 +48,8 @@ impl Authority {
         Ok(Self { certificate: certificate.pem(), key: key.serialize_pem() })
     }
 
-    /// `hosts` are the names and addresses by which programs other than Weir reach a server.
+    /// Issues credentials for an identity. `hosts` are the names and addresses by which programs other than Weir
+    /// reach a server.
     pub fn issue(
         &self,
         identity: &Identity,
@@ -80,12 +81,12 @@ impl Authority {
             certificate: signed.pem(),
             key: key.serialize_pem(),
         };
-        // This finds an authority that has expired, or whose key is another's.
+        // This finds an authority that has expired, or whose key belongs to another authority.
         Endpoint::check(&credentials)?;
         Ok(credentials)
     }
 
-    /// `revoked` must be all that have ever been.
+    /// Signs a revocation list. `revoked` must hold every certificate that has ever been revoked.
     pub fn revocation_list(&self, revoked: &[Issued]) -> Result<String, AuthorityError> {
         let since = OffsetDateTime::now_utc() - BACKDATED;
         let entry = |issued: &Issued| RevokedCertParams {
@@ -111,7 +112,8 @@ impl Authority {
     }
 }
 
-/// They follow from the key alone, so issuing never has to parse the authority's certificate.
+/// Returns the parameters of the authority's own certificate. They follow from the key alone, so issuing never has
+/// to parse the authority's certificate.
 fn own_params(key: &KeyPair) -> CertificateParams {
     let mark: String = key.public_key_raw().iter().rev().take(6).map(|byte| format!("{byte:02x}")).collect();
     let mut params = CertificateParams::default();
@@ -121,7 +123,7 @@ fn own_params(key: &KeyPair) -> CertificateParams {
     params
 }
 
-/// For people who look at the certificate. Nothing is decided by it.
+/// Returns a subject, which is only for people who look at the certificate. Nothing is decided by it.
 fn subject(unit: &str, name: &str) -> DistinguishedName {
     let mut subject = DistinguishedName::new();
     subject.push(DnType::OrganizationalUnitName, unit);
@@ -136,7 +138,8 @@ fn dated(mut params: CertificateParams, lifetime: Duration) -> Result<Certificat
     Ok(params)
 }
 
-/// A name in Weir's own domain, or a wildcard, would let a server pass for one of another role.
+/// Whether an operator may ask for this host name. A name in Weir's own domain, or a wildcard, would let a server
+/// pass for one of another role.
 fn is_ordinary(host: &str) -> bool {
     let last_label = host.trim_end_matches('.').rsplit('.').next().unwrap_or_default();
     ServerName::try_from(host).is_ok() && !last_label.eq_ignore_ascii_case(DOMAIN)

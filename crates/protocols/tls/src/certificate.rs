@@ -15,10 +15,10 @@ use weir_core::{Identity, Role};
 use weir_host::tls::host_name;
 use x509_parser::extensions::GeneralName;
 
-use crate::terms::CredentialsError;
+use crate::credentials::CredentialsError;
 use crate::validity::Validity;
 
-/// For etcd's `--client-cert-allowed-hostname`.
+/// The name to give to etcd's `--client-cert-allowed-hostname`.
 pub const STORE_CLIENT: &str = "metadata.weir";
 const SCHEME: &str = "weir://";
 
@@ -81,7 +81,7 @@ pub fn reserved_names(role: Role) -> impl Iterator<Item = String> {
     is_server(role).then(|| host_name(role)).into_iter().chain(uses_store.then(|| STORE_CLIENT.into()))
 }
 
-/// None unless it names exactly one identity.
+/// Returns the certificate's identity, or `None` unless it names exactly one.
 pub fn identity(certificate: &CertificateDer<'_>) -> Option<Identity> {
     let parsed = webpki::EndEntityCert::try_from(certificate).ok()?;
     let mut claims = parsed.valid_uri_names().filter_map(|uri| uri.strip_prefix(SCHEME));

@@ -16,16 +16,17 @@ use weir_host::Host;
 use weir_host::net::Stream;
 use weir_host::tls::{Credentials, Tls, host_name};
 
+use crate::credentials::{CredentialsError, HandshakeConfigs, Parsed};
 use crate::handshake::{Handshake, Side};
 use crate::refusal::{PEER_IS_REVOKED, denied};
 use crate::revocation::{Peer, Revocations};
-use crate::terms::{CredentialsError, Parsed, Terms};
 use crate::validity::Validity;
 
-/// Anybody can make a server sign, on the thread that serves everybody else. This caps the share of its time.
+/// Anybody can make a server compute a signature, on the thread that serves everybody else. This pause caps the
+/// share of that thread's time that handshakes take.
 const BETWEEN_HANDSHAKES: Duration = Duration::from_micros(500);
 
-/// Of one thread.
+/// One thread's TLS endpoint.
 pub struct Endpoint {
     host: Host,
     shared: Arc<Shared>,
@@ -41,8 +42,8 @@ pub struct Shared {
 
 struct Trust {
     own: Parsed,
-    terms: Terms,
-    /// Of every stream whose handshake is over, so that those of a revoked peer can be closed.
+    configs: HandshakeConfigs,
+    /// The peer of every stream whose handshake is over, so that those of a revoked peer can be closed.
     peers: Vec<Weak<Peer>>,
     /// The certificate that each member of etcd has shown last.
     etcd_members: BTreeMap<Identity, Validity>,
@@ -50,21 +51,24 @@ struct Trust {
 
 impl Trust {
     fn accepts(&self, peer: &Peer) -> bool {
-        !self.terms.revocations.include(&peer.certificate) && self.own.trusts_issuer_of(&peer.certificate)
+        !self.configs.revocations.include(&peer.certificate) && self.own.trusts_issuer_of(&peer.certificate)
     }
 
     /// Closes the streams whose peers are no longer accepted, and returns how many those were.
-    fn close_the_unaccepted(&self) -> usize {
+    fn close_unaccepted_peers(&self) -> usize {
         let open = self.peers.iter().filter_map(Weak::upgrade);
         open.filter(|peer| !self.accepts(peer)).inspect(|peer| peer.revoke()).count()
     }
 
-    /// Returns the terms for credentials that have not been revoked.
-    fn terms_for(own: &Parsed, revocations: Arc<Revocations>) -> Result<Terms, CredentialsError> {
+    /// Returns the handshake configurations for credentials that have not been revoked.
+    fn configs_for(
+        own: &Parsed,
+        revocations: Arc<Revocations>,
+    ) -> Result<HandshakeConfigs, CredentialsError> {
         if revocations.include(&own.certificate) {
             Err(CredentialsError::Revoked)
         } else {
-            own.terms(revocations)
+            own.configs(revocations)
         }
     }
 }
@@ -77,13 +81,13 @@ impl Endpoint {
     pub fn new(host: &Host, credentials: Credentials) -> Result<Self, CredentialsError> {
         let own = Parsed::from(&credentials)?;
         let revocations = credentials.revocations.as_deref().map(Revocations::parse);
-        let terms = Trust::terms_for(&own, revocations.transpose()?.unwrap_or_default().into())?;
+        let configs = Trust::configs_for(&own, revocations.transpose()?.unwrap_or_default().into())?;
         let identity = own.identity.clone();
-        let trust = Mutex::new(Trust { own, terms, peers: Vec::new(), etcd_members: BTreeMap::new() });
+        let trust = Mutex::new(Trust { own, configs, peers: Vec::new(), etcd_members: BTreeMap::new() });
         Ok(Self::sharing(host, Arc::new(Shared { identity, trust })))
     }
 
-    /// For another thread of the same process.
+    /// Returns an endpoint for another thread of the same process.
     pub fn sharing(host: &Host, shared: Arc<Shared>) -> Self {
         Self { host: host.clone(), shared, turn: Default::default(), refusals: Cell::new(0) }
     }
@@ -96,10 +100,10 @@ impl Endpoint {
         self.shared.trust.lock().expect("nothing that holds the lock panics")
     }
 
-    async fn shake_hands(&self, handshake: Handshake<impl Side>) -> io::Result<Rc<dyn Stream>> {
+    async fn finish_handshake(&self, handshake: Handshake<impl Side>) -> io::Result<Rc<dyn Stream>> {
         let stream = handshake.finish().await?;
         let mut trust = self.trust();
-        // A handshake goes by the terms that there were when it began.
+        // A handshake uses the configuration from when it began, so the peer may have been revoked since.
         if !trust.accepts(&stream.peer) {
             return Err(denied(PEER_IS_REVOKED));
         }
@@ -109,14 +113,15 @@ impl Endpoint {
         }
         if peers.len() == peers.capacity() {
             peers.retain(|peer| peer.strong_count() > 0);
-            // So that the next sweep is as many handshakes away as it has work.
+            // This makes room for as many more peers as the next clean-up will have to look at, so its cost for each
+            // handshake is constant.
             peers.reserve(peers.len());
         }
         peers.push(Arc::downgrade(&stream.peer));
         Ok(Rc::new(stream))
     }
 
-    /// Ever more rarely, so that a stranger cannot fill the log.
+    /// Logs a refusal. After the first hundred only a few are logged, so that a stranger cannot fill the log.
     fn note_refusal(&self, stream: &dyn Stream, error: &io::Error) {
         let refusals = self.refusals.get() + 1;
         self.refusals.set(refusals);
@@ -131,23 +136,23 @@ impl Tls for Endpoint {
     fn call(&self, stream: Rc<dyn Stream>, server: Role) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
             let name = ServerName::try_from(host_name(server)).map_err(io::Error::other)?;
-            let config = self.trust().terms.client.clone();
+            let config = self.trust().configs.client.clone();
             let session = UnbufferedClientConnection::new(config, name).map_err(io::Error::other)?;
-            self.shake_hands(Handshake::new(stream, session)).await
+            self.finish_handshake(Handshake::new(stream, session)).await
         })
     }
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
         Box::pin(async move {
-            let config = self.trust().terms.server.clone();
+            let config = self.trust().configs.server.clone();
             let session = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
             let mut secured = Handshake::new(stream.clone(), session);
-            // Connections that say nothing take no turn.
-            secured.until_spoken_to().await?;
+            // A connection that sends nothing does not wait in the queue of handshakes.
+            secured.read_more().await?;
             let turn = self.turn.lock().await;
             self.host.sleep(BETWEEN_HANDSHAKES).await;
             drop(turn);
-            self.shake_hands(secured).await.inspect_err(|error| {
+            self.finish_handshake(secured).await.inspect_err(|error| {
                 if error.kind() == io::ErrorKind::PermissionDenied {
                     self.note_refusal(&*stream, error);
                 }
@@ -158,19 +163,20 @@ impl Tls for Endpoint {
     fn revoke(&self, list: &str) -> io::Result<usize> {
         let revocations = Revocations::parse(list).map_err(io::Error::other)?;
         let mut trust = self.trust();
-        trust.terms = trust.own.terms(revocations.into()).map_err(io::Error::other)?;
-        Ok(trust.close_the_unaccepted())
+        trust.configs = trust.own.configs(revocations.into()).map_err(io::Error::other)?;
+        Ok(trust.close_unaccepted_peers())
     }
 
     fn renew(&self, credentials: Credentials) -> io::Result<usize> {
         let own = Parsed::from(&credentials).map_err(io::Error::other)?;
         if own.identity != self.shared.identity {
-            return Err(io::Error::other(CredentialsError::Anothers(own.identity)));
+            return Err(io::Error::other(CredentialsError::WrongIdentity(own.identity)));
         }
         let mut trust = self.trust();
-        trust.terms = Trust::terms_for(&own, trust.terms.revocations.clone()).map_err(io::Error::other)?;
+        trust.configs =
+            Trust::configs_for(&own, trust.configs.revocations.clone()).map_err(io::Error::other)?;
         trust.own = own;
-        Ok(trust.close_the_unaccepted())
+        Ok(trust.close_unaccepted_peers())
     }
 
     fn identity(&self) -> &Identity {

@@ -17,7 +17,7 @@ use crate::revocation::Peer;
 use crate::session::Session;
 use crate::stream::TlsStream;
 
-/// Several times what a handshake needs. It is all that a stranger can make us hold.
+/// This is several times what a handshake needs. It bounds the memory that an unknown peer can make a server hold.
 const MAX_HANDSHAKE_BYTES: usize = 16 << 10;
 
 /// The client's or the server's part in a handshake. rustls gives them the same methods, but no trait.
@@ -70,7 +70,7 @@ impl<S: Side> Handshake<S> {
     }
 
     /// Waits for more of the handshake.
-    pub async fn until_spoken_to(&mut self) -> io::Result<()> {
+    pub async fn read_more(&mut self) -> io::Result<()> {
         if self.discarded_bytes + self.incoming.len() > MAX_HANDSHAKE_BYTES {
             return Err(denied("the TLS handshake is too long"));
         }
@@ -92,13 +92,14 @@ impl<S: Side> Handshake<S> {
             self.show_more().await?;
         }
         let shown = self.side.state().peer_certificates().and_then(<[_]>::first).cloned();
-        let peer = shown.and_then(Peer::showing);
+        let peer = shown.and_then(Peer::from_certificate);
         let peer = peer.ok_or_else(|| denied("the peer's certificate names no role"))?;
         let session = self.side.into_session().map_err(|error| denied(explain(&error)))?;
         Ok(TlsStream::new(self.below, session, BytesMut::from(&self.incoming[..]), peer.into()))
     }
 
-    /// Has rustls take what it is shown, and gathers its answer. After an error, that is the alert which reports it.
+    /// Gives rustls the records that it may see, and gathers its answer. After an error, the answer is the alert
+    /// which reports it.
     fn advance(&mut self) -> Result<(), Error> {
         let mut outcome = Ok(());
         while outcome.is_ok() || self.side.state().wants_write() {
@@ -134,7 +135,7 @@ impl<S: Side> Handshake<S> {
     async fn show_more(&mut self) -> io::Result<()> {
         match self.incoming.get(self.shown_bytes..).and_then(record::announced_bytes) {
             Some(record_bytes) => self.shown_bytes += record_bytes,
-            None => self.until_spoken_to().await?,
+            None => self.read_more().await?,
         }
         Ok(())
     }

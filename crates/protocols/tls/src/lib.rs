@@ -5,6 +5,7 @@
 
 mod authority;
 mod certificate;
+mod credentials;
 mod endpoint;
 mod handshake;
 mod record;
@@ -13,11 +14,10 @@ mod revocation;
 mod secured;
 mod session;
 mod stream;
-mod terms;
 mod validity;
 
 pub use authority::{Authority, AuthorityError};
 pub use certificate::{Issued, STORE_CLIENT};
+pub use credentials::CredentialsError;
 pub use secured::secure;
-pub use terms::CredentialsError;
 pub use validity::Validity;

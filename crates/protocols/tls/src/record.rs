@@ -17,7 +17,7 @@ pub const MAX_CONTENT_BYTES: usize = 1 << 14;
 const MAX_BODY_BYTES: usize = MAX_CONTENT_BYTES + 256;
 pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES;
 const TAG_BYTES: usize = 16;
-/// Every protected record poses as application data of TLS 1.2.
+/// Every protected record is labelled as application data of TLS 1.2.
 const HEADER_START: [u8; 3] = [23, 3, 3];
 /// AES-GCM is safe for 2^24.5 records under one key (section 5.5), and the other ciphers for longer.
 const RECORDS_PER_KEY: u64 = 1 << 23;
@@ -57,7 +57,7 @@ impl TrafficKey {
         Ok(Self { key, iv: iv.as_ref().try_into().map_err(|_| unsupported())?, sequence })
     }
 
-    pub fn is_worn_out(&self) -> bool {
+    pub fn needs_update(&self) -> bool {
         self.sequence >= RECORDS_PER_KEY
     }
 

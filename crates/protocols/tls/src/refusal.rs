@@ -1,4 +1,4 @@
-//! How a refusal of either end by the other is reported.
+//! The errors that report that one end has refused the other.
 
 use std::io;
 

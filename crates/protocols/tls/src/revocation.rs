@@ -1,4 +1,4 @@
-//! An authority's list of the certificates that it has taken back.
+//! An authority's list of the certificates that it has revoked.
 
 use std::sync::atomic::{AtomicBool, Ordering::SeqCst};
 
@@ -9,10 +9,10 @@ use webpki::{CertRevocationList, EndEntityCert, OwnedCertRevocationList};
 use weir_core::Identity;
 
 use crate::certificate;
-use crate::terms::CredentialsError;
+use crate::credentials::CredentialsError;
 use crate::validity::Validity;
 
-/// One list for each authority that has given one.
+/// The revocation lists, with one for each authority that has given one.
 #[derive(Default)]
 pub struct Revocations {
     pub encoded: Vec<CertificateRevocationListDer<'static>>,
@@ -20,7 +20,8 @@ pub struct Revocations {
 }
 
 impl Revocations {
-    /// Text with no list in it is an error, so that a file that was cut short does not let everybody back in.
+    /// Parses lists in PEM. Text with no list in it is an error, so that a file that was cut short does not let
+    /// everybody back in.
     pub fn parse(pem: &str) -> Result<Self, CredentialsError> {
         let encoded = CertificateRevocationListDer::pem_slice_iter(pem.as_bytes())
             .collect::<Result<Vec<_>, _>>()
@@ -32,7 +33,8 @@ impl Revocations {
         }
     }
 
-    /// Checks no signature, so it is quick enough to ask about every open connection at once.
+    /// Whether a certificate is on one of the lists. This checks no signature, so it is quick enough to ask about
+    /// every open connection at once.
     pub fn include(&self, certificate: &CertificateDer<'_>) -> bool {
         let Ok(parsed) = EndEntityCert::try_from(certificate) else { return false };
         self.lists.iter().any(|list| matches!(list.find_serial(parsed.serial()), Ok(Some(_))))
@@ -51,7 +53,7 @@ pub struct Peer {
 
 impl Peer {
     /// Returns `None` unless the certificate is one of Weir's.
-    pub fn showing(certificate: CertificateDer<'static>) -> Option<Self> {
+    pub fn from_certificate(certificate: CertificateDer<'static>) -> Option<Self> {
         let (identity, validity) = (certificate::identity(&certificate)?, Validity::of(&certificate)?);
         let (reader, writer) = (AtomicWaker::new(), AtomicWaker::new());
         Some(Self { identity, certificate, validity, is_revoked: AtomicBool::new(false), reader, writer })

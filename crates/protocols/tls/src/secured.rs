@@ -1,4 +1,4 @@
-//! A host with credentials. In all else it is the host that it was made from.
+//! A host with credentials. In every other way it behaves as the host that it was made from.
 
 use std::io;
 use std::rc::Rc;
@@ -10,10 +10,11 @@ use weir_host::net::{Listener, Network, Stream};
 use weir_host::tls::{Credentials, Tls};
 use weir_host::{AlarmId, Host, Instant, Platform, ThreadMain};
 
+use crate::credentials::CredentialsError;
 use crate::endpoint::Endpoint;
-use crate::terms::CredentialsError;
 
-/// Fails if the credentials are malformed, out of date, or not from an authority that they themselves trust.
+/// Returns a host that uses these credentials. It fails if the credentials are malformed, out of date, or not from
+/// an authority that they themselves trust.
 pub fn secure(host: &Host, credentials: Credentials) -> Result<Host, CredentialsError> {
     Ok(Host::new(Rc::new(Secured { plain: host.clone(), endpoint: Endpoint::new(host, credentials)? })))
 }

@@ -70,7 +70,7 @@ impl Session {
         most_bytes: usize,
         records: &mut BytesMut,
     ) -> Result<usize, Error> {
-        if std::mem::take(&mut self.is_key_update_requested) || self.sending.is_worn_out() {
+        if std::mem::take(&mut self.is_key_update_requested) || self.sending.needs_update() {
             self.sending.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
             self.sending = self.schedule.next_sending_key()?;
         }
@@ -92,8 +92,9 @@ impl Session {
         Ok(all_bytes)
     }
 
-    /// Adds the alert that ends the session: a complaint if the peer has sent something wrong, and otherwise a goodbye.
-    pub fn say_goodbye(&mut self, records: &mut BytesMut) {
+    /// Adds the alert that ends the session. It is an error alert if the peer has sent something wrong, and
+    /// otherwise `close_notify`.
+    pub fn send_close_alert(&mut self, records: &mut BytesMut) {
         let (level, description) = match self.end {
             Some(Err(Error::AlertReceived(_))) => return,
             Some(Err(Error::DecryptError)) => (FATAL, AlertDescription::BadRecordMac),
@@ -128,7 +129,7 @@ impl Session {
         self.end.as_ref()
     }
 
-    /// Returns whether a whole record had arrived.
+    /// Decrypts the next record, and returns whether all of it had arrived.
     fn open_record(&mut self, records: &mut BytesMut) -> Result<bool, Error> {
         let Some(Opened { kind, content_bytes, trailer_bytes }) = self.receiving.open(records)? else {
             return Ok(false);
@@ -144,7 +145,8 @@ impl Session {
         Ok(true)
     }
 
-    /// A message that is spread over several records is refused. No library spreads the short ones that matter here.
+    /// Handles a record that is not data. A message that is spread over several records is refused. No library
+    /// spreads the short ones that matter here.
     fn take_message(&mut self, kind: ContentType, content: &[u8]) -> Result<(), Error> {
         if kind != ContentType::Alert || content.get(1) == Some(&AlertDescription::UserCanceled.into()) {
             let credit_bytes = self.credit_bytes.checked_sub(MESSAGE_COST_BYTES);

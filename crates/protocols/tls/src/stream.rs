@@ -1,7 +1,7 @@
-//! A TLS session on a stream, which is again a stream.
+//! A TLS session on top of a stream, which is itself used as a stream.
 //!
-//! Streams have no flush. So bytes count as written only once their records have all gone to the stream below,
-//! and a writer that is told to wait is, in effect, the task that flushes.
+//! Streams have no flush. So bytes count as written only once their records have all gone to the stream below, and a
+//! writer that is told to wait is, in effect, the task that flushes.
 
 use std::cell::{Cell, RefCell};
 use std::io::{self, IoSlice};
@@ -20,7 +20,7 @@ use crate::refusal::{PEER_IS_REVOKED, denied, explain};
 use crate::revocation::Peer;
 use crate::session::Session;
 
-/// Taken from the stream below at a time, and encrypted ahead of it.
+/// This much is read from the stream below at a time, or encrypted ahead of it.
 const BATCH_BYTES: usize = 128 << 10;
 const SHARED_BUFFER_BYTES: usize = BATCH_BYTES + MAX_RECORD_BYTES;
 
@@ -58,13 +58,13 @@ pub struct TlsStream {
 
 struct State {
     session: Session,
-    /// Arrived, and not yet read.
+    /// The records that have arrived, and have not been read yet.
     incoming: BytesMut,
-    /// Encrypted, and not yet sent.
+    /// The records that have been encrypted, and have not been sent yet.
     outgoing: BytesMut,
     /// How much of what the writer is offering has been encrypted already.
     encrypted_bytes: usize,
-    has_said_goodbye: bool,
+    has_sent_close_alert: bool,
 }
 
 impl State {
@@ -89,7 +89,7 @@ impl State {
         }
     }
 
-    /// Ready once all that has been encrypted has been sent.
+    /// This is ready once all that has been encrypted has been sent.
     fn poll_send(&mut self, cx: &mut Context<'_>, below: &dyn Stream) -> Poll<io::Result<()>> {
         while !self.outgoing.is_empty() {
             let sent = ready!(below.poll_write(cx, &[IoSlice::new(&self.outgoing)]))?;
@@ -100,9 +100,9 @@ impl State {
     }
 
     /// Sends the last alert if that needs no waiting. A writer that is waiting must not lose its wake-up to this.
-    fn say_goodbye(&mut self, below: &dyn Stream) {
-        if self.outgoing.is_empty() && !std::mem::replace(&mut self.has_said_goodbye, true) {
-            self.session.say_goodbye(&mut self.outgoing);
+    fn send_close_alert(&mut self, below: &dyn Stream) {
+        if self.outgoing.is_empty() && !std::mem::replace(&mut self.has_sent_close_alert, true) {
+            self.session.send_close_alert(&mut self.outgoing);
             let _ = self.poll_send(&mut Context::from_waker(Waker::noop()), below);
         }
     }
@@ -116,7 +116,7 @@ impl TlsStream {
             incoming,
             outgoing: BytesMut::new(),
             encrypted_bytes: 0,
-            has_said_goodbye: false,
+            has_sent_close_alert: false,
         };
         Self { below, state: state.into(), peer }
     }
@@ -150,14 +150,15 @@ impl Stream for TlsStream {
                 Some(Ok(())) => return Poll::Ready(Ok(0)),
                 Some(Err(error)) => {
                     let refusal = denied(explain(error));
-                    state.say_goodbye(&*self.below);
+                    state.send_close_alert(&*self.below);
                     return Poll::Ready(Err(refusal));
                 }
                 None => borrow_buffer(&mut state.incoming),
             }
             match self.below.poll_read(cx, &mut state.incoming, BATCH_BYTES) {
                 Poll::Ready(Ok(1..)) => {}
-                // Every message gives its length, so a stream that is cut short passes for nothing else.
+                // Every message gives its length, so a stream that is cut short cannot be mistaken for a complete
+                // one.
                 nothing => {
                     return_buffer(&mut state.incoming);
                     return nothing;
@@ -169,7 +170,7 @@ impl Stream for TlsStream {
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         self.check_peer(&self.peer.writer, cx)?;
         let state = &mut *self.state.borrow_mut();
-        if state.has_said_goodbye {
+        if state.has_sent_close_alert {
             return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
         }
         if state.encrypted_bytes == 0 {
@@ -194,7 +195,7 @@ impl Stream for TlsStream {
     }
 
     fn close(&self) {
-        self.state.borrow_mut().say_goodbye(&*self.below);
+        self.state.borrow_mut().send_close_alert(&*self.below);
         self.below.close();
     }
 

@@ -1,4 +1,4 @@
-//! When a certificate is good, by this machine's clock.
+//! The period in which a certificate is valid, by this machine's clock.
 
 use rustls::pki_types::{CertificateDer, UnixTime};
 use weir_core::Expiry;

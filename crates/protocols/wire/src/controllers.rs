@@ -26,7 +26,7 @@ const LONGEST_HOLD: Duration = Duration::from_secs(1);
 const ASK_OTHERS_EVERY: Duration = Duration::from_millis(200);
 const PAUSE_BETWEEN_ROUNDS: Duration = Duration::from_millis(50);
 /// A silent controller is skipped for long enough for a failover. After that it may be back on a new connection.
-const PASSED_OVER_FOR: Duration = Duration::from_secs(2);
+const SKIPPED_FOR: Duration = Duration::from_secs(2);
 /// Only an operator can end a mismatch of versions, so it is logged only this often, and retried slowly.
 const MISMATCH_LOGGED_EVERY: Duration = Duration::from_secs(10);
 const PAUSE_AFTER_MISMATCH: Duration = Duration::from_secs(1);
@@ -42,7 +42,7 @@ pub struct Unreachable {
 pub struct Controllers {
     host: Host,
     controllers: Vec<Controller>,
-    favourite: Cell<usize>,
+    preferred: Cell<usize>,
     quiet_until: Cell<Instant>,
 }
 
@@ -64,8 +64,8 @@ impl Controller {
         self.last_miss.get().is_some_and(|miss| ![0, miss.times_heard].contains(&self.link.times_heard()))
     }
 
-    fn is_passed_over(&self, now: Instant) -> bool {
-        self.last_miss.get().is_some_and(|miss| now - miss.at < PASSED_OVER_FOR) && !self.is_slow()
+    fn is_skipped(&self, now: Instant) -> bool {
+        self.last_miss.get().is_some_and(|miss| now - miss.at < SKIPPED_FOR) && !self.is_slow()
     }
 
     async fn wait_for<F: Future + Unpin>(
@@ -99,7 +99,7 @@ impl Controllers {
             Controller { link, last_miss: Cell::default() }
         };
         let controllers = addresses.iter().map(controller).collect();
-        Self { host: host.clone(), controllers, favourite: Cell::new(0), quiet_until: Cell::default() }
+        Self { host: host.clone(), controllers, preferred: Cell::new(0), quiet_until: Cell::default() }
     }
 
     /// See [`Link::close_if_idle`].
@@ -165,7 +165,7 @@ impl Controllers {
         let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
             Ok(Ok((Ok(reply), _))) => {
-                self.favourite.set(asked);
+                self.preferred.set(asked);
                 return Ok(reply);
             }
             Ok(Ok((Err(standing_by), _))) => standing_by.to_string(),
@@ -183,15 +183,15 @@ impl Controllers {
                 "this release cannot work with that controller"
             );
         }
-        if self.favourite.get() == asked && !is_rerouted {
-            self.favourite.set((asked + 1) % self.controllers.len());
+        if self.preferred.get() == asked && !is_rerouted {
+            self.preferred.set((asked + 1) % self.controllers.len());
         }
         Err(Unreachable { address: link.address().into(), why, is_mismatch })
     }
 
     /// Sends `call` to the controller that was asked last. Whatever comes of it has no bearing on who is asked next.
     pub fn send_again<C: Call>(&self, call: &C) -> Pending<C> {
-        self.controllers[self.favourite.get()].link.call_with(call, Bytes::new())
+        self.controllers[self.preferred.get()].link.call_with(call, Bytes::new())
     }
 
     /// A slow controller may be replaced during the extra time that it is given. So after `limit` the others are asked
@@ -203,7 +203,7 @@ impl Controllers {
         self.host.sleep(limit + PAUSE_BETWEEN_ROUNDS).await;
         let keep_asking = async |nth: usize| loop {
             if let Ok(Ok(reply)) = self.controllers[nth].link.call(call).await {
-                self.favourite.set(nth);
+                self.preferred.set(nth);
                 return reply;
             }
             self.host.sleep(ASK_OTHERS_EVERY).await;
@@ -214,9 +214,9 @@ impl Controllers {
     }
 
     fn choose(&self) -> usize {
-        let (first, count, now) = (self.favourite.get(), self.controllers.len(), self.host.now());
+        let (first, count, now) = (self.preferred.get(), self.controllers.len(), self.host.now());
         let mut in_turn = (first..count).chain(0..first);
-        self.favourite.set(in_turn.find(|&nth| !self.controllers[nth].is_passed_over(now)).unwrap_or(first));
-        self.favourite.get()
+        self.preferred.set(in_turn.find(|&nth| !self.controllers[nth].is_skipped(now)).unwrap_or(first));
+        self.preferred.get()
     }
 }

@@ -1,4 +1,4 @@
-//! Reading a dirty bitmap, as a backup program does.
+//! Reads a dirty bitmap, as a backup program does.
 
 use std::ops::Range;
 

@@ -55,7 +55,7 @@ pub async fn open(
     Ok((stream, inbox, info))
 }
 
-/// The option that is answered, the kind of reply, and its body.
+/// Reads one reply to an option. Returns the option that it answers, the kind of reply, and its body.
 async fn take_reply(inbox: &mut Inbox) -> Result<(u32, u32, BytesMut), ClientError> {
     let mut header = inbox.take(REPLY_HEADER_BYTES).await?;
     let (opening, answered) = (header.get_u64(), header.get_u32());

@@ -51,7 +51,7 @@ pub struct Span {
     pub allocated: bool,
 }
 
-/// Dropping the client closes it.
+/// An NBD client with one connection, which is closed when the client is dropped.
 pub struct Client {
     connection: Rc<Connection>,
     export: ExportInfo,
@@ -137,7 +137,7 @@ impl Client {
         self.send(command::FLUSH, 0, 0, 0).map_ok(drop)
     }
 
-    /// The spans from `offset` on. They may stop short of `bytes`.
+    /// Asks for block status, and returns the spans from `offset` on. They may stop short of `bytes`.
     pub fn status(
         &self,
         offset: u64,
@@ -148,7 +148,7 @@ impl Client {
         reply.map_ok(move |reply| reply.into_spans().into_iter().map(span).collect())
     }
 
-    /// Hangs up without a word, as a crashing client would. Outstanding requests fail.
+    /// Hangs up without a disconnect request, as a crashing client would. Outstanding requests fail.
     pub fn close(&self) {
         self.connection.fail(&closed());
     }

@@ -1,4 +1,4 @@
-//! Taking replies in. A structured one may come in several chunks, in any order.
+//! Receives replies. A structured reply may come in several chunks, in any order.
 
 use bytes::{Buf, Bytes};
 use weir_host::Inbox;
@@ -7,7 +7,7 @@ use super::ClientError;
 use crate::Errno;
 use crate::protocol::{Fields, MAX_PAYLOAD_BYTES, chunk, magic};
 
-/// All of a simple reply's header, and all but the length of a chunk's.
+/// This covers all of a simple reply's header, and all of a chunk's header except its length.
 const COMMON_HEADER_BYTES: usize = 16;
 const OFFSET_BYTES: usize = size_of::<u64>();
 
@@ -15,7 +15,7 @@ pub const UNASKED: ClientError = ClientError::Protocol("a reply to nothing that 
 const MALFORMED: ClientError = ClientError::Protocol("a malformed reply");
 const MISPLACED: ClientError = ClientError::Protocol("a read's reply does not match its range");
 
-/// A simple reply counts as a last chunk.
+/// One chunk of a reply. A simple reply counts as a last chunk.
 pub struct Chunk {
     pub cookie: u64,
     pub is_last: bool,
@@ -33,13 +33,14 @@ pub enum Content {
         offset: u64,
         bytes: u32,
     },
-    /// Each has its length and its flags.
+    /// Each span has its length and its flags.
     Spans(Vec<(u32, u32)>),
     Error(Errno, String),
 }
 
 impl Chunk {
-    /// A simple reply does not say how much data follows it, so `bytes_to_read` must, given its cookie.
+    /// Receives one chunk. A simple reply does not say how much data follows it, so `bytes_to_read` must say that
+    /// for its cookie.
     pub async fn receive(
         inbox: &mut Inbox,
         bytes_to_read: impl Fn(u64) -> Option<u32>,

@@ -9,12 +9,12 @@ pub const MAX_BITMAPS: usize = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Context {
     Allocation,
-    /// This is its place in [`Negotiated::bitmaps`](super::Negotiated::bitmaps).
+    /// A dirty bitmap, with its index in [`Negotiated::bitmaps`](super::Negotiated::bitmaps).
     Bitmap(usize),
 }
 
 impl Context {
-    /// The server chooses these. Zero is what a listing shows.
+    /// Returns the context's identifier, which is the server's to choose. Zero is used only in listings.
     pub(super) fn id(self) -> u32 {
         match self {
             Self::Allocation => 1,
@@ -42,7 +42,7 @@ pub struct Wanted<'a> {
 }
 
 impl<'a> Wanted<'a> {
-    /// Wildcards count only in a listing, where no query at all matches everything.
+    /// Matches the queries. Wildcards count only in a listing, where an empty list of queries matches everything.
     pub fn by(queries: &[&'a str], is_listing: bool) -> Self {
         let everything = is_listing && queries.is_empty();
         let mut wanted = Self { allocation: everything, all_bitmaps: everything, bitmaps: Vec::new() };

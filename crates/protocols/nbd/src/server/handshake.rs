@@ -12,7 +12,7 @@ use weir_host::net::Stream;
 use weir_host::tls::Tls;
 
 use super::contexts::{Context, MAX_BITMAPS, Wanted};
-use super::options::{Ask, Refusal};
+use super::options::{ClientOption, Refusal};
 use super::{Dialect, ExportInfo};
 use crate::protocol::{
     MAX_OPTION_BYTES, MAX_PAYLOAD_BYTES, allocation, clipped, dirty_bitmap, export_flag, handshake_flag,
@@ -38,14 +38,15 @@ pub trait Catalog {
 
     async fn names(&self, client: Option<&Identity>) -> Result<Vec<String>, Unavailable>;
 
-    /// An export, and what the client is told about it. Clients also call for this when they only want to look.
+    /// Returns an export, and what the client is told about it. This is also called for clients that only ask about
+    /// the export.
     async fn find(
         &self,
         client: Option<&Identity>,
         name: &str,
     ) -> Result<(Self::Export, ExportInfo), Unavailable>;
 
-    /// The names of an export's dirty bitmaps. There may be others, which a client has to know by name.
+    /// Returns the names of an export's dirty bitmaps. There may be others, which a client has to know by name.
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String>;
 
     async fn find_bitmap(
@@ -81,7 +82,7 @@ pub struct Negotiated<C: Catalog> {
     pub export: C::Export,
     /// The dirty bitmaps that the client has selected.
     pub bitmaps: Vec<C::Bitmap>,
-    /// To be used from here on, in place of the stream that the handshake began on.
+    /// The stream to use from here on, in place of the one that the handshake began on.
     pub stream: Rc<dyn Stream>,
     pub inbox: Inbox,
     pub dialect: Dialect,
@@ -89,7 +90,7 @@ pub struct Negotiated<C: Catalog> {
 
 #[derive(Debug, thiserror::Error)]
 pub enum HandshakeError {
-    /// Not a fault: this is how a listing ends.
+    /// This is not a fault, since it is how a listing ends.
     #[error("the client left without choosing an export")]
     Left,
     #[error("the client does not speak fixed newstyle NBD")]
@@ -112,9 +113,10 @@ impl From<io::Error> for HandshakeError {
     }
 }
 
-/// Greets a new client, and answers it until it has chosen an export. All is written when this returns.
+/// Greets a new client, and answers it until it has chosen an export. Every reply has been written when this
+/// returns.
 ///
-/// With `tls`, a client is told nothing until it has started TLS, so no terms are ever agreed in plaintext.
+/// With `tls`, a client is told nothing until it has started TLS, so nothing is ever agreed in plaintext.
 pub async fn negotiate<C: Catalog>(
     mut stream: Rc<dyn Stream>,
     tls: Option<&dyn Tls>,
@@ -122,7 +124,7 @@ pub async fn negotiate<C: Catalog>(
 ) -> Result<Negotiated<C>, HandshakeError> {
     let mut inbox = Inbox::new(stream.clone());
     let wants_padding = greet(&*stream, &mut inbox).await?;
-    let mut terms = Terms {
+    let mut negotiation = Negotiation {
         catalog,
         pending_tls: tls,
         client: None,
@@ -132,7 +134,7 @@ pub async fn negotiate<C: Catalog>(
         listed: 0,
     };
     let mut options = 0;
-    while options < MAX_OPTIONS + terms.listed * MAX_OPTIONS_PER_LISTED_EXPORT {
+    while options < MAX_OPTIONS + negotiation.listed * MAX_OPTIONS_PER_LISTED_EXPORT {
         options += 1;
         let mut header = inbox.take(OPTION_HEADER_BYTES).await?;
         if header.get_u64() != magic::OPTION {
@@ -145,7 +147,7 @@ pub async fn negotiate<C: Catalog>(
             answer.put(option_reply::TOO_BIG, &[error.to_string().as_bytes()]);
             Step::End(error)
         } else {
-            terms.consider(&inbox.take(length).await?, &mut answer).await
+            negotiation.handle_option(&inbox.take(length).await?, &mut answer).await
         };
         let sent = send(&*stream, &answer.bytes).await;
         match step {
@@ -159,11 +161,11 @@ pub async fn negotiate<C: Catalog>(
                 drop(inbox);
                 stream = tls.answer(stream).await?;
                 inbox = Inbox::new(stream.clone());
-                (terms.pending_tls, terms.client) = (None, stream.peer().cloned());
+                (negotiation.pending_tls, negotiation.client) = (None, stream.peer().cloned());
             }
             Step::Transmit(export, dialect) => {
                 sent?;
-                let selection = terms.selection.filter(|_| dialect.bitmaps > 0);
+                let selection = negotiation.selection.filter(|_| dialect.bitmaps > 0);
                 let bitmaps = selection.map(|selection| selection.bitmaps).unwrap_or_default();
                 return Ok(Negotiated { export, bitmaps, stream, inbox, dialect });
             }
@@ -173,7 +175,7 @@ pub async fn negotiate<C: Catalog>(
     Err(HandshakeError::TooManyOptions)
 }
 
-/// Returns whether the client wants padding.
+/// Sends the greeting, and returns whether the client wants padding.
 async fn greet(stream: &dyn Stream, inbox: &mut Inbox) -> Result<bool, HandshakeError> {
     let offered = handshake_flag::FIXED_NEWSTYLE | handshake_flag::NO_ZEROES;
     let mut greeting = BytesMut::new();
@@ -230,9 +232,9 @@ struct Selection<B> {
 }
 
 /// What has been agreed so far.
-struct Terms<'a, C: Catalog> {
+struct Negotiation<'a, C: Catalog> {
     catalog: &'a C,
-    /// Required, and not started yet.
+    /// This is set while TLS is required and has not been started yet.
     pending_tls: Option<&'a dyn Tls>,
     client: Option<Identity>,
     wants_padding: bool,
@@ -241,13 +243,13 @@ struct Terms<'a, C: Catalog> {
     listed: usize,
 }
 
-impl<'a, C: Catalog> Terms<'a, C> {
-    async fn consider(&mut self, body: &[u8], answer: &mut Answer) -> Step<'a, C::Export> {
+impl<'a, C: Catalog> Negotiation<'a, C> {
+    async fn handle_option(&mut self, body: &[u8], answer: &mut Answer) -> Step<'a, C::Export> {
         if answer.option == option::SET_META_CONTEXT {
             // Even a selection that fails replaces the last.
             self.selection = None;
         }
-        match self.grant(body, answer).await {
+        match self.apply_option(body, answer).await {
             Ok(step) => step,
             Err(refusal) if answer.option == option::EXPORT_NAME => {
                 Step::End(HandshakeError::Refused(refusal.reason))
@@ -259,34 +261,38 @@ impl<'a, C: Catalog> Terms<'a, C> {
         }
     }
 
-    async fn grant(&mut self, body: &[u8], answer: &mut Answer) -> Result<Step<'a, C::Export>, Refusal> {
+    async fn apply_option(
+        &mut self,
+        body: &[u8],
+        answer: &mut Answer,
+    ) -> Result<Step<'a, C::Export>, Refusal> {
         if self.pending_tls.is_some() && ![option::STARTTLS, option::ABORT].contains(&answer.option) {
             return Err(Refusal::new(option_reply::TLS_REQUIRED, "this server requires TLS"));
         }
         let mut step = Step::Continue;
-        match Ask::parse(answer.option, body)? {
-            Ask::ExportName(name) => {
+        match ClientOption::parse(answer.option, body)? {
+            ClientOption::ExportName(name) => {
                 let (export, dialect) = self.find(name).await?;
                 answer.bytes.put_slice(&size_and_flags(dialect));
                 answer.bytes.put_bytes(0, if self.wants_padding { PADDING_BYTES } else { 0 });
                 return Ok(Step::Transmit(export, dialect));
             }
-            Ask::Abort => step = Step::End(HandshakeError::Left),
-            Ask::List => {
+            ClientOption::Abort => step = Step::End(HandshakeError::Left),
+            ClientOption::List => {
                 let names = self.catalog.names(self.client.as_ref()).await.map_err(|why| why.refusal(""))?;
                 self.listed = names.len();
                 for name in names {
                     answer.put(option_reply::SERVER, &[&(name.len() as u32).to_be_bytes(), name.as_bytes()]);
                 }
             }
-            Ask::StartTls if self.client.is_some() => {
+            ClientOption::StartTls if self.client.is_some() => {
                 return Err(Refusal::new(option_reply::INVALID, "TLS has been started already"));
             }
-            Ask::StartTls => {
+            ClientOption::StartTls => {
                 let unoffered = || Refusal::new(option_reply::POLICY, "this server offers no TLS");
                 step = Step::StartTls(self.pending_tls.ok_or_else(unoffered)?);
             }
-            Ask::Info { export: name, wants_name, go } => {
+            ClientOption::Info { export: name, wants_name, go } => {
                 let (export, dialect) = self.find(name).await?;
                 answer.put_info(info::EXPORT, &size_and_flags(dialect));
                 answer.put_info(info::BLOCK_SIZE, BLOCK_SIZES.map(u32::to_be_bytes).as_flattened());
@@ -297,11 +303,11 @@ impl<'a, C: Catalog> Terms<'a, C> {
                     step = Step::Transmit(export, dialect);
                 }
             }
-            Ask::StructuredReplies => self.structured_replies = true,
-            Ask::Contexts { select: true, .. } if !self.structured_replies => {
+            ClientOption::StructuredReplies => self.structured_replies = true,
+            ClientOption::Contexts { select: true, .. } if !self.structured_replies => {
                 return Err(Refusal::new(option_reply::INVALID, "ask for structured replies first"));
             }
-            Ask::Contexts { export, wanted, select } => {
+            ClientOption::Contexts { export, wanted, select } => {
                 let (names, bitmaps): (Vec<_>, _) =
                     self.find_bitmaps(export, &wanted).await?.into_iter().unzip();
                 if wanted.allocation {

@@ -20,7 +20,7 @@ pub struct ExportInfo {
     pub offers_multi_conn: bool,
 }
 
-/// What a handshake settled. It parses that connection's requests.
+/// What was agreed in a handshake. That connection's requests are parsed and checked by it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Dialect {
     pub export: ExportInfo,

@@ -1,23 +1,23 @@
-//! What a client can ask during the handshake.
+//! The options that a client can send during the handshake.
 
 use super::contexts::Wanted;
 use crate::protocol::{Fields, MAX_STRING_BYTES, info, option, option_reply};
 
 #[derive(Debug, PartialEq, Eq)]
-pub enum Ask<'a> {
+pub enum ClientOption<'a> {
     /// The old way to choose an export, which allows no refusal but hanging up.
     ExportName(&'a str),
     Abort,
     List,
     StartTls,
-    /// Describe an export, and with `go`, choose it.
+    /// Asks the server to describe an export. With `go`, the client also chooses it.
     Info {
         export: &'a str,
         wants_name: bool,
         go: bool,
     },
     StructuredReplies,
-    /// Name the matching contexts, and with `select`, choose them.
+    /// Asks the server to name the matching contexts. With `select`, the client also chooses them.
     Contexts {
         export: &'a str,
         wanted: Wanted<'a>,
@@ -38,19 +38,19 @@ impl Refusal {
     }
 }
 
-impl<'a> Ask<'a> {
+impl<'a> ClientOption<'a> {
     pub fn parse(number: u32, body: &'a [u8]) -> Result<Self, Refusal> {
         let mut fields = Fields(body);
-        let ask = match number {
+        let parsed = match number {
             option::EXPORT_NAME => fields
                 .bytes(body.len().min(MAX_STRING_BYTES))
                 .and_then(|name| str::from_utf8(name).ok())
-                .map(Ask::ExportName),
-            option::ABORT => return Ok(Ask::Abort),
-            option::LIST => Some(Ask::List),
-            option::STARTTLS => Some(Ask::StartTls),
+                .map(ClientOption::ExportName),
+            option::ABORT => return Ok(ClientOption::Abort),
+            option::LIST => Some(ClientOption::List),
+            option::STARTTLS => Some(ClientOption::StartTls),
             option::INFO | option::GO => Self::info(&mut fields, number == option::GO),
-            option::STRUCTURED_REPLY => Some(Ask::StructuredReplies),
+            option::STRUCTURED_REPLY => Some(ClientOption::StructuredReplies),
             option::LIST_META_CONTEXT => Self::contexts(&mut fields, false),
             option::SET_META_CONTEXT => Self::contexts(&mut fields, true),
             _ => {
@@ -58,7 +58,8 @@ impl<'a> Ask<'a> {
                 return Err(Refusal::new(option_reply::UNSUPPORTED, reason));
             }
         };
-        ask.filter(|_| fields.is_empty())
+        parsed
+            .filter(|_| fields.is_empty())
             .ok_or_else(|| Refusal::new(option_reply::INVALID, format!("option {number} is malformed")))
     }
 
@@ -68,12 +69,12 @@ impl<'a> Ask<'a> {
         for _ in 0..fields.u16()? {
             wants_name |= fields.u16()? == info::NAME;
         }
-        Some(Ask::Info { export, wants_name, go })
+        Some(ClientOption::Info { export, wants_name, go })
     }
 
     fn contexts(fields: &mut Fields<'a>, select: bool) -> Option<Self> {
         let export = fields.string()?;
         let queries: Vec<_> = (0..fields.u32()?).map(|_| fields.string()).collect::<Option<_>>()?;
-        Some(Ask::Contexts { export, wanted: Wanted::by(&queries, !select), select })
+        Some(ClientOption::Contexts { export, wanted: Wanted::by(&queries, !select), select })
     }
 }

@@ -1,4 +1,4 @@
-//! Wording replies. Each is queued whole, so replies never interleave and no read is fragmented.
+//! Encodes replies. Each is queued whole, so replies never interleave and no read is fragmented.
 
 use std::cell::Cell;
 
@@ -9,7 +9,7 @@ use super::{Context, Dialect};
 use crate::Errno;
 use crate::protocol::{chunk, clipped, magic};
 
-/// Of one connection.
+/// The replies of one connection.
 pub struct Replies {
     pub outbox: Outbox,
     are_structured: bool,
@@ -22,8 +22,9 @@ impl Replies {
         Self { outbox: Outbox::default(), are_structured: dialect.structured_replies, early_bytes: 0.into() }
     }
 
-    /// Sends one more byte of the next reply, whichever that will be: all begin alike. The protocol has no other
-    /// way for a server to speak unasked. Returns false if the rest would depend on the reply.
+    /// Sends one more byte of the next reply, whichever that will be. That works because all replies begin with the
+    /// same four bytes. The protocol has no other way for a server to speak unasked. Returns false if the rest would
+    /// depend on the reply.
     pub fn send_early_byte(&self) -> bool {
         let Some(&byte) = self.magic().get(self.early_bytes.get()) else { return false };
         self.early_bytes.update(|bytes| bytes + 1);
@@ -31,7 +32,7 @@ impl Replies {
         true
     }
 
-    /// Success, for all but reads and block status.
+    /// Reports success, for any request except a read or block status.
     pub fn done(&self, cookie: u64) {
         self.put(|out| match self.are_structured {
             true => put_only_chunk(out, cookie, chunk::NONE, 0),
@@ -71,7 +72,7 @@ impl Replies {
         }
     }
 
-    /// Only a client that takes structured replies gets the reason.
+    /// Reports an error. Only a client that takes structured replies gets the reason.
     pub fn error(&self, cookie: u64, errno: Errno, reason: &str) {
         self.put(|out| {
             if self.are_structured {

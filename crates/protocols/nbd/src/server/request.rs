@@ -1,4 +1,4 @@
-//! Parsing and checking requests.
+//! Parses and checks requests.
 
 use bytes::{Buf, Bytes, BytesMut};
 
@@ -7,10 +7,11 @@ use crate::Errno;
 use crate::protocol::{MAX_PAYLOAD_BYTES, command, command_flag, magic};
 
 pub const REQUEST_HEADER_BYTES: usize = 28;
-/// To refuse a write we must first take in its data. Beyond this we hang up instead.
+/// To refuse a write, the server must first read its data. Beyond this size it hangs up instead.
 const MAX_REFUSED_BYTES: u32 = MAX_PAYLOAD_BYTES + (1 << 20);
 
-/// Except in a flush, where both are zero, `offset` and `bytes` are a range within the export, and not empty.
+/// A request that has been checked. Except in a flush, where both are zero, `offset` and `bytes` are a range within
+/// the export, and not empty.
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Request {
     pub cookie: u64,
@@ -42,13 +43,13 @@ pub enum Parsed {
     /// Nothing was consumed. Try again when the buffer holds this many bytes in all.
     NeedsBytes(usize),
     Request(Request),
-    /// To be answered with this error. Only the request's cookie can be trusted.
+    /// The request must be answered with this error. Only the request's cookie can be trusted.
     Invalid(Request, Errno, &'static str),
     /// The client will send no more, and is still owed its outstanding replies.
     Disconnect,
 }
 
-/// The connection cannot go on.
+/// An error after which the connection cannot go on.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum ProtocolError {
     #[error("a request began with {0:#010x}, which is not NBD")]
@@ -90,13 +91,13 @@ impl Dialect {
             command::BLOCK_STATUS => Command::Status { only_one: flags & command_flag::ONLY_ONE != 0 },
             _ => return Ok(Parsed::Invalid(request(Command::Flush), Errno::Invalid, "unknown command")),
         });
-        Ok(match self.objection(&request, flags) {
+        Ok(match self.reason_to_refuse(&request, flags) {
             None => Parsed::Request(request),
             Some((errno, reason)) => Parsed::Invalid(request, errno, reason),
         })
     }
 
-    fn objection(self, request: &Request, flags: u16) -> Option<(Errno, &'static str)> {
+    fn reason_to_refuse(self, request: &Request, flags: u16) -> Option<(Errno, &'static str)> {
         const PAST_THE_END: &str = "the request reaches past the end of the volume";
         let Request { offset, bytes, ref command, .. } = *request;
         let fits = offset.checked_add(bytes.into()).is_some_and(|end| end <= self.export.size_bytes);

@@ -127,16 +127,20 @@ impl Connector {
         let destination = Destination { address: self.address.to_string(), role: server.to_string() };
         let asked = self.host.timeout(CONNECT_TIMEOUT, relay::ask(&stream, Kind::Relay, &destination));
         asked.await.map_err(unreachable)??;
-        Ok(Path { stream: shake_hands(&self.host, stream, server).await?, relay: Some(relay) })
+        Ok(Path { stream: tls_handshake(&self.host, stream, server).await?, relay: Some(relay) })
     }
 }
 
 pub(super) async fn directly(host: &Host, address: &str, server: Role) -> Result<Rc<dyn Stream>, LinkError> {
     let connected = host.timeout(CONNECT_TIMEOUT, host.connect(address)).await;
-    shake_hands(host, connected.map_err(unreachable)?.map_err(unreachable)?, server).await
+    tls_handshake(host, connected.map_err(unreachable)?.map_err(unreachable)?, server).await
 }
 
-async fn shake_hands(host: &Host, stream: Rc<dyn Stream>, server: Role) -> Result<Rc<dyn Stream>, LinkError> {
+async fn tls_handshake(
+    host: &Host,
+    stream: Rc<dyn Stream>,
+    server: Role,
+) -> Result<Rc<dyn Stream>, LinkError> {
     let Some(tls) = host.tls() else { return Ok(stream) };
     let secured = host.timeout(HANDSHAKE_TIMEOUT, tls.call(stream, server)).await;
     match secured.map_err(|_| LinkError::NoHandshake)? {

@@ -55,13 +55,13 @@ impl<A: Service, B: Service> Service for Either<A, B> {
 /// Where the reply to one call goes.
 #[derive(Clone, Default)]
 pub struct Replier {
-    line: Rc<Line>,
+    connection: Rc<ServerConnection>,
     call: u64,
     caller_version: u8,
 }
 
 #[derive(Default)]
-struct Line {
+struct ServerConnection {
     outbox: Outbox,
     caller: Option<Identity>,
     stream: Option<Weak<dyn Stream>>,
@@ -93,12 +93,12 @@ impl Replier {
     }
 
     pub fn caller_is_gone(&self) -> bool {
-        self.line.outbox.is_closed()
+        self.connection.outbox.is_closed()
     }
 
     /// Returns the caller's identity, which is known only with TLS.
     pub fn caller(&self) -> Option<&Identity> {
-        self.line.caller.as_ref()
+        self.connection.caller.as_ref()
     }
 }
 
@@ -111,12 +111,12 @@ impl<C: Call> Responder<C> {
     }
 
     pub fn reply_with(self, reply: C::Reply, payload: Bytes) {
-        frame::send(&self.0.line.outbox, self.head(), &reply, payload);
+        frame::send(&self.0.connection.outbox, self.head(), &reply, payload);
     }
 
     /// The caller gets the parts as one payload.
     pub fn reply_with_parts(self, reply: C::Reply, parts: Vec<Bytes>) {
-        let outbox = &self.0.line.outbox;
+        let outbox = &self.0.connection.outbox;
         frame::send_head(outbox, self.head(), &reply, parts.iter().map(Bytes::len).sum());
         parts.into_iter().for_each(|part| outbox.push(part));
     }
@@ -124,7 +124,7 @@ impl<C: Call> Responder<C> {
     /// Passes the call on unless its caller's release does not fit the cluster. Such a caller is told why instead.
     pub fn if_caller_fits(self, cluster: ClusterVersion) -> Option<Self> {
         let Err(mismatch) = cluster.admit(self.0.caller_version) else { return Some(self) };
-        frame::send(&self.0.line.outbox, Head::bare(Kind::Misfit), &mismatch.to_string(), Bytes::new());
+        frame::send(&self.0.connection.outbox, Head::bare(Kind::Misfit), &mismatch.to_string(), Bytes::new());
         None
     }
 
@@ -137,13 +137,18 @@ impl<C: Call> Responder<C> {
     }
 
     pub fn caller_presence(&self) -> Presence {
-        self.0.line.presence.clone()
+        self.0.connection.presence.clone()
     }
 
     /// Unlike `caller_is_gone`, this also sees a hang-up that has arrived behind calls which have yet to be read. It
     /// costs a system call.
     pub fn caller_has_hung_up(&self) -> bool {
-        self.0.line.stream.as_ref().and_then(Weak::upgrade).is_none_or(|stream| stream.peer_has_closed())
+        self.0
+            .connection
+            .stream
+            .as_ref()
+            .and_then(Weak::upgrade)
+            .is_none_or(|stream| stream.peer_has_closed())
     }
 
     pub fn caller(&self) -> Option<&Identity> {
@@ -152,7 +157,7 @@ impl<C: Call> Responder<C> {
 
     /// Whether the call came through a relay, because the caller cannot reach this server directly.
     pub fn is_relayed(&self) -> bool {
-        self.0.line.is_relayed
+        self.0.connection.is_relayed
     }
 
     pub fn replier(&self) -> Replier {
@@ -218,22 +223,22 @@ impl<F> Server<F> {
     where
         F: Fn(S, BytesMut),
     {
-        let line = Rc::new(Line {
+        let connection = Rc::new(ServerConnection {
             outbox: Outbox::default(),
             caller: stream.peer().cloned(),
             stream: Some(Rc::downgrade(stream)),
             is_relayed,
             presence: Presence::default(),
         });
-        let (pumped, writing) = (line.clone(), stream.clone());
+        let (pumped, writing) = (connection.clone(), stream.clone());
         let _writer = self.host.spawn_scoped(async move {
             let _ = pumped.outbox.pump(&*writing).await;
             writing.close();
         });
-        let error = match self.take_calls(Inbox::new(stream.clone()), &line).await {
+        let error = match self.take_calls(Inbox::new(stream.clone()), &connection).await {
             Ok(tunnel) => {
-                frame::send(&line.outbox, Head::bare(Kind::Pong), &(), Bytes::new());
-                line.outbox.drained_to(0).await;
+                frame::send(&connection.outbox, Head::bare(Kind::Pong), &(), Bytes::new());
+                connection.outbox.drained_to(0).await;
                 return Some(tunnel);
             }
             Err(error) => error,
@@ -243,11 +248,11 @@ impl<F> Server<F> {
             if !matches!(error, FrameError::CannotRelay) {
                 tracing::warn!(%error, "rejecting a peer");
             }
-            frame::send(&line.outbox, Head::bare(Kind::Rejection), &error.to_string(), Bytes::new());
-            let _ = self.host.timeout(REJECTION_LINGER, line.outbox.drained_to(0)).await;
+            frame::send(&connection.outbox, Head::bare(Kind::Rejection), &error.to_string(), Bytes::new());
+            let _ = self.host.timeout(REJECTION_LINGER, connection.outbox.drained_to(0)).await;
         }
-        line.outbox.close();
-        line.presence.0.store(true, Ordering::SeqCst);
+        connection.outbox.close();
+        connection.presence.0.store(true, Ordering::SeqCst);
         None
     }
 
@@ -261,22 +266,28 @@ impl<F> Server<F> {
             .ok()
     }
 
-    async fn take_calls<S: Service>(&self, mut inbox: Inbox, line: &Rc<Line>) -> Result<Tunnel, FrameError>
+    async fn take_calls<S: Service>(
+        &self,
+        mut inbox: Inbox,
+        connection: &Rc<ServerConnection>,
+    ) -> Result<Tunnel, FrameError>
     where
         F: Fn(S, BytesMut),
     {
         // This is checked before a byte is read, so that a tenant's certificate cannot make a node hold anything.
-        let is_relay = line.caller.as_ref().is_none_or(|caller| relay::may_relay(caller.role()));
-        if let Some(stranger) = line.caller.as_ref().filter(|caller| !S::serves(caller.role()) && !is_relay) {
+        let is_relay = connection.caller.as_ref().is_none_or(|caller| relay::may_relay(caller.role()));
+        if let Some(stranger) =
+            connection.caller.as_ref().filter(|caller| !S::serves(caller.role()) && !is_relay)
+        {
             return Err(Forbidden::Stranger(stranger.clone()).into());
         }
-        let most = if line.caller.is_some() { MAX_CONNECTIONS_PER_CALLER } else { MAX_CONNECTIONS };
-        let permit = self.quota.take(line.caller.clone(), most)?;
+        let most = if connection.caller.is_some() { MAX_CONNECTIONS_PER_CALLER } else { MAX_CONNECTIONS };
+        let permit = self.quota.take(connection.caller.clone(), most)?;
         let mut has_called = false;
         loop {
-            line.outbox.drained_to(MAX_UNREAD_BYTES).await;
+            connection.outbox.drained_to(MAX_UNREAD_BYTES).await;
             let Frame { head, sender, message, payload } = self.receive(&mut inbox, &permit).await?;
-            let may_be_tunnel = !has_called && !line.is_relayed && inbox.buffer.is_empty();
+            let may_be_tunnel = !has_called && !connection.is_relayed && inbox.buffer.is_empty();
             match head.kind {
                 Kind::Relay if may_be_tunnel => {
                     let onward = Box::pin(relay::connect_onward(&self.host, frame::decode(&message)?));
@@ -285,10 +296,11 @@ impl<F> Server<F> {
                 Kind::Relayed if may_be_tunnel && is_relay => return Ok(Tunnel::FromRelay),
                 Kind::Call => {
                     has_called = true;
-                    let replier = Replier { line: line.clone(), call: head.call, caller_version: sender };
+                    let replier =
+                        Replier { connection: connection.clone(), call: head.call, caller_version: sender };
                     (self.handle)(S::decode(head.method, &message, &replier)?, payload);
                 }
-                Kind::Ping => frame::send(&line.outbox, Head::bare(Kind::Pong), &(), Bytes::new()),
+                Kind::Ping => frame::send(&connection.outbox, Head::bare(Kind::Pong), &(), Bytes::new()),
                 other => return Err(FrameError::UnknownKind(other as u8)),
             }
         }

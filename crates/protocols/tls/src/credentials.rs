@@ -1,4 +1,4 @@
-//! Checking a process's credentials, and making of them the terms of its handshakes.
+//! Checks a process's credentials, and makes the configurations of its handshakes from them.
 
 use std::sync::Arc;
 
@@ -27,7 +27,7 @@ pub enum CredentialsError {
     #[error("a certificate is malformed")]
     Malformed,
     #[error("the certificate is that of {0}, and not this process's")]
-    Anothers(Identity),
+    WrongIdentity(Identity),
     #[error("the revocation list is empty or damaged")]
     RevocationList,
     #[error("the certificate has been revoked")]
@@ -48,8 +48,8 @@ pub struct Parsed {
     authority_validity: Validity,
 }
 
-/// Whom a handshake accepts. They change with each revocation list and each renewal.
-pub struct Terms {
+/// The configurations that say whom a handshake accepts. They change with each revocation list and each renewal.
+pub struct HandshakeConfigs {
     pub revocations: Arc<Revocations>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
@@ -88,9 +88,9 @@ impl Parsed {
         self.roots.roots.iter().any(|root| certificate::names_issuer(certificate, root))
     }
 
-    /// No session is ever resumed, so every connection checks a certificate and nothing is kept for strangers.
-    /// An authority that has given no list has revoked nothing.
-    pub fn terms(&self, revocations: Arc<Revocations>) -> Result<Terms, CredentialsError> {
+    /// Makes the configurations. No session is ever resumed, so every connection checks a certificate and nothing is
+    /// kept for strangers. An authority that has given no list has revoked nothing.
+    pub fn configs(&self, revocations: Arc<Revocations>) -> Result<HandshakeConfigs, CredentialsError> {
         let Self { provider, roots, certificate, key, .. } = self;
         let of_servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
             .with_crls(revocations.encoded.clone())
@@ -111,11 +111,11 @@ impl Parsed {
         server.ignore_client_order = true;
         server.send_tls13_tickets = 0;
         server.session_storage = Arc::new(NoServerSessionStorage {});
-        Ok(Terms { revocations, client: client.into(), server: server.into() })
+        Ok(HandshakeConfigs { revocations, client: client.into(), server: server.into() })
     }
 }
 
-/// TLS 1.3 only, and its fastest cipher first.
+/// Returns a provider that offers only TLS 1.3, with its fastest cipher first.
 fn provider() -> CryptoProvider {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
