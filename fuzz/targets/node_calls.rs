@@ -54,7 +54,7 @@ fuzz_target!(|steps: Vec<Step>| {
             promotion: Some(Promotion { after: 3, ..Promotion::alone(heat) }),
         }),
         model(&Fence { piece, incarnation }),
-        model(&Mend { piece, capacity_slots, at: 0 }),
+        model(&CatchUp { piece, capacity_slots, at: 0 }),
         model(&Rewarm {
             read: Read {
                 piece,

@@ -77,14 +77,14 @@ pub enum Operation {
     /// Afterwards the range reads as zeros and takes space.
     Zero,
     /// Reports which parts of the range are allocated. This is the only operation whose reply has spans.
-    Survey,
+    BlockStatus,
     /// The reply has the source of each part of a snapshot that the range touches.
     Outline(Level),
 }
 
 impl Operation {
     pub fn writes(self) -> bool {
-        !matches!(self, Operation::Read | Operation::Survey | Operation::Outline(_))
+        !matches!(self, Operation::Read | Operation::BlockStatus | Operation::Outline(_))
     }
 }
 

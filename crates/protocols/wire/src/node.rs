@@ -19,7 +19,7 @@ crate::service! {
         101: Put by Gateway | Node => Result<(), NodeError>,
         102: Read by Gateway | Node => Result<Served, NodeError>,
         103: Fence by Gateway => Result<Fenced, NodeError>,
-        104: Mend by Gateway => Result<(), NodeError>,
+        104: CatchUp by Gateway => Result<(), NodeError>,
         105: Probe by Gateway => Result<(), NodeError>,
         106: Gather by Gateway => Result<Served, NodeError>,
         107: ReadTags by Gateway => Result<Vec<Tag>, NodeError>,
@@ -78,7 +78,7 @@ pub enum Class {
     /// Bringing hot blocks back to flash before anyone has asked for them.
     Warming,
     /// Cleaning, encoding, and moving pieces that are still good.
-    Gc,
+    Background,
     Scrub,
 }
 
@@ -199,7 +199,7 @@ pub struct Fenced {
     pub acknowledged_slots: u32,
     /// The node has been up since the extent was opened and has lost nothing, so it remembers every append that it
     /// acknowledged. Any other copy may be short without knowing it.
-    pub witness: bool,
+    pub is_authoritative: bool,
     /// The node has the disks that it had when the extent was opened, and knows of no loss or damage that could touch
     /// the piece. The copy is then short only if a disk has been rolled back unnoticed.
     pub intact: bool,
@@ -208,7 +208,7 @@ pub struct Fenced {
 /// Extends a fenced copy, or creates a missing one, with slots from a longer copy. Slots that it has already
 /// are skipped. The reply means that they are durable.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
-pub struct Mend {
+pub struct CatchUp {
     pub piece: PieceId,
     pub capacity_slots: u32,
     pub at: u32,

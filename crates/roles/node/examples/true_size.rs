@@ -20,7 +20,7 @@ use weir_host::Host;
 use weir_host::device::{BlockDevice, Completion, Devices, Durability};
 use weir_linux::IoEngine;
 use weir_node::Config;
-use weir_wire::node::{Class, Mend, NodeError, Probe, Put, SealAndDelete};
+use weir_wire::node::{CatchUp, Class, NodeError, Probe, Put, SealAndDelete};
 use weir_wire::rpc::{Link, LinkError};
 
 #[global_allocator]
@@ -148,8 +148,10 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
         }
         for at in 0..SLOTS_IN_PIECE {
             drops_data.set(number < SETS || at + 32 < SLOTS_IN_PIECE);
-            let mend = |piece| Mend { piece: PieceId(piece), capacity_slots: SLOTS_IN_PIECE, at };
-            succeed(try_join_all(set(number).map(|piece| link.call_with(&mend(piece), slot.clone()))).await)?;
+            let catch_up = |piece| CatchUp { piece: PieceId(piece), capacity_slots: SLOTS_IN_PIECE, at };
+            succeed(
+                try_join_all(set(number).map(|piece| link.call_with(&catch_up(piece), slot.clone()))).await,
+            )?;
         }
     }
     println!(

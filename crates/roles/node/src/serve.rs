@@ -22,7 +22,9 @@ impl Node {
                 }
                 store.append(&append, payload, AppendResponder::Append(responder))
             }
-            NodeCall::Mend(mend, responder) => store.mend(mend, payload, AppendResponder::Mend(responder)),
+            NodeCall::CatchUp(catch_up, responder) => {
+                store.catch_up(catch_up, payload, AppendResponder::CatchUp(responder))
+            }
             NodeCall::Probe(Probe::Append, responder) => store.probe(AppendResponder::Probe(responder)),
             NodeCall::Probe(Probe::Read, responder) => {
                 self.answer_later(responder, async move { store.probe_reading().await })

@@ -48,9 +48,12 @@ impl Copy {
 
     pub fn answer(&self) -> Answer {
         match self.heard {
-            Response::Fenced { slots, witness, intact } => {
-                Answer::Fenced(Fenced { slots: slots.into(), acknowledged_slots: 0, witness, intact })
-            }
+            Response::Fenced { slots, witness, intact } => Answer::Fenced(Fenced {
+                slots: slots.into(),
+                acknowledged_slots: 0,
+                is_authoritative: witness,
+                intact,
+            }),
             _ if self.written_off => Answer::MarkedLost,
             _ => Answer::Silent,
         }

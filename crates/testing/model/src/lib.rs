@@ -2,7 +2,7 @@
 //!
 //! The successor's decision is the production [`find_end`](weir_gateway::log_end::find_end), or
 //! [`presume_end`](weir_gateway::log_end::presume_end) at any moment at which that has no answer. The rest follows
-//! the contracts of `Append`, `Fence`, `Mend` and `Seal` in `weir-wire`, with these simplifications:
+//! the contracts of `Append`, `Fence`, `CatchUp` and `Seal` in `weir-wire`, with these simplifications:
 //!
 //! - One owner writes each slot once, so a copy is described by its length.
 //! - There are no leases. A deposed owner goes on appending and acknowledging for as long as nodes let it.

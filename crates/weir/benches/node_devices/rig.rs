@@ -78,7 +78,8 @@ impl Rig {
     pub async fn fill(&mut self, host: &Host, bytes: u64) -> Result<()> {
         self.pieces = bytes / slot::bytes_of(PIECE_SLOTS);
         let link = Link::new(host, &self.address);
-        let puts = stream::iter(0..self.pieces).map(|piece| put(&link, piece, Class::Gc, slots_of(piece)));
+        let puts =
+            stream::iter(0..self.pieces).map(|piece| put(&link, piece, Class::Background, slots_of(piece)));
         puts.buffer_unordered(PUTS_AT_ONCE).try_collect().await
     }
 

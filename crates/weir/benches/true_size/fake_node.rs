@@ -167,10 +167,12 @@ impl FakeNode {
                     .map(|()| Appended { room: JournalRoom::Ample, took: Default::default() }),
             ),
             NodeCall::Put(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
-            NodeCall::Mend(call, to) => to.reply(state.write(call.piece, call.at, self.common.keep(slots))),
+            NodeCall::CatchUp(call, to) => {
+                to.reply(state.write(call.piece, call.at, self.common.keep(slots)))
+            }
             NodeCall::Fence(call, to) => {
                 let slots = state.lengths.get(&call.piece).copied().unwrap_or(0);
-                to.reply(Ok(Fenced { slots, acknowledged_slots: 0, witness: true, intact: true }));
+                to.reply(Ok(Fenced { slots, acknowledged_slots: 0, is_authoritative: true, intact: true }));
             }
             NodeCall::Read(read, to) => {
                 let (done, slots) =

@@ -16,7 +16,7 @@ pub const CLASSES: [Class; 7] = [
     Class::UrgentRepair,
     Class::Repair,
     Class::Warming,
-    Class::Gc,
+    Class::Background,
     Class::Scrub,
 ];
 
@@ -124,13 +124,13 @@ impl Shares {
             Class::UrgentRepair => Urgency::Urgent.share() as f32,
             Class::Repair if is_active(Class::UrgentRepair) => 0.0,
             Class::Repair => Urgency::Normal.share() as f32,
-            Class::Gc => 0.15,
+            Class::Background => 0.15,
             Class::Warming | Class::Scrub => 0.02,
         };
         let mut shares = CLASSES.map(|class| if is_active(class) { wanted(class) } else { 0.0 });
         // Repair beside a full journal would leave clients too little. Destaging then gives up the last of its share,
         // and after that cleaning and encoding give way.
-        for (class, least) in [(Class::Destage, MIN_DESTAGE_SHARE), (Class::Gc, 0.0)] {
+        for (class, least) in [(Class::Destage, MIN_DESTAGE_SHARE), (Class::Background, 0.0)] {
             let excess = (shares.iter().sum::<f32>() - MAX_BACKGROUND_SHARE).max(0.0);
             shares[class as usize] -= excess.min((shares[class as usize] - least).max(0.0));
         }

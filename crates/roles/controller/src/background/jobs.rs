@@ -179,7 +179,7 @@ impl Cell {
         let class = match charge.map(|charge| charge.urgency) {
             Some(Urgency::Urgent) => Class::UrgentRepair,
             Some(Urgency::Normal) => Class::Repair,
-            None => Class::Gc,
+            None => Class::Background,
         };
         let extent = &self.extents.all[&id];
         let slots = selection.as_ref().map_or(slots(extent), |selection| selection.live.stored_slots());

@@ -34,7 +34,7 @@ impl LatencyRecorder {
         match operation {
             Operation::Read => self.latencies.borrow_mut().reads.record(took),
             Operation::Write => self.latencies.borrow_mut().writes.record(took),
-            Operation::Trim | Operation::Zero | Operation::Survey | Operation::Outline(_) => {}
+            Operation::Trim | Operation::Zero | Operation::BlockStatus | Operation::Outline(_) => {}
         }
     }
 

@@ -257,7 +257,7 @@ impl Round<'_> {
             }
         }
         let read = async |(first, count): (Location, u32)| {
-            let (cost, options) = (count.min(SLICE_SLOTS), ReadOptions::plain(Class::Gc));
+            let (cost, options) = (count.min(SLICE_SLOTS), ReadOptions::plain(Class::Background));
             let _permit =
                 cleaner.scheduler.admit(scheduler::Class::CleaningRead, cost, cleaner.urgency()).await;
             (first.extent(), cleaner.extent_reader.fetch_remaining(first, count, options).await)

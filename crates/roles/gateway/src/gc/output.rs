@@ -94,7 +94,7 @@ impl Output {
             if !heat.is_empty() {
                 heat.resize(unit_slots, Heat::COLD);
             }
-            let put = Put { piece: *piece, capacity_slots, at, last, class: Class::Gc, heat };
+            let put = Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat };
             match node.while_responsive(node.call_in(Lane::Bulk, &put, unit)).await {
                 Some(Ok((Ok(()), _))) => Ok(()),
                 Some(Err(_)) => {

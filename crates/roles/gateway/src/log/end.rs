@@ -29,7 +29,7 @@ impl Answer {
 pub fn find_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
     // What the shortest authoritative copy lacks was never acknowledged, and now that it is fenced never will be.
-    let shortest_authoritative = copies().filter(|copy| copy.witness).map(|copy| copy.slots).min();
+    let shortest_authoritative = copies().filter(|copy| copy.is_authoritative).map(|copy| copy.slots).min();
     let longest = || copies().map(|copy| copy.slots).max().unwrap_or(0);
     shortest_authoritative.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
 }
@@ -56,8 +56,8 @@ pub fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
 mod tests {
     use super::*;
 
-    fn copy(slots: u32, witness: bool) -> Answer {
-        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, witness, intact: true })
+    fn copy(slots: u32, is_authoritative: bool) -> Answer {
+        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, is_authoritative, intact: true })
     }
 
     #[test]
@@ -78,8 +78,12 @@ mod tests {
 
     #[test]
     fn two_intact_copies_stand_in_for_a_silent_one_but_an_emptied_copy_does_not_count() {
-        let emptied =
-            Answer::Fenced(Fenced { slots: 0, acknowledged_slots: 0, witness: false, intact: false });
+        let emptied = Answer::Fenced(Fenced {
+            slots: 0,
+            acknowledged_slots: 0,
+            is_authoritative: false,
+            intact: false,
+        });
         assert_eq!(presume_end(&[copy(4, false), copy(5, false), Answer::Silent]), Some(5));
         assert_eq!(presume_end(&[copy(4, false), emptied, Answer::Silent]), None);
         assert_eq!(presume_end(&[copy(4, false), Answer::Silent]), None);

@@ -9,7 +9,7 @@ use bytes::Bytes;
 use futures::future::{Either, join_all, select};
 use weir_core::ExtentNumber;
 use weir_wire::control::Extent;
-use weir_wire::node::{Class, Fence, Mend, NodeError, Read};
+use weir_wire::node::{CatchUp, Class, Fence, NodeError, Read};
 
 use super::end::{Answer, find_end, presume_end};
 use super::{OpenCopy, WINDOW_SLOTS};
@@ -162,9 +162,10 @@ async fn catch_up_copies(
             Err(_) => break,
         };
         for (copy, length) in copies.iter().zip(&mut *lengths).filter(|(_, length)| **length == Some(at)) {
-            let mend = copy.node.call(&Mend { piece: copy.piece, capacity_slots: end, at }, slots.clone());
-            *length =
-                matches!(copy.node.while_responsive(mend).await, Some(Ok((Ok(()), _)))).then_some(at + count);
+            let catch_up =
+                copy.node.call(&CatchUp { piece: copy.piece, capacity_slots: end, at }, slots.clone());
+            *length = matches!(copy.node.while_responsive(catch_up).await, Some(Ok((Ok(()), _))))
+                .then_some(at + count);
             length.inspect(|_| ownership.note_progress());
         }
     }

@@ -83,7 +83,11 @@ impl Scan<'_> {
         let urgency = if is_under_pressure { Urgency::ClientsAreWaiting } else { Urgency::CanWait };
         let _permit = self.scheduler.admit(scheduler::Class::CleaningRead, count, urgency).await;
         for _ in 0..ATTEMPTS_PER_READ {
-            match self.extent_reader.fetch_remaining(first, count, ReadOptions::plain(Class::Gc)).await {
+            match self
+                .extent_reader
+                .fetch_remaining(first, count, ReadOptions::plain(Class::Background))
+                .await
+            {
                 Ok(slots) => return Ok(slots),
                 Err(failure) => retry.after(self.extent_reader, first, failure).await?,
             }

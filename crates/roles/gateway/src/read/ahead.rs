@@ -38,7 +38,7 @@ struct Prefetched {
 
 impl Reader {
     /// Notes a read, and reads ahead of it if it is part of a sequential stream. Returns `None` if it is not.
-    pub(super) fn follow_streams(self: &Rc<Self>, blocks: &Range<u64>) -> Option<Claim<Rc<Window>>> {
+    pub(super) fn follow_streams(self: &Rc<Self>, blocks: &Range<u64>) -> Option<ReadAheadHits<Rc<Window>>> {
         let open = |ahead: Range<u64>, stride| {
             self.open_window(ahead.start..ahead.end.min(self.ownership.blocks()), stride)
         };
@@ -89,7 +89,7 @@ impl Reader {
 
     /// Takes blocks that have been read ahead. Returns `None` if any of the blocks was not read after all, or has
     /// been rewritten or moved since.
-    pub(super) async fn take_prefetched(&self, claim: Claim<Rc<Window>>) -> Option<Parts> {
+    pub(super) async fn take_prefetched(&self, claim: ReadAheadHits<Rc<Window>>) -> Option<Parts> {
         let mut parts = Parts::new();
         for (share, window) in claim {
             window.ended.until(|| window.blocks.borrow().is_some()).await;

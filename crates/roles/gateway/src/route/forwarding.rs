@@ -52,7 +52,7 @@ pub async fn forward(
                 Operation::Read => {
                     Reply::Data(Parts::from_iter([verified(payload, bytes).ok_or(Undelivered::Perhaps)?]))
                 }
-                Operation::Survey => Reply::Spans(spans),
+                Operation::BlockStatus => Reply::Spans(spans),
                 Operation::Outline(_) => Reply::Outline(outline),
                 Operation::Write | Operation::Trim | Operation::Zero => Reply::Done,
             };
@@ -69,7 +69,7 @@ pub async fn forward(
 
 /// Tries the link with a request that changes nothing, and so can safely be repeated.
 pub async fn owner_answers(link: &Link, volume: VolumeId, epoch: Epoch, writer: Writer, offset: u64) -> bool {
-    let block_status = Forward { volume, epoch, writer, operation: Operation::Survey, offset, bytes: 1 };
+    let block_status = Forward { volume, epoch, writer, operation: Operation::BlockStatus, offset, bytes: 1 };
     let answer = link.call_with(&block_status, with_checksum(&[])).await;
     matches!(answer, Ok((Ok(_) | Err(ForwardError::Unreadable), _)))
 }
@@ -125,7 +125,7 @@ async fn answer(
     }
     let is_allowed = match operation {
         Operation::Read => bytes <= weir_nbd::MAX_PAYLOAD_BYTES,
-        Operation::Survey => true,
+        Operation::BlockStatus => true,
         Operation::Outline(level) => volume.can_outline(level, bytes),
         Operation::Write | Operation::Trim | Operation::Zero => volume.ownership.info.shared,
     };

@@ -120,7 +120,7 @@ impl Route {
     fn count_work(&self, request: &Request) {
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => request.bytes,
-            Operation::Trim | Operation::Survey | Operation::Outline(_) => 0,
+            Operation::Trim | Operation::BlockStatus | Operation::Outline(_) => 0,
         };
         self.work.update(|work| work + 1 + u64::from(moved_bytes / BYTES_AS_COSTLY_AS_A_REQUEST));
     }

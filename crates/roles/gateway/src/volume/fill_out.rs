@@ -125,7 +125,7 @@ impl Volume {
 
     /// Reads the old block. It makes only one attempt, so that a block which is out of reach holds up no others.
     async fn read_old_block(&self, block: u64, location: Location, is_urgent: bool) -> Option<Bytes> {
-        let class = if is_urgent { node::Class::Client } else { node::Class::Gc };
+        let class = if is_urgent { node::Class::Client } else { node::Class::Background };
         let read = self.reader.try_read_block(block, location, class).await;
         if read.is_none() {
             let _ =

@@ -112,7 +112,7 @@ impl Volume {
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => Some(u64::from(request.bytes)),
             Operation::Trim => Some(0),
-            Operation::Survey | Operation::Outline(_) => None,
+            Operation::BlockStatus | Operation::Outline(_) => None,
         };
         let was_capped = match moved_bytes.filter(|_| self.ownership.limits.is_capped()) {
             Some(bytes) => Box::pin(self.wait_for_caps(bytes, &*caller)).await?,
@@ -144,7 +144,7 @@ impl Volume {
                 self.read(range, &*caller).await.map(Reply::Data)
             }
             Operation::Write => self.write(range, &request.data, &caller).await.map(|()| Reply::Done),
-            Operation::Survey => Box::pin(self.block_status(range)).await.map(Reply::Spans),
+            Operation::BlockStatus => Box::pin(self.block_status(range)).await.map(Reply::Spans),
             Operation::Outline(level) => Box::pin(self.outline(level, range)).await.map(Reply::Outline),
             Operation::Zero => Box::pin(self.write_zeros(range, &caller)).await.map(|()| Reply::Done),
             Operation::Trim => Box::pin(self.trim(range, &caller)).await.map(|()| Reply::Done),

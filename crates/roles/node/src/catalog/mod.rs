@@ -33,7 +33,7 @@ use tombstones::Tombstones;
 use unsaved::Unsaved;
 use weir_core::PieceId;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Append, Holding, Mend, NodeError, Put};
+use weir_wire::node::{Append, CatchUp, Holding, NodeError, Put};
 
 use crate::format::{Change, DeviceId, Span};
 
@@ -123,12 +123,15 @@ impl Catalog {
     }
 
     /// Accepts a catch-up write, and returns how many of its slots the piece already has.
-    pub fn accept_mend(&mut self, mend: &Mend, slots: u32) -> Result<u32, NodeError> {
-        let id = mend.piece;
-        let end = mend.at.checked_add(slots).filter(|&end| end <= mend.capacity_slots.min(MAX_EXTENT_SLOTS));
+    pub fn accept_catch_up(&mut self, catch_up: &CatchUp, slots: u32) -> Result<u32, NodeError> {
+        let id = catch_up.piece;
+        let end = catch_up
+            .at
+            .checked_add(slots)
+            .filter(|&end| end <= catch_up.capacity_slots.min(MAX_EXTENT_SLOTS));
         let end = end.ok_or(NodeError::Invalid)?;
-        if mend.at == 0 && !self.pieces.contains_key(&id) {
-            self.create(id, mend.capacity_slots, State::Closed)?;
+        if catch_up.at == 0 && !self.pieces.contains_key(&id) {
+            self.create(id, catch_up.capacity_slots, State::Closed)?;
         }
         self.fence(id);
         let piece = self.pieces.get_mut(&id).ok_or(NodeError::Short { slots: 0 })?;
@@ -138,7 +141,7 @@ impl Catalog {
             _ if self.space.access(piece.spindle) < Access::Draining => return Err(NodeError::DiskFailed),
             _ if end <= had => return Ok(slots),
             State::Sealed => return Err(NodeError::Closed),
-            _ if mend.at > had => return Err(NodeError::Short { slots: had }),
+            _ if catch_up.at > had => return Err(NodeError::Short { slots: had }),
             _ => {}
         }
         if end > piece.capacity {
@@ -150,7 +153,7 @@ impl Catalog {
             piece.capacity = end;
             self.record(id);
         }
-        self.accept(id, State::Closed, had, end - had).map(|_| had - mend.at)
+        self.accept(id, State::Closed, had, end - had).map(|_| had - catch_up.at)
     }
 
     pub fn fence(&mut self, id: PieceId) {

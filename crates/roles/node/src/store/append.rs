@@ -8,7 +8,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use weir_core::PieceId;
 use weir_core::slot::{SLOT_BYTES, bytes_of};
 use weir_host::Instant;
-use weir_wire::node::{Append, Appended, Fence, Fenced, Flow, Mend, NodeError, Probe};
+use weir_wire::node::{Append, Appended, CatchUp, Fence, Fenced, Flow, NodeError, Probe};
 use weir_wire::rpc::Responder;
 
 use super::append_queue::Waiting;
@@ -21,7 +21,7 @@ const MIN_UNCOPIED_BYTES: usize = 16 * SLOT_BYTES;
 
 pub enum AppendResponder {
     Append(Responder<Append>),
-    Mend(Responder<Mend>),
+    CatchUp(Responder<CatchUp>),
     Probe(Responder<Probe>),
 }
 
@@ -29,7 +29,7 @@ impl AppendResponder {
     pub(super) fn reply(self, outcome: Result<Appended, NodeError>) {
         match self {
             AppendResponder::Append(responder) => responder.reply(outcome),
-            AppendResponder::Mend(responder) => responder.reply(outcome.map(drop)),
+            AppendResponder::CatchUp(responder) => responder.reply(outcome.map(drop)),
             AppendResponder::Probe(responder) => responder.reply(outcome.map(drop)),
         }
     }
@@ -80,12 +80,12 @@ impl Store {
 
     /// Handles a catch-up write. The slots that it skips may not be durable yet, so it waits for a commit
     /// even if it has nothing to add.
-    pub fn mend(&self, mend: Mend, mut slots: BytesMut, responder: AppendResponder) {
-        self.stage(Some(mend.piece), Flow::default(), responder, || {
-            let count = receive(mend.at, &slots)?;
-            let skipped = self.catalog.borrow_mut().accept_mend(&mend, count)?;
+    pub fn catch_up(&self, catch_up: CatchUp, mut slots: BytesMut, responder: AppendResponder) {
+        self.stage(Some(catch_up.piece), Flow::default(), responder, || {
+            let count = receive(catch_up.at, &slots)?;
+            let skipped = self.catalog.borrow_mut().accept_catch_up(&catch_up, count)?;
             slots.advance(bytes_of(skipped) as usize);
-            Ok(self.staged(mend.piece, mend.at + skipped..mend.at + count, slots))
+            Ok(self.staged(catch_up.piece, catch_up.at + skipped..catch_up.at + count, slots))
         });
     }
 
@@ -128,7 +128,7 @@ impl Store {
         Ok(Fenced {
             slots: piece.map_or(0, |piece| piece.length),
             acknowledged_slots: piece.map_or(0, |piece| piece.acknowledged),
-            witness: is_same_incarnation && has_lost_nothing && self.trouble().is_none(),
+            is_authoritative: is_same_incarnation && has_lost_nothing && self.trouble().is_none(),
             intact: (is_same_incarnation || is_unbroken) && has_lost_nothing,
         })
     }

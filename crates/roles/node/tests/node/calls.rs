@@ -25,8 +25,8 @@ fn a_slot_that_was_damaged_on_its_way_is_not_stored() {
     let rig = Rig::small(1);
     let mut payload = slots(1, 0..3).to_vec();
     payload[5000] ^= 1;
-    let mend = Mend { piece: PieceId(1), capacity_slots: 3, at: 0 };
-    assert_eq!(rig.wait(rig.link.call_with(&mend, payload.into())), Err(NodeError::Damaged { at: 1 }));
+    let catch_up = CatchUp { piece: PieceId(1), capacity_slots: 3, at: 0 };
+    assert_eq!(rig.wait(rig.link.call_with(&catch_up, payload.into())), Err(NodeError::Damaged { at: 1 }));
     assert_eq!(rig.piece_list(), []);
 }
 
@@ -35,7 +35,10 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
     let rig = Rig::small(1);
     let appends = [0..200, 200..256].map(|indices| rig.send_append(1, 300, indices, Heat::COLD));
     let fenced = rig.fence(1, rig.incarnation());
-    assert_eq!(fenced, Ok(Fenced { slots: 256, acknowledged_slots: 200, witness: true, intact: true }));
+    assert_eq!(
+        fenced,
+        Ok(Fenced { slots: 256, acknowledged_slots: 200, is_authoritative: true, intact: true })
+    );
     assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
     assert_eq!(rig.append(1, 300, 256..257), Err(NodeError::Closed));
 }
@@ -45,11 +48,11 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
     let rig = Rig::small(1);
     assert_eq!(
         rig.fence(1, rig.incarnation()),
-        Ok(Fenced { slots: 0, acknowledged_slots: 0, witness: true, intact: true })
+        Ok(Fenced { slots: 0, acknowledged_slots: 0, is_authoritative: true, intact: true })
     );
     rig.seal_and_delete(&[], &[2]);
     assert_eq!([1, 2].map(|piece| rig.append(piece, 4, 0..1)), [Err(NodeError::Closed); 2]);
-    assert_eq!([1, 2].map(|piece| rig.mend(piece, 4, 0..1)), [Ok(()), Err(NodeError::Closed)]);
+    assert_eq!([1, 2].map(|piece| rig.catch_up(piece, 4, 0..1)), [Ok(()), Err(NodeError::Closed)]);
 }
 
 #[test]
@@ -69,7 +72,7 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
     assert_eq!(rig.append(2, 4, 0..1), Err(NodeError::Closed));
     assert_eq!(
         rig.fence(1, before),
-        Ok(Fenced { slots: 4, acknowledged_slots: 0, witness: false, intact: true })
+        Ok(Fenced { slots: 4, acknowledged_slots: 0, is_authoritative: false, intact: true })
     );
 }
 
@@ -77,9 +80,9 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
 fn a_mend_skips_what_is_there_and_leaves_no_gap() {
     let rig = Rig::small(1);
     rig.append(1, 10, 0..4).unwrap();
-    assert_eq!(rig.mend(1, 10, 5..8), Err(NodeError::Short { slots: 4 }));
-    rig.mend(1, 10, 2..8).unwrap();
-    rig.mend(1, 10, 0..3).unwrap();
+    assert_eq!(rig.catch_up(1, 10, 5..8), Err(NodeError::Short { slots: 4 }));
+    rig.catch_up(1, 10, 2..8).unwrap();
+    rig.catch_up(1, 10, 0..3).unwrap();
     rig.read(1, 0..8).unwrap();
 }
 
@@ -194,7 +197,7 @@ fn numbers_out_of_range_get_errors() {
     };
     assert_eq!([read(max, 1), read(0, max)].map(|read| rig.call(&read)), [Err(NodeError::Invalid); 2]);
     assert_eq!(rig.append(2, max, 0..1), Err(NodeError::Invalid));
-    assert_eq!(rig.call(&Mend { piece, capacity_slots: max, at: max }), Err(NodeError::Invalid));
+    assert_eq!(rig.call(&CatchUp { piece, capacity_slots: max, at: max }), Err(NodeError::Invalid));
     rig.read_with(
         1,
         0..1,
@@ -208,5 +211,5 @@ fn numbers_out_of_range_get_errors() {
     .unwrap();
     rig.call(&Invalidate { ranges: vec![(piece, max - 1..max), (piece, max..max), (piece, 0..max)] });
     assert_eq!(rig.seal_and_delete(&[(1, max)], &[]), [1]);
-    assert!(!rig.fence(1, Incarnation(0)).unwrap().witness);
+    assert!(!rig.fence(1, Incarnation(0)).unwrap().is_authoritative);
 }

@@ -39,7 +39,7 @@ fn a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_sho
     rig.append(1, 20, 0..10).unwrap();
     rig.flip("flash", 1, 4);
     assert_eq!(rig.read(1, 0..10), Err(NodeError::Damaged { at: 4 }));
-    assert!(!rig.fence(1, rig.incarnation()).unwrap().witness);
+    assert!(!rig.fence(1, rig.incarnation()).unwrap().is_authoritative);
     rig.restart();
     assert_eq!(rig.piece_list(), [(1, 4, 20)]);
 }
@@ -153,7 +153,7 @@ fn a_full_file_system_stops_writes_until_there_is_room() {
     rig.world.run_for(10 * SECOND);
     assert!(rig.next_heartbeat().trouble.is_some());
     assert_eq!(rig.append(1, 20, 10..11), Err(NodeError::DiskFailed));
-    assert!(!rig.fence(1, before).unwrap().witness);
+    assert!(!rig.fence(1, before).unwrap().is_authoritative);
     rig.read(1, 0..10).unwrap();
 
     rig.set_faults("slow", DiskFaults::default());

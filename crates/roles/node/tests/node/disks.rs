@@ -108,8 +108,8 @@ fn an_open_copy_that_was_lost_with_a_replaced_spindle_is_not_authoritative() {
     rig.drives(SPINDLE)[0].fail();
     rig.world.run_for(6 * SECOND);
     add(&rig, SPINDLE, Tier::Slow, 8 << 20);
-    let mut answers =
-        [0, 1, 2].map(|piece| rig.fence(piece, rig.incarnation()).map(|it| (it.slots, it.witness)).unwrap());
+    let mut answers = [0, 1, 2]
+        .map(|piece| rig.fence(piece, rig.incarnation()).map(|it| (it.slots, it.is_authoritative)).unwrap());
     answers.sort_unstable();
     assert_eq!(answers, [(0, false), (10, true), (10, true)]);
 }
@@ -161,7 +161,7 @@ fn the_journal_moves_to_other_flash_when_its_own_dies() {
     assert_eq!(rig.append(1, 20, 10..11), Err(NodeError::DiskFailed));
     rig.world.run_for(12 * SECOND);
     assert_eq!(rig.next_heartbeat().damaged, [PieceId(1)]);
-    assert!(!rig.fence(1, rig.incarnation()).unwrap().witness);
+    assert!(!rig.fence(1, rig.incarnation()).unwrap().is_authoritative);
     rig.append(2, 20, 0..10).unwrap();
     rig.process.lose_power();
     rig.drives(FLASH)[0].revive();

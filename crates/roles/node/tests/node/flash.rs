@@ -83,7 +83,7 @@ fn misses_of_one_granule_share_one_seek_and_background_reads_promote_nothing() {
         flow: Default::default(),
         promotion: Some(promotion),
     };
-    rig.call(&read(3, Class::Gc)).unwrap();
+    rig.call(&read(3, Class::Background)).unwrap();
     assert_eq!(rig.next_heartbeat().load.cached_bytes, 0);
 
     let started = rig.world.elapsed();
@@ -130,8 +130,14 @@ fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
 #[test]
 fn flash_caches_a_piece_of_an_unreachable_node() {
     let rig = throttled();
-    let put =
-        Put { piece: PieceId(2), capacity_slots: 16, at: 0, last: true, class: Class::Gc, heat: Vec::new() };
+    let put = Put {
+        piece: PieceId(2),
+        capacity_slots: 16,
+        at: 0,
+        last: true,
+        class: Class::Background,
+        heat: Vec::new(),
+    };
     rig.wait(rig.link.call_with(&put, slots(1, 0..16))).unwrap();
     assert_eq!(rewarm(&rig, 13..15), (Ok(()), slots(1, 5..6)));
     assert!(is_on_flash(&rig, 1, 5..7) && is_on_flash(&rig, 1, 13..15));

@@ -47,7 +47,7 @@ fn a_repair_does_not_wait_for_a_promotion_that_is_queued_behind_other_clients() 
 
 #[test]
 fn a_repair_is_not_refused_because_the_node_holds_as_many_other_reads_as_it_will() {
-    for class in [Class::Client, Class::Gc] {
+    for class in [Class::Client, Class::Background] {
         let rig = holding_a_piece();
         let _backlog: Vec<_> = (0..200).map(|_| rig.link.call(&read(500, 256, class))).collect();
         let [other, repair] = [class, Class::Repair].map(|class| rig.link.call(&read(0, 1, class)));

@@ -172,7 +172,7 @@ impl Rig {
     }
 
     pub fn send_put(&self, piece: u64, capacity_slots: u32, indices: Range<u32>, last: bool) -> Pending<Put> {
-        let (at, class) = (indices.start, Class::Gc);
+        let (at, class) = (indices.start, Class::Background);
         let put = Put { piece: PieceId(piece), capacity_slots, at, last, class, heat: Vec::new() };
         self.link.call_with(&put, slots(piece, indices))
     }
@@ -181,9 +181,9 @@ impl Rig {
         self.wait(self.send_put(piece, length, 0..length, true))
     }
 
-    pub fn mend(&self, piece: u64, capacity_slots: u32, indices: Range<u32>) -> Result<(), NodeError> {
-        let mend = Mend { piece: PieceId(piece), capacity_slots, at: indices.start };
-        self.wait(self.link.call_with(&mend, slots(piece, indices)))
+    pub fn catch_up(&self, piece: u64, capacity_slots: u32, indices: Range<u32>) -> Result<(), NodeError> {
+        let catch_up = CatchUp { piece: PieceId(piece), capacity_slots, at: indices.start };
+        self.wait(self.link.call_with(&catch_up, slots(piece, indices)))
     }
 
     /// Panics on a wrong answer.

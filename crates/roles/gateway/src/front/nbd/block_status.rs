@@ -24,7 +24,7 @@ pub async fn answer(
     only_one: bool,
 ) -> Result<(), IoError> {
     let (host, most_spans) = (connection.host(), if only_one { 1 } else { MAX_SPANS });
-    let request = Request { operation: Operation::Survey, offset, bytes, data: Bytes::new() };
+    let request = Request { operation: Operation::BlockStatus, offset, bytes, data: Bytes::new() };
     let mut answers = Vec::new();
     for context in connection.admission.dialect.contexts() {
         let spans = match context {
