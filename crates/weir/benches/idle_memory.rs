@@ -17,7 +17,7 @@ const NODE_GOAL: Size = Size(20 * MIB);
 const VOLUME_GOAL: Size = Size(64 * KIB);
 const NODES: usize = 8;
 const VOLUMES: u64 = 3000;
-/// Long enough for open extents to be sealed and journals to drain.
+/// This is long enough for open extents to be sealed and journals to be destaged.
 const IDLE: Duration = Duration::from_secs(10);
 
 struct Cluster(TempDir);
@@ -51,7 +51,7 @@ impl Cluster {
         listed.into_iter().find(|process| process["name"] == name).context("no such process")
     }
 
-    /// With the pages of the binary that it shares with the others.
+    /// Returns a process's resident memory, including the pages of the binary that it shares with the others.
     fn resident_bytes(&self, name: &str) -> Result<u64> {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.process(name)?["pid"]))?;
         let line =

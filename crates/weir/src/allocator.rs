@@ -11,13 +11,14 @@ use rustix::time::{ClockId, clock_gettime};
 use weir_linux::WithSpareBlocks;
 
 const POLL_INTERVAL: Duration = Duration::from_secs(2);
-/// A process is idle if it has used less processor time than this between two looks.
+/// A process is idle if it has used less processor time than this between two checks.
 const IDLE_BELOW: Duration = Duration::from_millis(40);
 const KEPT_WHILE_BUSY: Duration = Duration::from_secs(10);
 /// This is `mi_option_purge_delay`, in milliseconds, which the bindings do not name.
 const PURGE_DELAY: mi_option_t = 15;
 
-/// Built without transparent huge pages, which would count 2 MiB for each arena that an idle node has touched.
+/// The allocator is built without transparent huge pages, which would count 2 MiB for each arena that an idle node has
+/// touched.
 #[global_allocator]
 // SAFETY: it is the global allocator.
 static ALLOCATOR: WithSpareBlocks<MiMalloc> = unsafe { WithSpareBlocks::new(MiMalloc) };

@@ -45,7 +45,8 @@ impl AuthorityDirectory {
         files::replace_secret(&directory.join(KEY), authority.key.as_bytes())
     }
 
-    /// Waits for any other command that has it open, so that neither's list lacks what the other revoked.
+    /// Opens the authority. It waits for any other command that has it open, so that neither's revocation list lacks
+    /// what the other revoked.
     pub fn open(directory: &Path) -> Result<Self> {
         let authority =
             Authority { certificate: read(directory, AUTHORITY_CERTIFICATE)?, key: read(directory, KEY)? };
@@ -71,12 +72,12 @@ impl AuthorityDirectory {
     ) -> Result<Credentials> {
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
         credentials.revocations = Some(self.authority.revocation_list(&self.stored_in(REVOKED)?)?);
-        // First, so that no certificate is out that could not be revoked.
+        // The certificate is recorded before it is handed out, so that every one that is in use can be revoked.
         self.store_in(ISSUED, &Issued::parse(&credentials.certificate)?)?;
         Ok(credentials)
     }
 
-    /// Those that are revoked already are among them.
+    /// Returns the certificates that have been issued to `holder`, including those that are revoked.
     pub fn issued_to(&self, holder: &Identity) -> Result<Vec<Issued>> {
         Ok(self.stored_in(ISSUED)?.into_iter().filter(|issued| issued.holder == *holder).collect())
     }
@@ -91,7 +92,7 @@ impl AuthorityDirectory {
         Ok(good)
     }
 
-    /// Returns where the new list is.
+    /// Revokes the certificates, and returns the path of the new revocation list.
     pub fn revoke(&self, certificates: &[Issued]) -> Result<PathBuf> {
         certificates.iter().try_for_each(|certificate| self.store_in(REVOKED, certificate))?;
         let path = self.directory.join(REVOCATIONS);

@@ -19,7 +19,7 @@ pub const KEY: &str = "client-key.pem";
 /// How soon new credentials or a new revocation list take effect.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// The host, with the credentials in `directory` as they are from time to time.
+/// Returns a host that uses the credentials in `directory`, and follows changes to them.
 pub fn secure(host: &Host, directory: &Path) -> Result<Host> {
     let (own, revocations) = (read_own(directory)?, read_revocations(directory)?);
     let secured = weir_tls::secure(host, Credentials { revocations: revocations.clone(), ..own.clone() })
@@ -92,7 +92,7 @@ fn take(tls: &dyn Tls, found: Found) {
     }
 }
 
-/// The key is written last, so a directory that has one is whole.
+/// Writes credentials to a directory. The key is written last, so a directory that has one is whole.
 pub fn save(directory: &Path, credentials: &Credentials) -> Result<()> {
     files::create_directory(&std::path::absolute(directory)?)?;
     files::replace(&directory.join(AUTHORITY_CERTIFICATE), credentials.authorities.as_bytes())?;

@@ -7,12 +7,12 @@ use std::path::Path;
 
 use anyhow::{Context, Result};
 
-/// After a crash the file has its old contents or the new ones, whole.
+/// Replaces a file atomically. After a crash the file has its old contents or the new ones, whole.
 pub fn replace(path: &Path, contents: &[u8]) -> Result<()> {
     replace_with_mode(path, contents, 0o666)
 }
 
-/// Only its owner can read it, from the moment that it exists.
+/// Replaces a file atomically with one that only its owner can read, from the moment that it exists.
 pub fn replace_secret(path: &Path, contents: &[u8]) -> Result<()> {
     replace_with_mode(path, contents, 0o600)
 }
@@ -20,7 +20,8 @@ pub fn replace_secret(path: &Path, contents: &[u8]) -> Result<()> {
 fn replace_with_mode(path: &Path, contents: &[u8], mode: u32) -> Result<()> {
     let write = || {
         let draft = path.with_added_extension("draft");
-        // One that a crash left behind would keep its own mode. If it stays, creating the new one fails.
+        // A draft that a crash left behind would keep its old mode. If it cannot be removed, creating the new one
+        // fails.
         let _ = fs::remove_file(&draft);
         let mut file = File::options().write(true).create_new(true).mode(mode).open(&draft)?;
         file.write_all(contents)?;

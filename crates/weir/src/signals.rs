@@ -1,4 +1,4 @@
-//! Being asked to stop.
+//! Handles the signals that ask a process to stop.
 
 use std::task::Poll;
 
@@ -15,8 +15,8 @@ pub fn stop_request() -> Result<impl Future<Output = ()>> {
     }))
 }
 
-/// For a role that has nothing to save. It ends as abruptly as the signal would end it, even if its own thread is stuck,
-/// but its peers hear of that first.
+/// This is for a role that has nothing to save. The process ends as abruptly as the signal would end it, even if its
+/// own thread is stuck, but its peers hear of that first.
 pub fn exit_on_stop_request() -> Result<()> {
     let asked = stop_request()?;
     tokio::spawn(async move {

@@ -60,7 +60,7 @@ impl Location {
         })
     }
 
-    /// Works beside a running controller.
+    /// Opens the store for reading, which works even while a controller is using it.
     pub async fn open_to_read(&self, host: &Host) -> Result<Rc<dyn Store>> {
         let Self::Embedded(directory) = self else { return self.open(host).await };
         let copy = MemoryStore::default();

@@ -8,7 +8,7 @@ use crate::Instant;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct AlarmId(Instant, u64);
 
-/// Alarms ring in order of time, then of setting.
+/// Alarms ring in order of time. Those with the same time ring in the order in which they were set.
 #[derive(Default)]
 pub struct Alarms {
     set: BTreeMap<AlarmId, Waker>,

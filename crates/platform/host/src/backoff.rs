@@ -1,4 +1,4 @@
-//! How long to pause before trying again.
+//! Exponential back-off: how long to pause before trying again.
 
 use std::time::Duration;
 
@@ -10,7 +10,7 @@ pub struct Backoff {
 }
 
 impl Backoff {
-    /// The pause that follows `earlier` others.
+    /// Returns the length of the next pause, given how many `earlier` ones there have been.
     pub fn after(self, earlier: u32) -> Duration {
         self.first.saturating_mul(2u32.saturating_pow(earlier)).min(self.longest)
     }

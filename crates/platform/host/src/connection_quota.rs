@@ -1,4 +1,4 @@
-//! A bound on connections: in all, and for each principal that makes them.
+//! Limits the number of connections, both in all and for each principal that makes them.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;

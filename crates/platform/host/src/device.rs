@@ -27,10 +27,10 @@ pub trait Devices {
 }
 
 pub trait BlockDevice {
-    /// A multiple of [`PAGE_BYTES`].
+    /// Returns the size, which is a multiple of [`PAGE_BYTES`].
     fn size_bytes(&self) -> u64;
 
-    /// The unit of reads, which is a power of two and at most [`PAGE_BYTES`].
+    /// Returns the unit of reads, which is a power of two and at most [`PAGE_BYTES`].
     fn sector_bytes(&self) -> usize;
 
     /// Reads any range, into whatever buffer suits the device best.
@@ -65,8 +65,8 @@ pub enum Durability {
     OnCompletion,
 }
 
-/// An empty buffer that starts on a page boundary and has room for at least `bytes`. It stays aligned as long as it
-/// does not outgrow that room, and `freeze` turns it into [`Bytes`] without a copy.
+/// Returns an empty buffer that starts on a page boundary and has room for at least `bytes`. It stays aligned as long
+/// as it does not outgrow that room, and `freeze` turns it into [`Bytes`] without a copy.
 pub fn aligned_buffer(bytes: usize) -> BytesMut {
     let mut buffer = BytesMut::with_capacity(bytes + PAGE_BYTES - 1);
     let padding = buffer.as_ptr().addr().wrapping_neg() % PAGE_BYTES;
@@ -74,7 +74,7 @@ pub fn aligned_buffer(bytes: usize) -> BytesMut {
     buffer.split_off(padding)
 }
 
-/// The whole units that hold `bytes` at `offset`. The size of a unit is a power of two.
+/// Returns the range of whole units that covers `bytes` at `offset`. The size of a unit must be a power of two.
 pub fn covering(offset: u64, bytes: usize, unit_bytes: usize) -> Range<u64> {
     let mask = unit_bytes as u64 - 1;
     offset & !mask..(offset + bytes as u64 + mask) & !mask

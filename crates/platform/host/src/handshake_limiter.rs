@@ -1,4 +1,4 @@
-//! A bound on unfinished handshakes, which anybody can start.
+//! Limits the number of unfinished handshakes, since anybody can start one.
 //!
 //! Refusing newcomers at the bound would let silent connections lock everyone out. So the newcomer
 //! gets in, and the address with the most handshakes loses its oldest.
@@ -9,7 +9,7 @@ use std::net::IpAddr;
 
 use futures::future::{AbortHandle, abortable};
 
-/// As many as a listening socket's backlog: every VM of a site may come back at once.
+/// This equals a listening socket's backlog, because every VM of a site may reconnect at once.
 const MAX_HANDSHAKES: usize = 4096;
 
 type Origin = Option<IpAddr>;

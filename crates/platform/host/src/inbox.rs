@@ -9,7 +9,7 @@ use bytes::BytesMut;
 
 use crate::net::Stream;
 
-/// Many small messages come in with one system call.
+/// Reading this far ahead brings in many small messages with one system call.
 const READ_AHEAD_BYTES: usize = 64 << 10;
 /// What is read ahead of a message is copied once its length is known. From this size up, that costs more than a
 /// system call. So after such a message, only about a header is read ahead.
@@ -18,7 +18,7 @@ const HEADER_AHEAD_BYTES: usize = 256;
 
 pub struct Inbox {
     stream: Rc<dyn Stream>,
-    /// Arrived and not yet consumed. Split messages off its front.
+    /// The bytes that have arrived and have not been consumed. Callers split messages off its front.
     pub buffer: BytesMut,
     follows_large_message: bool,
 }
@@ -28,7 +28,7 @@ impl Inbox {
         Self::with_buffer(stream, BytesMut::new())
     }
 
-    /// Goes on where another inbox of the same stream left off.
+    /// Creates an inbox that continues where another inbox of the same stream left off.
     pub fn with_buffer(stream: Rc<dyn Stream>, buffer: BytesMut) -> Self {
         Self { stream, buffer, follows_large_message: false }
     }
@@ -38,7 +38,7 @@ impl Inbox {
         self.buffer
     }
 
-    /// Waits until the buffer has at least `bytes`, which the caller has bounded. Safe to cancel.
+    /// Waits until the buffer has at least `bytes`, which the caller has bounded. It is safe to cancel.
     pub async fn fill(&mut self, bytes: usize) -> io::Result<()> {
         while self.buffer.len() < bytes {
             self.fill_towards(bytes).await?;
@@ -46,7 +46,7 @@ impl Inbox {
         Ok(())
     }
 
-    /// One step of [`Inbox::fill`]: waits for any more bytes at all.
+    /// Does one step of [`Inbox::fill`], which ends as soon as any more bytes have arrived.
     pub async fn fill_towards(&mut self, bytes: usize) -> io::Result<()> {
         if self.buffer.is_empty() {
             // Thousands of connections sit idle, and should hold no memory while they do.

@@ -37,7 +37,8 @@ pub use signal::{SharedSignal, Signal};
 pub use thread::{Remote, ThreadEnded, ThreadMain};
 pub use time::{Instant, Sleep, TimedOut};
 
-/// A pass over more than this holds up the other tasks for longer than handing it to another thread takes.
+/// Copying or checking more than this many bytes delays the other tasks for longer than handing the work to another
+/// thread takes.
 pub const MAX_INLINE_BYTES: usize = 256 << 10;
 
 pub trait Platform: net::Network {
@@ -65,7 +66,7 @@ pub trait Platform: net::Network {
     /// add a fraction of a millisecond to each request to spend less processor time on all.
     fn note_streams(&self, _streams: usize) {}
 
-    /// Says that a message is expected by then, and is worth polling for.
+    /// Says that a message is expected by `until`, so that polling for it is better than sleeping.
     fn stay_awake_until(&self, _until: Instant) {}
 
     /// Wakes a task that has more to do, but only once the messages and timers that are waiting have been seen to.
@@ -88,8 +89,8 @@ pub trait Platform: net::Network {
         work();
     }
 
-    /// Whether to do now some optional work that is not due yet, such as a checkpoint. Only the simulator
-    /// ever says yes, to reach rare orderings.
+    /// Returns whether to do some optional work now, such as a checkpoint, although it is not due yet. Only the
+    /// simulator ever says yes, in order to reach rare orderings.
     fn buggify(&self) -> bool {
         false
     }
@@ -100,7 +101,7 @@ pub trait Platform: net::Network {
         tracing::error!("a bug or faulty memory: {what}");
     }
 
-    /// Present if this process has credentials. It then talks to nobody who has none.
+    /// Returns TLS if this process has credentials. Such a process talks to no peer that lacks them.
     fn tls(&self) -> Option<&dyn tls::Tls> {
         None
     }
@@ -110,7 +111,7 @@ pub trait Platform: net::Network {
 #[derive(Clone)]
 pub struct Host(Rc<dyn Platform>);
 
-/// Stops its task when dropped.
+/// A handle to a task. Dropping it stops the task.
 #[must_use]
 pub struct Task(AbortHandle);
 
@@ -181,7 +182,7 @@ impl Deref for Host {
     }
 }
 
-/// Is pending once, after `arrange` has seen to it that the task will be woken.
+/// Returns to the executor once, after calling `arrange`, which must see to it that the task is woken.
 async fn wait_once(arrange: impl FnOnce(&Waker)) {
     let mut arrange = Some(arrange);
     poll_fn(|cx| match arrange.take() {

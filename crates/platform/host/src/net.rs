@@ -28,7 +28,7 @@ impl Detached {
         Self(Box::new(attach))
     }
 
-    /// Makes it a stream of the thread that calls this. Nothing that was sent or received meanwhile is lost.
+    /// Attaches the stream to the calling thread. Nothing that was sent or received meanwhile is lost.
     pub fn attach(self) -> io::Result<Rc<dyn Stream>> {
         (self.0)()
     }
@@ -41,8 +41,8 @@ pub fn sole_owner<S>(stream: Rc<S>) -> io::Result<S> {
 
 /// A connection, for one reading task and one writing task. Dropping it closes it.
 pub trait Stream {
-    /// Appends what has arrived and returns how much: zero at the end of the stream. Room for at least
-    /// `wanted_bytes` is reserved only once there is something to read, so an idle stream needs no buffer.
+    /// Appends what has arrived and returns how many bytes that was, which is zero at the end of the stream. Room for
+    /// at least `wanted_bytes` is reserved only once there is something to read, so an idle stream needs no buffer.
     fn poll_read(
         &self,
         cx: &mut Context<'_>,
@@ -50,8 +50,8 @@ pub trait Stream {
         wanted_bytes: usize,
     ) -> Poll<io::Result<usize>>;
 
-    /// Like [`Stream::poll_read`], for the rest of a large message. A platform may go on reading between polls,
-    /// and then either call returns what it has read.
+    /// Reads as [`Stream::poll_read`] does, but is meant for the rest of a large message. A platform may go on reading
+    /// between polls, and then either call returns what it has read.
     fn poll_read_rest(
         &self,
         cx: &mut Context<'_>,
@@ -69,8 +69,9 @@ pub trait Stream {
     /// After `Pending`, the next call must begin with the same bytes.
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
 
-    /// The same, but a platform may go on writing between polls, even after it has reported some. So this call is
-    /// repeated with what is left of the same parts, and perhaps more, until all are written.
+    /// Writes as [`Stream::poll_write`] does, but a platform may go on writing between polls, even after it has
+    /// reported some. So this call is repeated with what is left of the same parts, and perhaps more, until all are
+    /// written.
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
         self.poll_write(cx, &slices_of(parts))
     }
@@ -78,8 +79,8 @@ pub trait Stream {
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
     fn peer_has_closed(&self) -> bool;
 
-    /// At least as much as has been written and has not been acknowledged. A peer that has closed its end
-    /// acknowledges nothing more. Zero where a hang-up is known at once.
+    /// Returns an upper bound on the bytes that have been written and not acknowledged. A peer that has closed its end
+    /// acknowledges nothing more. It is zero for transports on which a hang-up is known at once.
     fn unacknowledged_bytes(&self) -> u64;
 
     /// Ends both directions, and wakes the reader and the writer. What was written is still delivered.
@@ -88,12 +89,12 @@ pub trait Stream {
     /// Takes the stream off this thread, so that another can attach it. Fails if there is another handle to it.
     fn detach(self: Rc<Self>) -> io::Result<Detached>;
 
-    /// The machine at the other end, if it is reached over IP.
+    /// Returns the address of the machine at the other end, if it is reached over IP.
     fn origin(&self) -> Option<IpAddr> {
         None
     }
 
-    /// Who the other end has proved to be. Without TLS, nobody.
+    /// Returns the identity that the other end has proved. Without TLS there is none.
     fn peer(&self) -> Option<&Identity> {
         None
     }

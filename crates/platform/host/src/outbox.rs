@@ -14,7 +14,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use crate::Signal;
 use crate::net::Stream;
 
-/// Linux takes no more in one call.
+/// Linux accepts no more buffers than this in one system call.
 const MAX_PARTS: usize = 1024;
 const SMALL_BUFFER_BYTES: usize = 512;
 
@@ -60,17 +60,17 @@ impl Outbox {
         self.queued_bytes.get()
     }
 
-    /// How much has ever been queued.
+    /// Returns how many bytes have ever been queued.
     pub fn position(&self) -> u64 {
         self.written_bytes.get() + self.queued_bytes.get() as u64
     }
 
-    /// A position up to which the peer is known to have received what [`Outbox::pump`] wrote to `stream`.
+    /// Returns a position up to which the peer is known to have received what [`Outbox::pump`] wrote to `stream`.
     pub fn received(&self, stream: &dyn Stream) -> u64 {
         self.written_bytes.get().saturating_sub(stream.unacknowledged_bytes())
     }
 
-    /// How often a full stream has made room again. While this rises, the peer is reading.
+    /// Returns how often a full stream has made room again. While this rises, the peer is reading.
     pub fn times_unblocked(&self) -> u64 {
         self.times_unblocked.get()
     }

@@ -1,4 +1,4 @@
-//! Waiting for a condition on state that tasks share.
+//! Lets tasks wait for a condition on state that they share.
 
 use std::cell::RefCell;
 use std::future::poll_fn;
@@ -8,11 +8,12 @@ use std::task::{Context, Poll, Waker};
 
 use smallvec::SmallVec;
 
-/// A condition variable. Whoever changes the state raises the signal, and every waiter looks again.
+/// A condition variable. Whoever changes the state raises the signal, and every waiter checks its condition again.
 #[derive(Default)]
 pub struct Signal(RefCell<SmallVec<[Waker; 1]>>);
 
-/// Repeats are looked for only among this many recent waiters, so that many waiters do not take quadratic time.
+/// A duplicate waker is looked for only among this many recent waiters, so that many waiters do not take quadratic
+/// time.
 const RECENT_WAITERS: usize = 8;
 
 impl Signal {

@@ -54,12 +54,12 @@ async fn run_jobs<T>(state: Rc<T>, host: Host, mut queue: mpsc::UnboundedReceive
 }
 
 impl<T: 'static> Remote<T> {
-    /// Has `job` run on the thread, unless that has ended. It must not block.
+    /// Runs `job` on the thread, unless the thread has ended. The job must not block.
     pub fn send(&self, job: impl FnOnce(&Rc<T>) + Send + 'static) {
         let _ = self.0.unbounded_send(Box::new(move |_, state| job(state)));
     }
 
-    /// Has `job` called on the thread, and the future that it returns run there as a task. The job is sent at once, and
+    /// Calls `job` on the thread, and runs the future that it returns there as a task. The job is sent at once, and
     /// runs to its end whether or not the result is awaited.
     pub fn call<J, F>(&self, job: J) -> impl Future<Output = Result<F::Output, ThreadEnded>> + use<T, J, F>
     where
@@ -74,7 +74,7 @@ impl<T: 'static> Remote<T> {
         async move { result.await.map_err(|_| ThreadEnded) }
     }
 
-    /// Like [`Self::call`], but the task is stopped if the result is no longer awaited.
+    /// Works as [`Self::call`] does, but the task is stopped if the result is no longer awaited.
     pub async fn call_scoped<F>(
         &self,
         job: impl FnOnce(Rc<T>) -> F + Send + 'static,

@@ -27,7 +27,7 @@ impl AddAssign<Duration> for Instant {
     }
 }
 
-/// Zero if `earlier` is in fact later.
+/// The difference is zero if `earlier` is in fact later.
 impl Sub for Instant {
     type Output = Duration;
 
@@ -91,7 +91,8 @@ impl Host {
         (now - deadline > OVERSLEPT).then(|| now + 2 * OVERSLEPT)
     }
 
-    /// Gives `work` a `limit`, and [grace](Self::grace_after) once.
+    /// Runs `work` for up to `limit`. The limit is extended once if this process was itself [held
+    /// up](Self::grace_after).
     pub async fn timeout<T>(&self, limit: Duration, work: impl Future<Output = T>) -> Result<T, TimedOut> {
         let expiry = async {
             let deadline = self.now() + limit;

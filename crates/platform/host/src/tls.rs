@@ -1,4 +1,5 @@
-//! Proving who is at each end of a stream. `weir-tls` provides it, and a host without it trusts everyone.
+//! The interface by which each end of a stream proves who it is. `weir-tls` implements it. A host without it trusts
+//! everyone.
 
 use std::io;
 use std::rc::Rc;
@@ -13,7 +14,7 @@ use crate::net::Stream;
 /// its time. Where either end does not accept the other, the error is [`io::ErrorKind::PermissionDenied`]; a
 /// caller that is not accepted learns so only when it first reads.
 pub trait Tls {
-    /// Succeeds only if the other end has the role of `server`.
+    /// Does the caller's half of a handshake. It succeeds only if the other end has the role of `server`.
     fn call(&self, stream: Rc<dyn Stream>, server: Role) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
@@ -29,36 +30,36 @@ pub trait Tls {
 
     fn identity(&self) -> &Identity;
 
-    /// Returns the expiry of our own certificate and of its authority's. It adds the peers that cannot speak for
-    /// themselves: the members of etcd as last met, and the connected tenants whose certificates are due.
+    /// Returns the expiry of our own certificate and of its authority's. It adds those of the peers that do not report
+    /// their own: the members of etcd as they were last seen, and the connected tenants whose certificates are due.
     fn expiries(&self) -> Vec<Expiry>;
 
-    /// For libraries and threads that make connections of their own. A renewal replaces them.
+    /// Returns the credentials, for libraries and threads that make connections of their own. A renewal replaces them.
     fn credentials(&self) -> Arc<Credentials>;
 }
 
-/// In PEM.
+/// A process's certificates and key, in PEM format.
 #[derive(Clone, PartialEq, Eq)]
 pub struct Credentials {
     /// The certificates of the authorities that are trusted.
     pub authorities: String,
-    /// Their lists of the certificates that they have taken back.
+    /// The authorities' lists of the certificates that they have revoked.
     pub revocations: Option<String>,
     pub certificate: String,
     pub key: String,
 }
 
-/// Keeps the key out of logs.
+/// This is written by hand to keep the key out of logs.
 impl std::fmt::Debug for Credentials {
     fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
         f.debug_struct("Credentials").finish_non_exhaustive()
     }
 }
 
-/// What every certificate of a role is valid for, wherever its holder runs.
+/// Returns the host name that every certificate of a role is valid for, wherever its holder runs.
 pub fn host_name(role: Role) -> String {
     format!("{role}.{DOMAIN}")
 }
 
-/// Never looked up. No certificate is issued for other names in it.
+/// This domain is never looked up in DNS. No certificate is issued for names in it other than the roles'.
 pub const DOMAIN: &str = "weir";

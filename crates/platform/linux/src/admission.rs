@@ -1,4 +1,4 @@
-//! Tasks that would bring in new work, and wait while the loop is behind with what it has.
+//! Admission control for an event loop: tasks that would bring in new work wait while the loop is behind.
 //!
 //! An overloaded loop that took in all that is offered would need a whole pass over it for each step of any request.
 //! Timeouts would then blame healthy peers, and nothing that relieves the loop would get done. So the queue is left in
@@ -19,7 +19,7 @@ const ADMITTED_AT_LEAST_EVERY: Duration = Duration::from_millis(2);
 
 #[derive(Default)]
 pub struct Admission {
-    /// It has about one entry for each connection at most.
+    /// The tasks that wait to be admitted. There is at most about one for each connection.
     waiting: VecDeque<Waker>,
     /// Whether the last turn left tasks ready, and when the first such turn in a row began.
     is_unfinished: bool,
@@ -29,7 +29,7 @@ pub struct Admission {
 }
 
 impl Admission {
-    /// It stays so while any task waits, so that none is overtaken.
+    /// The loop counts as behind for as long as any task waits, so that no newcomer overtakes a waiting task.
     pub fn is_behind(&self) -> bool {
         self.is_late || !self.waiting.is_empty()
     }
@@ -38,7 +38,8 @@ impl Admission {
         self.waiting.push_back(task);
     }
 
-    /// Returns the tasks that may go on, after a turn that began then and `has_finished` all tasks or has not.
+    /// Returns the tasks that may go on after a turn of the loop. `has_finished` says whether the turn ran all ready
+    /// tasks.
     pub fn end_turn(
         &mut self,
         began: Instant,

@@ -1,4 +1,4 @@
-//! Keeping a busy thread off the cores that a disk's interrupts have taken.
+//! Keeps a busy thread off the cores that are busy with a disk's interrupts.
 //!
 //! A disk with one queue completes all its requests on one core, and can take much of it. Unless the kernel was built
 //! to account for that, the scheduler takes the core for idle. A gateway that is put there falls behind until it
@@ -9,22 +9,22 @@ use std::time::Duration;
 use rustix::thread::{CpuSet, sched_getaffinity, sched_setaffinity};
 use weir_host::Instant;
 
-/// A disk that takes a quarter of a core raises about 7,000.
+/// A core with more disk interrupts than this is avoided. A disk that takes a quarter of a core raises about 7,000.
 const BUSY_ABOVE_PER_SECOND: f32 = 2000.0;
 /// At most one core in this many is given up.
 const CORES_PER_AVOIDED: usize = 8;
 
-/// Each thread has its own.
+/// The affinity of one thread.
 #[derive(Default)]
 pub struct Affinity {
     reviewed_at: Instant,
-    /// The count for each core, as last read.
+    /// The number of disk interrupts on each core, as last read.
     interrupts: Vec<u32>,
     avoided: Vec<usize>,
 }
 
 impl Affinity {
-    /// Whatever fails, the thread stays where it may run.
+    /// Updates the cores that this thread may use. If anything fails, they stay as they are.
     pub fn review(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.reviewed_at, now);
         let (Ok(table), Ok(mut cores)) = (std::fs::read_to_string("/proc/softirqs"), sched_getaffinity(None))

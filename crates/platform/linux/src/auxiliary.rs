@@ -1,5 +1,5 @@
-//! Tokio, on a thread beside the event loops, for all that is seldom done: connecting and accepting, signals and the
-//! client of etcd. Its pool does the large copies.
+//! Runs Tokio on a thread beside the event loops, for all that is seldom done: connecting, accepting, signals and the
+//! etcd client. Its blocking pool does the large copies.
 
 use std::io;
 

@@ -25,7 +25,7 @@ impl BulkReceive {
 
     /// Returns the job that receives what has arrived, into at least `room_bytes`. It does not wait for more.
     pub fn begin(&self, socket: &Watched, into: &mut BytesMut, room_bytes: usize) -> impl FnOnce() + use<> {
-        // Now, so that what arrives after the other thread has looked is not forgotten.
+        // This is noted now, so that data which arrives after the other thread has read the socket is not forgotten.
         socket.note_drained();
         into.reserve(room_bytes);
         let (fd, mut room, (done, returned)) =
@@ -37,7 +37,8 @@ impl BulkReceive {
         }
     }
 
-    /// Waits for the room, and appends what was received. Returns None if no receive was under way, or nothing came of it.
+    /// Waits for the other thread to return the buffer, and appends what it received. Returns None if no receive was
+    /// under way, or if it got nothing.
     pub fn poll_finish(
         &self,
         cx: &mut Context<'_>,

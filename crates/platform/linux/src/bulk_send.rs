@@ -16,10 +16,11 @@ use weir_host::net::slices_of;
 
 use crate::socket::{Sent, send};
 
-/// TCP hears no acknowledgement while a send holds the socket, so the reader would sit idle through a long one.
+/// A large send is cut into chunks of this size. TCP processes no acknowledgement while a send holds the socket, so the
+/// reader would sit idle through a longer one.
 const CHUNK_BYTES: usize = 1 << 20;
 
-/// Each socket has one.
+/// The state of one socket's large sends.
 #[derive(Default)]
 pub struct BulkSend {
     queue: Arc<Mutex<Queue>>,
@@ -30,10 +31,10 @@ pub struct BulkSend {
 #[derive(Default)]
 struct Queue {
     is_sending: bool,
-    /// These are bounded by what the writer offers at once.
+    /// The data that is still to be sent. It is bounded by what the writer offers at once.
     parts: VecDeque<Bytes>,
     receive: Option<Box<dyn FnOnce() + Send>>,
-    /// This is counted since the writer was last told.
+    /// How many bytes have been sent since the writer was last told.
     sent_bytes: usize,
     failure: Option<Errno>,
     writer: Option<Waker>,
@@ -45,7 +46,8 @@ impl BulkSend {
         self.handed_bytes.get() > 0
     }
 
-    /// `parts` are all that has not been reported as sent, divided as before, and perhaps more.
+    /// `parts` must be all that has not been reported as sent, divided as in the last call, and may have more at the
+    /// end.
     pub fn poll_send(&self, cx: &Context<'_>, fd: &Arc<OwnedFd>, parts: &[Bytes]) -> Poll<Sent> {
         let (mut queue, starts) = (lock(&self.queue), !self.is_engaged());
         if starts || queue.is_sending {

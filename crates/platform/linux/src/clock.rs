@@ -20,13 +20,14 @@ pub fn now() -> Instant {
     Instant(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
 }
 
-/// The processor time of the calling thread.
+/// Returns the processor time of the calling thread.
 pub fn thread_time() -> Duration {
     let time = rustix::time::clock_gettime(ClockId::ThreadCPUTime);
     Duration::new(time.tv_sec as u64, time.tv_nsec as u32)
 }
 
-/// A signal may end it early. It does without the C library, whose pages a thread that has just woken would have to find.
+/// Sleeps for `time`, unless a signal ends the sleep early. It bypasses the C library, whose pages a thread that has
+/// just woken would have to look up again.
 pub fn sleep(time: Duration) {
     let _ = rustix::thread::nanosleep(&Timespec {
         tv_sec: time.as_secs() as _,
@@ -37,8 +38,8 @@ pub fn sleep(time: Duration) {
 pub struct Clock {
     timer: OwnedFd,
     alarms: RefCell<Alarms>,
-    /// Most alarms are timeouts that get cancelled. The timer is left to ring for nothing, which is cheaper
-    /// than a system call for each.
+    /// When the timer will next ring. Most alarms are timeouts that get cancelled. The timer is left to ring for
+    /// nothing, which is cheaper than a system call for each.
     armed_for: Cell<Instant>,
 }
 
@@ -49,7 +50,7 @@ impl Clock {
         Ok(Self { timer, alarms: RefCell::default(), armed_for: Cell::default() })
     }
 
-    /// Arming resets its count, so it need not be read.
+    /// Returns the timer's descriptor. Arming the timer resets its count, so it need not be read.
     pub fn doorbell(&self) -> &OwnedFd {
         &self.timer
     }
@@ -66,7 +67,7 @@ impl Clock {
         self.alarms.borrow().earliest()
     }
 
-    /// Sees to it that the doorbell rings by the next alarm. False if one is due already.
+    /// Arms the timer so that it rings by the time of the next alarm. Returns false if an alarm is due already.
     pub fn prepare_to_wait(&self) -> bool {
         let Some(next) = self.earliest() else { return true };
         let now = now();
@@ -76,7 +77,7 @@ impl Clock {
         next > now
     }
 
-    /// Returns the time.
+    /// Wakes the tasks whose alarms are due, and returns the current time.
     pub fn ring_due(&self) -> Instant {
         let (now, mut alarms) = (now(), self.alarms.borrow_mut());
         std::iter::from_fn(|| alarms.pop_due(now)).for_each(Waker::wake);

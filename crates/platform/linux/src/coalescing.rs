@@ -17,10 +17,10 @@ const LONGEST_PERIOD: Duration = Duration::from_micros(800);
 /// A pause overruns by about this much even on an idle core. The period grows by a multiple of the rest.
 const USUAL_OVERRUN: Duration = Duration::from_micros(60);
 const PERIOD_PER_OVERRUN: u32 = 6;
-/// It grows no further once a turn takes this many messages. More would save little, and a volume with few requests in
-/// flight would be held back by its latency.
+/// The period grows no further once a turn takes this many messages. More would save little, and a volume with few
+/// requests in flight would be held back by its latency.
 const ENOUGH_MESSAGES: u32 = 6;
-/// A few long waits for a core must not pass for a machine that is full.
+/// An overrun counts for at most this much, so that a few long waits for a core are not mistaken for a full machine.
 const LONGEST_COUNTED_OVERRUN: Duration = Duration::from_micros(400);
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
@@ -35,7 +35,7 @@ pub struct Coalescer {
     overrun: Duration,
     /// Whether a pause is likely to gather a message.
     expects_messages: bool,
-    /// The messages are counted since then.
+    /// When the last decision was made. Messages are counted from then on.
     decided_at: Instant,
     messages: u32,
 }
@@ -72,7 +72,7 @@ impl Coalescer {
             self.decide(now);
         }
         let until = began + self.period;
-        // A pause that ends with nothing to do is one wake-up more, not fewer.
+        // A pause that ends with nothing to do would add a wake-up instead of saving one.
         let ends_in_work = self.expects_messages || alarm.is_some_and(|alarm| alarm <= until);
         Some(until - now).filter(|&pause| self.has_many_streams() && ends_in_work && pause >= SHORTEST_PAUSE)
     }

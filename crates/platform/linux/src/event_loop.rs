@@ -1,4 +1,5 @@
-//! The loop: run the tasks that are ready, perhaps pause, look at sockets, mail and alarms, and begin again.
+//! The event loop. Each turn runs the tasks that are ready, may pause, and then polls sockets, other threads' wake-ups
+//! and alarms.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -21,7 +22,7 @@ use crate::preemption::Preemption;
 use crate::tasks::Tasks;
 use crate::{spare_blocks, wake};
 
-/// Tasks that keep each other ready are interrupted after this long, for a look at the sockets.
+/// Tasks that keep each other ready are interrupted after this long, so that the sockets are polled.
 const LONGEST_TURN: Duration = Duration::from_micros(500);
 const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 const POLLS_PER_CLOCK_READING: u32 = 16;
@@ -40,12 +41,12 @@ pub struct EventLoop {
     pub preemption: Preemption,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
     pub awake_until: Cell<Instant>,
-    /// The sum of all turns, by the clock.
+    /// The total time that all turns have taken, by the wall clock.
     pub working_time: Cell<Duration>,
 }
 
 impl EventLoop {
-    /// Makes it the loop of the calling thread.
+    /// Creates a loop, and makes it the loop of the calling thread.
     pub fn new() -> io::Result<Rc<Self>> {
         let (mailbox, clock) = (Mailbox::new()?, Clock::new()?);
         let poller = Rc::new(Poller::new([mailbox.doorbell(), clock.doorbell()])?);
@@ -75,7 +76,7 @@ impl EventLoop {
         wake::make_ready(self.tasks.add(task));
     }
 
-    /// Ends all tasks when `main` has ended.
+    /// Runs the loop until `main` has ended, and then ends all other tasks.
     pub fn run<T>(&self, main: impl Future<Output = T>) -> T {
         let outcome = self.turn_until(main);
         self.tasks.clear();
@@ -90,7 +91,7 @@ impl EventLoop {
         let (mut reviewed_at, mut prefetched) = (Instant::default(), None);
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
-                // The next task's state arrives while this one runs.
+                // The next task's state is fetched into the processor's cache while this task runs.
                 if std::mem::replace(&mut prefetched, wake::first_ready()) != Some(task) {
                     self.tasks.prefetch(task);
                 }
@@ -124,7 +125,7 @@ impl EventLoop {
         spare_blocks::renew();
     }
 
-    /// Follows the turn that `began` then, and returns when the next begins.
+    /// Looks for new work after the turn that started at `began`, and returns when the next turn begins.
     fn find_work(&self, began: Instant) -> Instant {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
@@ -139,7 +140,7 @@ impl EventLoop {
         let messages = self.poller.look(may_wait);
         self.coalescer.borrow_mut().note_messages(messages);
         self.mailbox.collect(wake::make_ready);
-        // Last, so that after a pause an answer that has come is seen before its timeout.
+        // Alarms come last, so that after a pause an answer that has arrived is seen before its timeout.
         self.clock.ring_due()
     }
 }

@@ -1,4 +1,4 @@
-//! Telling every peer at once that this process is about to end.
+//! Tells every peer at once that this process is about to end.
 //!
 //! Linux frees a dying process's memory before it closes its sockets. That takes tens of milliseconds, or far longer
 //! for a large process, and all the while its peers wait for answers as if it were frozen.

@@ -1,4 +1,4 @@
-//! Between two of Weir's processes on one machine, a Unix socket does the work of loopback TCP for less.
+//! Uses a Unix socket in place of loopback TCP between two of Weir's processes on one machine, since it costs less.
 //!
 //! Whoever listens on a loopback port also listens on an abstract Unix socket that is named after it. Such a
 //! name, like the port, belongs to the network namespace and goes with its process.

@@ -12,7 +12,7 @@ use crate::tasks::TaskId;
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
 
-/// Of the loops that are running in this process.
+/// The mailboxes of the loops that are running in this process.
 static MAILBOXES: RwLock<BTreeMap<LoopId, Arc<Slot>>> = RwLock::new(BTreeMap::new());
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
@@ -30,13 +30,13 @@ struct Slot {
 
 #[derive(Default)]
 struct Mail {
-    /// Bounded by what the loop has asked of other threads.
+    /// The tasks that other threads have woken. It is bounded by what the loop has asked of other threads.
     woken: Vec<TaskId>,
-    /// A loop that is working or pausing will look by itself.
+    /// Whether the loop is waiting and must be woken. One that is working or pausing checks its mailbox by itself.
     wants_doorbell: bool,
 }
 
-/// Does nothing if that loop has ended.
+/// Wakes a task of another loop. It does nothing if that loop has ended.
 pub fn post(to: LoopId, task: TaskId) {
     let Some(slot) = MAILBOXES.read().expect(UNPOISONED).get(&to).cloned() else { return };
     let mut mail = slot.mail();
@@ -70,7 +70,7 @@ impl Mailbox {
         &self.slot.doorbell
     }
 
-    /// Asks for the doorbell to be rung at the next post. False if there is mail already.
+    /// Asks for the doorbell to be rung at the next post. Returns false if there is mail already.
     pub fn prepare_to_wait(&self) -> bool {
         let mut mail = self.slot.mail();
         mail.wants_doorbell = mail.woken.is_empty();

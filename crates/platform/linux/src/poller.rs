@@ -1,4 +1,4 @@
-//! Which sockets can be read or written, from one edge-triggered epoll.
+//! Tracks which sockets can be read or written, using one edge-triggered epoll.
 
 use std::cell::{Cell, RefCell};
 use std::io;
@@ -16,21 +16,21 @@ use slab::Slab;
 const MAX_EVENTS: usize = 1024;
 const INPUT: EventFlags = EventFlags::IN.union(EventFlags::RDHUP).union(EventFlags::ET);
 const BROKEN: EventFlags = EventFlags::HUP.union(EventFlags::ERR);
-/// The key of whatever only ends a wait.
+/// The epoll key of the descriptors whose only purpose is to end a wait, such as the timer.
 const DOORBELL: u64 = u64::MAX;
 
 pub struct Poller {
     epoll: OwnedFd,
     events: RefCell<Vec<Event>>,
     sockets: RefCell<Slab<Readiness>>,
-    /// Tasks that have made way for the others.
+    /// Tasks that have yielded to the others.
     yielded: RefCell<Vec<Waker>>,
 }
 
 #[derive(Default)]
 struct Readiness {
     has_input: bool,
-    /// There will be no other event, so the socket is read until it says so itself.
+    /// The connection has ended. There will be no further event, so the socket is read until a read reports the end.
     has_ended: bool,
     is_full: bool,
     reader: Option<Waker>,
@@ -54,7 +54,7 @@ impl Poller {
         Ok(watched)
     }
 
-    /// Unlike a plain wake, this puts the task behind the next look at the sockets.
+    /// Unlike a plain wake, this puts the task behind the next poll of the sockets.
     pub fn wake_after_next_poll(&self, task: &Waker) {
         self.yielded.borrow_mut().push(task.clone());
     }
@@ -98,8 +98,8 @@ pub struct Watched {
     poller: Rc<Poller>,
     pub fd: Arc<OwnedFd>,
     key: usize,
-    /// Only while there is none. A Unix socket announces room each time that its peer takes a buffer, and waking
-    /// us for that would cost the peer dearly.
+    /// Whether the poller watches for room to write, which it does only while there is none. A Unix socket announces
+    /// room each time that its peer takes a buffer, and waking us for that would be expensive for the peer.
     wants_room: Cell<bool>,
 }
 
@@ -125,7 +125,7 @@ impl Watched {
         self.poller.sockets.borrow_mut()[self.key].has_input = false;
     }
 
-    /// A read has taken less than it had room for, so only the end of the stream can be left.
+    /// Notes that a read returned less than it had room for, so only the end of the stream can be left.
     pub fn note_drained(&self) {
         let socket = &mut self.poller.sockets.borrow_mut()[self.key];
         socket.has_input = socket.has_ended;
@@ -147,7 +147,8 @@ impl Watched {
         Poll::Ready(Ok(()))
     }
 
-    /// Room that has been made since the socket was found full is reported as soon as the watch begins.
+    /// Notes that the socket is full, and begins to watch for room. Room that has been made since the socket was found
+    /// full is reported as soon as the watch begins.
     pub fn note_full(&self) -> io::Result<()> {
         self.poller.sockets.borrow_mut()[self.key].is_full = true;
         self.watch_for_room(true)

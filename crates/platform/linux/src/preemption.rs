@@ -1,4 +1,4 @@
-//! Whether a thread that has been woken takes its core from whatever is running there.
+//! Decides whether a thread that has been woken takes its core from whatever is running there.
 //!
 //! Linux often wakes a thread on its waker's core, expecting the waker to sleep. An event loop that sends to several
 //! others does not sleep, and each of them would interrupt its turn and displace what it has in the processor's cache.
@@ -8,13 +8,13 @@ use std::io;
 
 use crate::event_loop::EventLoop;
 
-/// Has the calling thread's loop leave its wakers their cores, for as long as it serves many streams. That suits a
-/// node. A gateway shares its machine with guests, which it would then have to wait for.
+/// Keeps the calling thread's loop from preempting the threads that wake it, for as long as it serves many streams.
+/// That suits a node. A gateway shares its machine with guests, which it would then have to wait for.
 pub fn spare_wakers_when_busy() -> io::Result<()> {
     EventLoop::current().map(|events| events.preemption.spares_wakers.set(true))
 }
 
-/// Each loop has its own.
+/// The preemption setting of one loop.
 #[derive(Default)]
 pub struct Preemption {
     spares_wakers: Cell<bool>,
@@ -22,7 +22,8 @@ pub struct Preemption {
 }
 
 impl Preemption {
-    /// A few clients that each wait for their answers lose more by the wait for a core than their gateways gain.
+    /// With few streams, preemption stays on: clients that each wait for their answers would lose more by the wait for
+    /// a core than their gateways would gain.
     pub fn review(&self, has_many_streams: bool) {
         let gives_up = self.spares_wakers.get() && has_many_streams;
         if self.is_given_up.replace(gives_up) != gives_up {
@@ -31,8 +32,8 @@ impl Preemption {
     }
 }
 
-/// Sets this for the calling thread. Its share of the processors stays the same. A thread that an operator has given
-/// another policy, such as a real-time one, keeps that.
+/// Turns preemption on or off for the calling thread. Its share of the processors stays the same. A thread that an
+/// operator has given another policy, such as a real-time one, keeps that.
 pub fn preempt_when_woken(preempts: bool) {
     let (from, to) = match preempts {
         true => (libc::SCHED_BATCH, libc::SCHED_OTHER),

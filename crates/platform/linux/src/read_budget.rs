@@ -13,7 +13,7 @@ pub struct ReadBudget {
 }
 
 impl ReadBudget {
-    /// If the budget is spent, this also renews it.
+    /// Returns whether the budget is spent. If it is, this also renews it.
     pub fn has_run_out(&self) -> bool {
         let has_run_out = self.used_bytes.get() >= READ_BUDGET_BYTES;
         if has_run_out {

@@ -31,7 +31,7 @@ use crate::{Linux, local_transport};
 
 /// Thousands of VMs may connect at once, after a restart.
 const BACKLOG: i32 = 4096;
-/// Finds peers that vanished without closing.
+/// TCP keep-alive finds peers that vanished without closing their connections.
 const KEEPALIVE: Duration = Duration::from_secs(30);
 
 const UNIX_BUFFER_BYTES: usize = 2 << 20;
@@ -70,7 +70,7 @@ impl Network for Linux {
     }
 }
 
-/// Replaces a socket that nobody listens on any more.
+/// Binds a Unix socket, and replaces an old one at that path if nobody listens on it any more.
 fn bind_unix(path: &str) -> io::Result<std::os::unix::net::UnixListener> {
     let is_socket = std::fs::metadata(path).is_ok_and(|found| found.file_type().is_socket());
     if is_socket && std::os::unix::net::UnixStream::connect(path).is_err() {
@@ -300,7 +300,8 @@ impl Stream for Socket {
     }
 
     fn detach(self: Rc<Self>) -> io::Result<Detached> {
-        // A send or receive that another thread has under way goes along, and its result is taken afterwards.
+        // A send or receive that another thread has under way moves with the socket, and its result is taken
+        // afterwards.
         let Self { watched, bulk_send, is_tcp, bulk_receive, reads } = sole_owner(self)?;
         let fd = watched.fd.clone();
         Ok(Detached::new(move || {
@@ -377,7 +378,8 @@ mod tests {
                 host.sleep(Duration::from_millis(1)).await;
             }
             std::io::Read::read_exact(&mut &far, &mut [0; 6]).unwrap();
-            // Not a drop: a child that another test is starting may have the socket too.
+            // Dropping it would not be enough, since a child process that another test is starting may have the socket
+            // too.
             far.shutdown(std::net::Shutdown::Both).unwrap();
             say(&*near, b"?").await;
             host.sleep(Duration::from_millis(250)).await;

@@ -56,7 +56,8 @@ pub fn release() {
     }
 }
 
-/// Sizes are rounded up as mimalloc would: to the alignment, and in four steps for each doubling.
+/// A size class. Sizes are rounded up as mimalloc would round them: to the alignment, and in four steps for each
+/// doubling.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 struct Class {
     index: usize,
@@ -70,7 +71,7 @@ impl Class {
             .then(|| Self::for_bytes(layout.size()))
     }
 
-    /// Nobody may allocate zero `bytes`.
+    /// Returns the class for `bytes`, which must not be zero.
     #[inline]
     const fn for_bytes(bytes: usize) -> Self {
         let last = bytes - 1;
@@ -90,13 +91,13 @@ impl Class {
     }
 }
 
-/// What the allocator below is asked for.
+/// Returns the layout that the underlying allocator is asked for.
 #[inline]
 fn rounded(layout: Layout) -> Layout {
     Class::of(layout).map_or(layout, Class::layout)
 }
 
-/// Each block begins with the address of the one below it.
+/// A stack of spare blocks. Each block begins with the address of the one below it.
 struct Stack {
     top: Cell<*mut u8>,
     room: Cell<usize>,
@@ -157,7 +158,7 @@ unsafe impl<A: GlobalAlloc> GlobalAlloc for WithSpareBlocks<A> {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        // SAFETY: the caller vouches for the block, and for `bytes` with its alignment.
+        // SAFETY: the caller guarantees that the block is valid, and that `bytes` is valid with its alignment.
         unsafe {
             let resized = Layout::from_size_align_unchecked(bytes, layout.align());
             match (Class::of(layout), Class::of(resized)) {

@@ -29,7 +29,7 @@ impl Tasks {
         self.insert(Some(task))
     }
 
-    /// A number for a future that its owner polls.
+    /// Reserves a task number for a future that its owner polls by itself.
     pub fn reserve(&self) -> TaskId {
         self.insert(None)
     }
@@ -48,7 +48,7 @@ impl Tasks {
         }
     }
 
-    /// Does nothing if the task has ended.
+    /// Polls a task, unless it has ended.
     pub fn poll(&self, id: TaskId, cx: &mut Context<'_>) {
         let Some(mut task) = self.0.borrow_mut().get_mut(id.index()).and_then(Option::take) else { return };
         if task.as_mut().poll(cx).is_ready() {

@@ -1,4 +1,4 @@
-//! Further event loops. They share the process's tokio runtime.
+//! Starts further event loops, each on its own thread. They share the process's Tokio runtime.
 
 use std::io;
 use std::panic::{AssertUnwindSafe, catch_unwind};

@@ -15,7 +15,7 @@ const _: () = assert!(usize::BITS == 64, "a waker's two numbers are packed into 
 
 thread_local!(static READY: RefCell<Ready> = const { RefCell::new(Ready::new(None)) });
 
-/// Holds each task once at most.
+/// The queue of ready tasks, which holds each task at most once.
 struct Ready {
     owner: Option<LoopId>,
     queue: VecDeque<TaskId>,
@@ -46,14 +46,14 @@ pub fn make_ready(task: TaskId) {
     READY.with_borrow_mut(|ready| ready.push(task));
 }
 
-/// In the order in which they were woken.
+/// Takes the next ready task. Tasks come in the order in which they were woken.
 pub fn next_ready() -> Option<TaskId> {
     READY.with_borrow_mut(|ready| {
         ready.queue.pop_front().inspect(|task| ready.is_queued[task.index()] = false)
     })
 }
 
-/// The task that [`next_ready`] would return.
+/// Returns the task that [`next_ready`] would return.
 pub fn first_ready() -> Option<TaskId> {
     READY.with_borrow(|ready| ready.queue.front().copied())
 }

@@ -1,4 +1,4 @@
-//! Copying the state out of a store while it is in use, and putting it into another.
+//! Backup and restore: copies the state out of a store while it is in use, and puts it into another.
 
 use std::collections::BTreeMap;
 use std::rc::Rc;
@@ -15,7 +15,7 @@ use crate::history::{Damage, Follower, HEAD, Head, ReadError, Reader, TERM_HISTO
 use crate::store::{RetryingStore, Store, StoreError, Transaction};
 
 const FILE: &str = "the backup";
-/// The least that a restore moves the revision ahead, should the clock be wrong.
+/// A restore moves the revision ahead by at least this much, in case the clock is wrong.
 const MIN_REVISION_LEAP: u64 = 1 << 40;
 const MIN_TERM_LEAP: u64 = 1 << 16;
 
@@ -43,7 +43,7 @@ pub struct Backup {
 }
 
 impl Backup {
-    /// The contents of a backup file, with a version and a checksum.
+    /// Returns the contents of a backup file, with a version and a checksum.
     pub fn to_bytes(&self) -> Bytes {
         let records: Vec<_> = self.records.iter().map(|(key, value)| (Blob(key), Blob(value))).collect();
         codec::seal(FILE, &(self.metadata_version, self.term, records))
@@ -56,7 +56,7 @@ impl Backup {
     }
 }
 
-/// Holds at least all that was durable when it was called. None if the store has never been used.
+/// Takes a backup that holds at least all that was durable at the call. Returns None if the store has never been used.
 pub async fn backup(host: &Host, store: Rc<dyn Store>) -> Result<Option<Backup>, ReadError> {
     let mut records = Records::new();
     let head = Reader::new(&RetryingStore::new(host, store)).catch_up(&mut records).await?;

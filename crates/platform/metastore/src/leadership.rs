@@ -31,10 +31,10 @@ const MAX_ROUNDS_UNDER_WAY: usize = 16;
 const HEARTBEAT_WITH_FEWER_THAN: usize = 12;
 /// A leader that the store has kept waiting for this long may have been replaced without knowing it.
 const OUT_OF_TOUCH: Duration = Duration::from_secs(1);
-/// This is less than a failover and a rollback take together.
+/// A longer time without a commit counts as an absence. It is less than a failover and a rollback take together.
 const LONGEST_ABSENCE: Duration = Duration::from_secs(3);
 const COMPACTION_CHECK: Duration = Duration::from_millis(500);
-/// A leader that falls this far behind resigns. It is most of a full cell's state.
+/// A leader with this many uncommitted bytes resigns. That is most of a full cell's state.
 const MAX_QUEUED_BYTES: usize = 256 << 20;
 
 /// The term is over. What was not yet durable may or may not have been committed.
@@ -84,7 +84,7 @@ struct LeaderTerm {
     rounds: Rounds,
     /// The round that commits the latest write.
     writing_round: Cell<u64>,
-    /// While rounds are under way: since when none has ended.
+    /// Since when the leader has been waiting for a round to end, if any is under way.
     waiting_since: Cell<Option<Instant>>,
     swapped_at: Cell<Instant>,
     was_absent: Cell<bool>,
@@ -137,7 +137,7 @@ impl Leadership {
         self.0.leader_term.term
     }
 
-    /// For how long, at least, the head had stood still when this term began. No earlier one committed or
+    /// Returns a lower bound on how long the head had been unchanged when this term began. No earlier term committed or
     /// confirmed anything in that time.
     pub fn leaderless_interval(&self) -> Duration {
         self.0.leader_term.leaderless_interval
@@ -180,17 +180,17 @@ impl Leadership {
         self.durable_up_to(self.last_write())
     }
 
-    /// Stands for all that has been queued so far.
+    /// Returns the position that covers all that has been queued so far.
     pub fn last_write(&self) -> WritePosition {
         WritePosition(self.0.leader_term.writing_round.get())
     }
 
-    /// Asks for a round. Once this mark is durable, the term is known to have gone on after the call.
+    /// Asks for a round. Once the returned position is durable, the term is known to have gone on after the call.
     pub fn next_round(&self) -> WritePosition {
         WritePosition(self.0.leader_term.ask_for_round())
     }
 
-    /// As [`Self::durable`], for only what had been queued at `mark`.
+    /// Waits as [`Self::durable`] does, but only for what had been queued at `mark`.
     pub fn durable_up_to(&self, mark: WritePosition) -> impl Future<Output = Result<(), Deposed>> + use<> {
         self.0.leader_term.clone().wait_for(mark.0)
     }

@@ -1,4 +1,4 @@
-//! The controller's leadership and durable state, on a [`Store`] that others keep consistent.
+//! Leader election and durable state for the controller, on a [`Store`] that others keep consistent.
 //!
 //! The state is a map from keys to values, which the controller holds in memory. The store holds its
 //! history: a snapshot, a log of the batches since, and a **head** that names the last batch and the

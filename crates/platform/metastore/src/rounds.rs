@@ -1,4 +1,4 @@
-//! Changing the head, one round after another, without waiting for a slow store between rounds.
+//! Changes the head, one round after another, without waiting for a slow store between rounds.
 //!
 //! Each round's compare-and-swap expects the head that the round before it leaves. So a round can be sent while
 //! earlier ones are still on their way: if it overtakes one, it merely fails. A caller then waits for one commit of a
@@ -60,7 +60,7 @@ impl Rounds {
         self.done.get()
     }
 
-    /// Is called for each round in turn, once [`Self::run`] has succeeded for it.
+    /// This must be called for each round in turn, once [`Self::run`] has succeeded for it.
     pub fn note_done(&self, round: u64) {
         assert_eq!(self.done.replace(round) + 1, round, "rounds end in order");
         self.changed.raise();
@@ -120,7 +120,7 @@ impl Rounds {
         host.sleep(RESEND_SPACING * (round - self.done.get() - 1) as u32).await;
     }
 
-    /// All earlier swaps must have taken effect.
+    /// Commits a swap. All earlier swaps must have taken effect.
     async fn make(&self, store: &RetryingStore, swap: &Swap) -> Result<(), WriteError> {
         if store.commit(&swap.transaction).await.map_err(ReadError::from)? {
             self.note_made(swap.to.heartbeat);

@@ -1,4 +1,4 @@
-//! Looking at the role's state from another thread, rarely enough that no client can keep the role busy.
+//! Copies the role's state for the HTTP thread, seldom enough that no client can keep the role busy.
 
 use std::sync::{Arc, OnceLock};
 use std::time::{Duration, Instant};
@@ -7,7 +7,7 @@ use bytes::Bytes;
 use tokio::sync::{Notify, watch};
 use weir_host::Host;
 
-/// A role that has not got round to answering by then is stuck.
+/// A role that has not answered after this long counts as stuck.
 const REFRESH_TIMEOUT: Duration = Duration::from_secs(3);
 
 pub struct CachedState<T> {
@@ -17,14 +17,14 @@ pub struct CachedState<T> {
 }
 
 impl<T> CachedState<T> {
-    /// Rendered once, and shared by all who ask.
+    /// Returns the rendered state. It is rendered once, and shared by all who ask.
     pub fn body(&self, render: impl FnOnce() -> String) -> Bytes {
         self.rendered.get_or_init(|| render().into()).clone()
     }
 }
 
 pub struct StateCache<T> {
-    /// How long one copy of the state serves, and the least time between two.
+    /// How long one copy of the state is reused, which is also the least time between two copies.
     fresh_for: Duration,
     wanted: Arc<Notify>,
     latest: watch::Receiver<Option<Arc<CachedState<T>>>>,
@@ -50,7 +50,7 @@ impl<T: 'static> StateCache<T> {
         Self { fresh_for, wanted, latest }
     }
 
-    /// None if the role's thread is stuck.
+    /// Returns a recent copy of the state, or None if the role's thread is stuck.
     pub async fn fresh(&self) -> Option<Arc<CachedState<T>>> {
         let mut latest = self.latest.clone();
         let known =

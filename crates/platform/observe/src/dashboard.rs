@@ -16,7 +16,7 @@ use weir_wire::status::Status;
 use crate::volumes::Volumes;
 
 const ANSWER_WITHIN: Duration = Duration::from_millis(900);
-/// Less than the state cache waits, so that a silent cell does not make this process look stuck.
+/// This is shorter than the state cache's timeout, so that a silent cell does not make this process look stuck.
 const CELL_ANSWERS_WITHIN: Duration = Duration::from_secs(2);
 const NO_CONTROLLER: &str = "no controller is known to be active";
 const NO_CELL: &str = "no cell has a controller that answers";
@@ -25,9 +25,9 @@ const NO_CELL: &str = "no cell has a controller that answers";
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Dashboard {
     None,
-    /// The cell of this controller, whose own address this is.
+    /// It shows the cell of this controller. The string is the controller's own address.
     OwnCell(String),
-    /// All these together. Each is given by its controllers' addresses.
+    /// It shows all these cells together. Each is given by its controllers' addresses.
     Cells(Vec<Vec<String>>),
 }
 
@@ -66,7 +66,7 @@ impl Source {
             Cells::Own { monitor, last, .. } => {
                 return match monitor.read().figures {
                     RoleMetrics::Active(status) => Ok(*status),
-                    // So that any controller's dashboard will do.
+                    // A standby asks the leader, so that any controller's dashboard shows the cell.
                     RoleMetrics::Standby(Some(active)) => {
                         self.ask(&self.reach(last, active), &GetStatus).await
                     }
@@ -110,7 +110,7 @@ impl Source {
         last.get_or_insert_with(connect).1.clone()
     }
 
-    /// It fails only if no cell answers.
+    /// Sends a call to every cell. It fails only if no cell answers.
     async fn ask_each<C: Call<Reply = Answer<T>>, T>(
         &self,
         cells: &[Controllers],

@@ -48,7 +48,7 @@ impl History {
         shared
     }
 
-    /// Without a status, there is a gap.
+    /// Adds a point from a status. Without a status, the history has a gap.
     fn note(&mut self, now: Instant, status: Option<Status>) {
         let earlier = self.totals.take();
         self.now = now;

@@ -1,4 +1,4 @@
-//! The pages.
+//! The HTTP routes and the pages that they serve.
 
 use std::sync::Arc;
 
@@ -30,7 +30,8 @@ const DASHBOARD: [(&str, &str, &str); 7] = [
     ("/picture.js", SCRIPT, include_str!("../dashboard/picture.js")),
     ("/words.js", SCRIPT, include_str!("../dashboard/words.js")),
 ];
-/// The browser itself then refuses outside assets, inline scripts, and any string that is used as markup.
+/// With this content security policy, the browser refuses outside assets, inline scripts, and any string that is used
+/// as markup.
 const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; connect-src 'self'; \
                       img-src data:; base-uri 'none'; frame-ancestors 'none'; require-trusted-types-for 'script'";
 

@@ -11,7 +11,8 @@ use hyper_util::service::TowerToHyperService;
 use tokio::net::{TcpListener, TcpStream};
 use tokio::task::JoinHandle;
 
-/// One more pushes out the oldest. An honest request is over in moments, so idlers cannot lock it out.
+/// A connection beyond this many closes the oldest. An honest request is over in moments, so idle connections cannot
+/// lock it out.
 const MAX_CONNECTIONS: usize = 64;
 /// A connection carries one request, and gets this long to send it and to read the answer.
 const CONNECTION_LASTS: Duration = Duration::from_secs(10);
@@ -39,7 +40,7 @@ async fn accept(listener: TcpListener, router: Router) {
                     connections.pop_front().inspect(JoinHandle::abort);
                 }
                 connections.push_back(tokio::spawn(serve(stream, router.clone())));
-                // Lets the newcomer be served before a flood behind it is.
+                // This lets the new connection be served before a flood behind it is accepted.
                 tokio::task::yield_now().await;
             }
             Err(error) => {

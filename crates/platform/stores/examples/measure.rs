@@ -36,7 +36,7 @@ enum Kind {
 #[derive(Parser)]
 struct Flags {
     store: Kind,
-    /// Of 100 bytes each.
+    /// How many records to store. Each has 100 bytes.
     #[arg(long, default_value_t = 3_000_000)]
     records: u64,
     /// How long the full store takes 5,000 changes a second.
@@ -44,7 +44,7 @@ struct Flags {
     seconds: u32,
 }
 
-/// Leaves out what a controller spends on building its own state.
+/// A follower that only counts, so that the time leaves out what a controller spends on building its own state.
 struct Count(u64);
 
 impl Follower for Count {
@@ -148,7 +148,7 @@ impl Bench {
         Ok(())
     }
 
-    /// Five changes each millisecond, timed from when they were due.
+    /// Makes five changes each millisecond, timed from when they were due.
     async fn paced(&self, name: &str, length: Duration) {
         let waits = Rc::new(RefCell::new(Vec::new()));
         let start = self.host.now();

@@ -17,7 +17,7 @@ use redb::{
 use weir_metastore::store::{Image, Reply, Store, StoreError, Transaction};
 
 const ENTRIES: TableDefinition<&str, &[u8]> = TableDefinition::new("entries");
-/// Values are read about once. This is for the pages that lead to them.
+/// The cache is small, because values are read about once. It is for the pages that lead to them.
 const CACHE_BYTES: usize = 16 << 20;
 const MAX_WAITING_REQUESTS: usize = 64;
 
@@ -31,7 +31,7 @@ pub enum OpenError {
 
 /// Dropping it closes the file, after the requests that are waiting.
 pub struct EmbeddedStore {
-    // In this order: the thread ends when the sender has gone.
+    // The order of these fields matters: the thread ends only when the sender has been dropped.
     requests: SyncSender<Request>,
     _thread: Joined,
 }
@@ -48,7 +48,7 @@ impl Drop for Joined {
 
 struct Worker {
     path: PathBuf,
-    /// None after a failure. Opening the file again checks it, and goes back to its last whole commit.
+    /// This is None after a failure. Opening the file again checks it, and goes back to its last whole commit.
     database: Option<Database>,
 }
 
@@ -75,11 +75,11 @@ impl EmbeddedStore {
         Ok(Self { requests, _thread: Joined(Some(thread.map_err(|error| failed(error.into()))?)) })
     }
 
-    /// All that the file holds at one moment, whether or not a controller is using it. It blocks. To take a
+    /// Returns all that the file holds at one moment, whether or not a controller is using it. It blocks. To take a
     /// backup, put this in a `MemoryStore`.
     pub fn image(path: &Path) -> Result<Image, OpenError> {
         let read = || match builder().open_read_only(path) {
-            // Its user crashed, and only a writer may tidy up.
+            // The last process to use the file crashed, and only a writer may repair it.
             Err(DatabaseError::RepairAborted) => read_all(&open(path)?),
             database => read_all(&database?),
         };
@@ -150,7 +150,7 @@ fn open(path: &Path) -> Result<Database, redb::Error> {
     let directory = path.parent().unwrap_or(&path);
     fs::create_dir_all(directory)?;
     let database = builder().set_check_integrity_on_open(true).create(&path)?;
-    // Creates the table, and makes sure that all we can now read is on disk, as are the names that lead to it.
+    // This creates the table, and makes sure that all we can now read is on disk, as are the names that lead to it.
     commit(&database, &Transaction::default())?;
     directory.ancestors().take(2).try_for_each(|directory| File::open(directory)?.sync_all())?;
     Ok(database)

@@ -21,7 +21,7 @@ use weir_host::Host;
 use weir_host::tls::{Credentials, host_name};
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
-/// What Weir asks of each member. `docs/metadata-store.md` gives the reasons.
+/// The flags that Weir needs on each etcd member. `docs/metadata-store.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
     "--heartbeat-interval=50",
     "--election-timeout=1200",
@@ -33,9 +33,9 @@ pub const ETCD_FLAGS: &[&str] = &[
 /// A request is late after twice the usual time, within these bounds. The upper one is low, because a member whose own
 /// disk is slow takes twice as long as the others, and only asking those shows it.
 const LATE_AFTER: (Duration, Duration) = (Duration::from_millis(300), Duration::from_millis(600));
-/// It fails once every member has been asked, and this much more time has passed.
+/// A request fails once every member has been asked, and this much more time has passed.
 const GIVE_UP_AFTER: Duration = Duration::from_secs(4);
-/// What one prompt answer leaves of the usual time.
+/// A prompt answer shrinks the usual time to no less than this share of what it was.
 const USUAL_TIME_KEPT: f64 = 0.8;
 const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// etcd hangs up on clients that ping more often than every 5 s.
@@ -43,7 +43,8 @@ const KEEP_ALIVE: Duration = Duration::from_secs(6);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
 const MAX_REPLY_BYTES: usize = 512 << 20;
 
-/// etcd keeps every old value until it is told not to, and Weir reads none. It is told after this much.
+/// etcd keeps every old value until it is told not to, and Weir reads none. So etcd's history is compacted after this
+/// many bytes have been written.
 const HISTORY_BYTES: usize = 16 << 20;
 /// What a revision adds to the history, apart from its values.
 const REVISION_BYTES: usize = 1024;
@@ -63,10 +64,10 @@ pub struct EtcdStore {
     endpoints: Vec<String>,
     /// There is one for each endpoint.
     clients: RefCell<Vec<KvClient>>,
-    /// Those that the clients were made with.
+    /// The credentials that the clients were made with.
     credentials: RefCell<Option<Arc<Credentials>>>,
     favourite: Cell<usize>,
-    /// About the longest that recent answers took.
+    /// This is about the longest that recent answers took.
     usual_time: Cell<Duration>,
     history_bytes: Cell<usize>,
 }
@@ -97,7 +98,7 @@ async fn clients_of(
 }
 
 impl EtcdStore {
-    /// Succeeds whether or not etcd is up. An endpoint is `HOST:PORT` or a URL. Each cell needs a
+    /// Creates a client, and succeeds whether or not etcd is up. An endpoint is `HOST:PORT` or a URL. Each cell needs a
     /// `prefix` of its own, such as `weir/cell0`, that is not inside another's.
     ///
     /// A host with credentials uses TLS, and accepts only members whose certificates are etcd's.
@@ -138,8 +139,8 @@ impl EtcdStore {
         format!("{}{key}", self.prefix)
     }
 
-    /// Asks the favourite member, and another whenever those asked so far have failed or are late. The one that
-    /// answers is the new favourite.
+    /// Asks the preferred member, and another whenever those asked so far have failed or are late. The one that answers
+    /// becomes the preferred member.
     async fn ask<T>(
         &self,
         request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
@@ -196,7 +197,7 @@ impl EtcdStore {
             self.history_bytes.set(0);
             let (host, mut client) = (self.host.clone(), self.client(self.favourite.get()));
             self.host.spawn(async move {
-                // Another cell may have been quicker. Anything else is made up for next time.
+                // Another cell may have compacted first. Any other failure is made up for by the next compaction.
                 if let Ok(Err(error)) = host.timeout(COMPACTION_TIMEOUT, client.compact(revision, None)).await
                 {
                     tracing::debug!(%error, "did not compact etcd's history");

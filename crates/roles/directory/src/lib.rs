@@ -1,7 +1,7 @@
 //! The directory of a cluster of several cells. It is asked only to find a volume, to give or take a name, or to keep a quota.
 //!
 //! One process is active and the others stand by, as controllers do. A volume is created or deleted once the
-//! directory has recorded that. Its cell is then brought into line, however often either of them crashes.
+//! directory has recorded that. Its cell is then made to match, however often either of them crashes.
 //!
 //! - `volume_index`: the records, and what each cell must do to match them. No I/O.
 //! - `spread`: which cell a new volume goes to. No I/O.
@@ -31,7 +31,7 @@ use weir_wire::upgrade::{ProcessReport, ProcessRole};
 use crate::leader::Leader;
 use crate::volume_index::Standby;
 
-/// Beyond this many calls waiting, callers are sent away to try again.
+/// Once this many calls are waiting, further callers are told to try again.
 const MAX_CALLS_HELD: usize = 65_536;
 
 #[derive(Clone, Debug)]
@@ -55,7 +55,7 @@ pub enum StartError {
     Unreadable(#[from] Unreadable),
 }
 
-/// Stands by, leads when it should, and stands by again.
+/// Runs a directory process, which is a standby until it is elected, and again after its term has ended.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
     run_monitored(host, config, store, Monitor::default()).await
 }
@@ -107,7 +107,7 @@ pub async fn run_monitored(
     }
 }
 
-/// Where calls arrive, whether or not this process is the active one.
+/// Receives all calls, and passes them to the leader if this process is the leader.
 struct Dispatcher {
     host: Host,
     address: String,

@@ -1,4 +1,4 @@
-//! Keeps one cell in line with the records. Each cell has its own reconciler, so one that is down holds up no other.
+//! Makes one cell match the directory's records. Each cell has its own reconciler, so one that is down delays no other.
 
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
@@ -16,7 +16,8 @@ use crate::leader::Leader;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A volume list with no cause finds out if a cell has been restored from a backup.
+/// A cell's volumes are listed this often even if nothing has changed, to find out whether the cell has been restored
+/// from a backup.
 const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
 
 pub enum NoRoom {
@@ -27,7 +28,8 @@ pub enum NoRoom {
 pub struct Reconciler {
     pub cell: CellId,
     controllers: Controllers,
-    /// This is held from a volume list until its permit has been used, since another volume list would void that.
+    /// Each volume list comes with a permit for one change, and voids the permit before it. So this lock is held from
+    /// asking for a list until its permit has been used.
     permit_in_use: Mutex<()>,
     has_work: Cell<bool>,
     work_arrived: Signal,
@@ -61,7 +63,7 @@ impl Reconciler {
         answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
     }
 
-    /// Keeps asking for as long as a failover in the cell may take.
+    /// Calls the cell's leader, and keeps trying for as long as a failover in the cell may take.
     pub async fn call<C: Call<Reply = Answer<T>>, T>(
         &self,
         host: &Host,
@@ -72,12 +74,13 @@ impl Reconciler {
         answer.map_err(|_| format!("cell {} does not answer", self.cell))
     }
 
-    /// Fails if one of the volumes has a snapshot. A cell that does not answer within the `limit` has no objection.
+    /// Fails if one of the volumes has a snapshot. It succeeds if the cell does not answer within the `limit`.
     pub async fn check_deletion(&self, names: Vec<String>, limit: Duration) -> Result<(), String> {
         self.controllers.try_each(&CheckDeletion { names }, limit).await.unwrap_or(Ok(()))
     }
 
-    /// Keeps trying for as long as a failover in the cell may take.
+    /// Has the cell mark the volumes for deletion if they are unused. It keeps trying for as long as a failover in the
+    /// cell may take.
     pub async fn mark_for_deletion(
         &self,
         leader: &Leader,
@@ -102,7 +105,8 @@ impl Reconciler {
         }
     }
 
-    /// The inner error says which volume is in use. As with an amendment, any later volume list voids the call or sees the marks.
+    /// The inner error says which volume is in use. As with any other change, a later volume list either voids this
+    /// call or sees its marks.
     async fn try_to_mark(
         &self,
         leader: &Leader,
@@ -138,7 +142,8 @@ impl Reconciler {
         loop {
             let _permit_in_use = self.permit_in_use.lock().await;
             let volume_list = self.ask(&GetVolumeList { cell: self.cell }, CALL_TIMEOUT).await?;
-            // Confirmed after the volume list, so any successor's first volume list comes later and voids this permit.
+            // The term is confirmed after the volume list, so any later leader's first list comes after this one and
+            // voids its permit.
             let change_volumes =
                 leader.change(|volume_index| volume_index.reconcile(self.cell, &volume_list)).await;
             let Some(change_volumes) = change_volumes.map_err(|deposed| deposed.to_string())? else {

@@ -1,14 +1,14 @@
-//! Which cell each new volume goes to.
+//! Chooses the cell for each new volume.
 //!
 //! Volumes are thin, so a new one takes no room at first, and going by free space alone would put thousands
-//! in one cell. A cell's room is therefore measured against what its volumes may yet write. Taking one from
+//! in one cell. A cell's room is therefore measured against what its volumes may yet write. Subtracting one from
 //! the other would not do: a full cell would then look better than an empty one that has promised too much.
 
 use weir_core::CellId;
 use weir_wire::directory::Room;
 
-/// One cell for each of `volumes`: the one that will have the most free bytes for each that it has promised.
-/// Empty if there are no cells.
+/// Returns a cell for each of the `volumes`: the one that will have the most free bytes for each byte that it has
+/// promised. The result is empty if there are no cells.
 pub fn spread(mut cells: Vec<(CellId, Room)>, volumes: usize, size_bytes: u64) -> Vec<CellId> {
     let free_per_promised =
         |room: &Room| (room.free_bytes as f64 + 1.0) / (room.promised_bytes as f64 + size_bytes as f64);

@@ -30,7 +30,7 @@ use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     cell: CellId,
-    /// Of the call that created it. None if it was found in its cell.
+    /// The identifier of the call that created the volume, or None if the directory found the volume in its cell.
     request: Option<u64>,
     stage: Stage,
 }
@@ -52,7 +52,7 @@ enum Stage {
         shared: bool,
         tenant: Option<String>,
     },
-    /// Meanwhile, the old name cannot be deleted or renamed.
+    /// During this stage, the old name cannot be deleted or renamed.
     Renaming {
         from: String,
     },
@@ -75,7 +75,7 @@ impl Stage {
     }
 }
 
-/// A record to write, or with no value, to delete.
+/// A record's key with its new value, or with None if the record is to be deleted.
 pub type Change = (String, Option<Vec<u8>>);
 
 #[derive(Default)]
@@ -104,7 +104,7 @@ impl VolumeIndex {
         self.entries.keys().cloned().collect()
     }
 
-    /// Sorts those of the names that exist.
+    /// Groups the names by cell, and leaves out those that do not exist.
     pub fn by_cell(&self, names: &[String]) -> BTreeMap<CellId, Vec<String>> {
         let mut by_cell = BTreeMap::<CellId, Vec<String>>::new();
         for (name, entry) in names.iter().filter_map(|name| self.entries.get_key_value(name)) {
@@ -147,7 +147,7 @@ impl VolumeIndex {
         self.listed_cells.contains_key(&cell)
     }
 
-    /// Whether the call has been recorded already. It is refused if one of its names is another call's.
+    /// Returns whether the call has been recorded already. It fails if another call has taken one of the names.
     pub fn has_recorded(&self, request: u64, names: &[String]) -> Result<bool, String> {
         match names.iter().find_map(|name| self.entries.get_key_value(name)) {
             None => Ok(false),
@@ -159,7 +159,7 @@ impl VolumeIndex {
         }
     }
 
-    /// The sizes of the volumes that `cell` may not have heard of yet.
+    /// Returns the total size of the volumes that `cell` may not have heard of yet.
     pub fn pending_bytes(&self, cell: CellId) -> u64 {
         let additions = self
             .entries
@@ -188,7 +188,7 @@ impl VolumeIndex {
         };
     }
 
-    /// The names must be free. `cells` has one for each.
+    /// Records new volumes. The names must be free, and `cells` must have one cell for each name.
     pub fn create(&mut self, call: &CreateVolumes, cells: &[CellId]) {
         let CreateVolumes { size_bytes, policy, shared, .. } = *call;
         for (name, &cell) in call.names.iter().zip(cells) {
@@ -198,7 +198,7 @@ impl VolumeIndex {
         }
     }
 
-    /// The names must be free. Clones stay in their snapshot's cell.
+    /// Records new clones, in their snapshot's cell. The names must be free.
     pub fn create_clones(&mut self, call: &CloneSnapshot, snapshot: &VolumeInfo) {
         let stage = Stage::Cloning {
             snapshot: snapshot.id,
@@ -216,7 +216,7 @@ impl VolumeIndex {
         }
     }
 
-    /// The new name must be free. The old one is free again once a volume list lacks it.
+    /// Records a rename. The new name must be free. The old one becomes free once the cell no longer lists it.
     pub fn rename(&mut self, RenameVolume { request, from, to }: &RenameVolume) -> Result<(), String> {
         self.check_not_being_renamed(std::slice::from_ref(from))?;
         let Entry { cell, stage, .. } =
@@ -245,7 +245,7 @@ impl VolumeIndex {
         })
     }
 
-    /// The name must be free.
+    /// Records that a deleted volume is to be brought back. The name must be free.
     pub fn undelete(&mut self, call: &UndeleteVolume, info: &VolumeInfo) {
         let stage =
             Stage::Undeleting { volume: info.id, size_bytes: info.size_bytes, tenant: info.tenant.clone() };
@@ -282,7 +282,7 @@ impl VolumeIndex {
         self.delete(&Vec::from_iter(entries.into_keys()))
     }
 
-    /// All of them, or none.
+    /// Records the deletion of all of these volumes, or of none.
     pub fn delete(&mut self, names: &[String]) -> Result<(), String> {
         self.check_not_being_renamed(names)?;
         if let Some(name) = names.iter().find(|&name| !self.entries.contains_key(name)) {
@@ -294,13 +294,14 @@ impl VolumeIndex {
         Ok(())
     }
 
-    /// The cells that have yet to create or delete one of these.
+    /// Returns the cells that have yet to create or delete one of these volumes.
     pub fn lagging_cells(&self, names: &[String]) -> BTreeSet<CellId> {
         let entries = names.iter().filter_map(|name| self.entries.get(name));
         entries.filter(|entry| entry.stage != Stage::There).map(|entry| entry.cell).collect()
     }
 
-    /// Takes in what a cell holds, and returns what it has left to do. It must have been sent nothing since.
+    /// Updates the records from a cell's volume list, and returns what the cell has left to do. The cell must have been
+    /// sent no change since it made the list.
     pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
         let mut unclaimed: BTreeSet<&String> = volume_list.names.iter().collect();
         let (mut updates, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
@@ -357,7 +358,7 @@ impl VolumeIndex {
         for name in unclaimed {
             match self.cell_of(name) {
                 None => self.set(name, Some(Entry { cell, request: None, stage: Stage::There })),
-                // A cell that was restored from a backup, or joined with volumes of its own. Nothing is deleted.
+                // The cell was restored from a backup, or joined with volumes of its own. Nothing is deleted.
                 Some(other) => {
                     tracing::warn!(name, %cell, %other, "a volume's name is taken in another cell")
                 }
@@ -438,7 +439,7 @@ pub enum Unreadable {
     Release(Mismatch),
 }
 
-/// Decodes changes as they are committed.
+/// A standby's copy of the records. It decodes each change as it is committed.
 #[derive(Default)]
 pub struct Standby {
     volume_index: VolumeIndex,

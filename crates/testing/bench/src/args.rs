@@ -8,7 +8,7 @@ use weir_host::tls::Credentials;
 
 use crate::workload::SizeMix;
 
-/// More would take processors from a cluster on the same machine.
+/// More threads than this would take processors from a cluster on the same machine.
 const MAX_DEFAULT_THREADS: usize = 4;
 /// The history takes 8 bytes of memory for each block, so 2 GiB for this.
 const MAX_SPAN: Size = Size(1 << 40);
@@ -77,7 +77,7 @@ pub struct Args {
     /// A request unanswered for this long, on all connections together, ends the run
     #[arg(long, default_value = "60s", value_parser = nonzero_duration, help_heading = "Connections")]
     pub give_up_after: Duration,
-    /// With these, every connection uses TLS.
+    /// With these credentials, every connection uses TLS.
     #[arg(skip)]
     pub credentials: Option<Credentials>,
 }

@@ -43,12 +43,12 @@ impl History {
         }
     }
 
-    /// To be asked when a read begins.
+    /// Returns the oldest version that a read may return. Call it when the read begins.
     pub fn oldest_readable(&self, block: usize) -> Version {
         self.oldest_readable[block]
     }
 
-    /// To be asked when a read ends.
+    /// Returns the newest version that a read may return. Call it when the read ends.
     pub fn newest(&self, block: usize) -> Version {
         self.newest[block]
     }

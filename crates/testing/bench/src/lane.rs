@@ -20,10 +20,10 @@ const SWEEP_BYTES: u64 = 1 << 30;
 
 #[derive(Clone)]
 pub struct Plan {
-    /// Among all lanes.
+    /// The lane's number among all lanes.
     pub number: usize,
     target: Target,
-    /// Among the lanes of its volume.
+    /// The lane's number among the lanes of its volume.
     part: u16,
     /// Requests a second, in an open loop.
     pub rate: Option<f64>,
@@ -52,7 +52,7 @@ pub struct Lane {
 }
 
 impl Lane {
-    /// Connects, and makes sure that the volume may be overwritten. Writes nothing.
+    /// Connects, and makes sure that the volume may be overwritten. It writes nothing.
     pub async fn open(host: &Host, args: &Args, plan: Plan) -> Result<Self, BenchError> {
         let volume = plan.target.label.clone();
         let route = Route::open(host, args, &plan.target).await.map_err(|error| plan.failure(error))?;
@@ -79,7 +79,7 @@ impl Lane {
         Ok(lane)
     }
 
-    /// A server that cannot say is taken to hold data.
+    /// Returns whether the range holds no data. A server that cannot say is assumed to hold data.
     async fn is_blank(&self) -> Result<bool, ClientError> {
         let (mut offset, end) = (self.start_byte, self.offset_of(self.blocks));
         while offset < end {

@@ -1,4 +1,4 @@
-//! What is written. A block says which it is and which version, and every other byte follows from that.
+//! The data that is written. Each block holds its own number and version, and every other byte follows from those.
 
 use bytes::{Buf, BufMut};
 
@@ -7,10 +7,11 @@ use crate::history::Version;
 pub const BLOCK_BYTES: usize = 4096;
 const WORD_BYTES: usize = size_of::<u64>();
 const HEADER_BYTES: usize = 3 * WORD_BYTES;
-/// Odd, with bits that look random: the golden ratio.
+/// This is the golden ratio, which gives an odd number whose bits look random.
 pub const SCATTER: u64 = 0x9e37_79b9_7f4a_7c15;
 
-/// Drawn anew for each lane of each run, so that a block from any other is never mistaken for ours.
+/// The seed of the data. It is drawn anew for each lane of each run, so that a block from any other is never mistaken
+/// for ours.
 #[derive(Clone, Copy)]
 pub struct Pattern(pub u64);
 
@@ -33,7 +34,7 @@ impl Pattern {
         }
     }
 
-    /// Zeros are version 0.
+    /// Returns the version that a block's data holds. A block of zeros is version 0.
     pub fn version_in(self, data: &[u8], block: u64) -> Result<Version, Garbled> {
         let (mut header, body) = data.split_at(HEADER_BYTES);
         let (pattern, found, version) = (header.get_u64_le(), header.get_u64_le(), header.get_u64_le());

@@ -37,7 +37,7 @@ impl Progress {
         Self { threads, ..Self::default() }
     }
 
-    /// This thread is ready for the next phase, which begins when all are.
+    /// Notes that this thread is ready for the next phase, which begins when all are.
     pub fn arrive(&self) {
         self.arrivals.fetch_add(1, SeqCst);
     }
@@ -67,7 +67,7 @@ impl Progress {
         self.requests.fetch_add(1, Relaxed);
     }
 
-    /// Returns once the run `is_over`.
+    /// Draws the progress bar until the run `is_over`.
     pub fn show(&self, args: &Args, is_over: impl Fn() -> bool) {
         let style = ProgressStyle::with_template("{prefix:>12} [{bar:32}] {elapsed:>3}  {msg}");
         let bar = ProgressBar::new(1).with_style(style.expect("a valid template").progress_chars("=> "));

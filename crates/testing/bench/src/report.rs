@@ -19,7 +19,7 @@ const SIGNIFICANT_DIGITS: u8 = 3;
 pub struct Tally {
     reads: Timings,
     writes: Timings,
-    /// Until the last measured request was answered, so a backlog lowers the rate.
+    /// The time until the last measured request was answered, so a backlog lowers the rate.
     pub elapsed: Duration,
     pub wrong_blocks: Faults,
     pub failed_requests: Faults,
@@ -114,7 +114,7 @@ impl Tally {
 #[derive(Clone, Debug, Serialize)]
 pub struct Report {
     pub seconds: f64,
-    /// None in a closed loop.
+    /// This is none in a closed loop.
     pub offered_per_second: Option<u32>,
     pub connections: usize,
     pub depth: usize,

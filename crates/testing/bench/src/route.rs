@@ -17,7 +17,7 @@ pub struct Route {
     connector: Connector,
     give_up_after: Duration,
     client: RefCell<Rc<Client>>,
-    /// Held by the one request that reconnects, while the others wait.
+    /// This is held by the one request that reconnects, while the others wait.
     turn: Mutex<()>,
     reconnections: Cell<u64>,
 }

@@ -1,4 +1,4 @@
-//! From the volumes on the command line to exports and addresses.
+//! Turns the volumes on the command line into exports and addresses.
 
 use std::collections::BTreeSet;
 
@@ -8,10 +8,10 @@ const DEFAULT_PORT: u16 = 10809;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Target {
-    /// As the user wrote it.
+    /// The volume as the user wrote it.
     pub label: String,
     pub export: String,
-    /// In the order in which to try them. There is at least one.
+    /// The addresses, in the order in which to try them. There is at least one.
     pub addresses: Vec<String>,
 }
 
@@ -39,7 +39,7 @@ pub fn resolve(args: &Args, gateways: &[String]) -> Result<Vec<Target>, BenchErr
     args.volumes.iter().enumerate().map(resolve_one).collect()
 }
 
-/// The address and the export's name.
+/// Returns the address and the export's name.
 fn parse_uri(uri: &str) -> Option<(String, &str)> {
     let (scheme, rest) = uri.split_once("://")?;
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));

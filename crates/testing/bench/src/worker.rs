@@ -84,7 +84,7 @@ impl Worker<'_> {
         Ok(())
     }
 
-    /// Waits for the other threads. False if one of them has failed.
+    /// Waits for the other threads. Returns false if one of them has failed.
     async fn all_reach(&self, phase: Phase) -> bool {
         self.progress.arrive();
         while self.progress.phase() < phase && !self.progress.is_abandoned() {

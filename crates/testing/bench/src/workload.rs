@@ -1,4 +1,4 @@
-//! Drawing requests.
+//! Draws random requests.
 
 use std::ops::Range;
 use std::str::FromStr;
@@ -52,7 +52,7 @@ pub enum Kind {
 #[derive(Clone, Debug)]
 pub struct Request {
     pub kind: Kind,
-    /// Counted from the start of the lane.
+    /// The blocks, counted from the start of the lane.
     pub blocks: Range<usize>,
 }
 

@@ -10,12 +10,12 @@ pub struct Copy {
     pub confirmed: u8,
     pub takes_appends: bool,
     pub witness: bool,
-    /// It knows of no loss.
+    /// The copy knows of no loss.
     pub intact: bool,
-    /// It has lost slots, and does not know it.
+    /// The copy has lost slots, and does not know it.
     pub rolled_back: bool,
     pub written_off: bool,
-    /// It has lost slots or been written off, and so counts against the policy's tolerance.
+    /// The copy has lost slots or been marked lost, and so counts against the policy's tolerance.
     pub failed: bool,
     pub heard: Response,
 }

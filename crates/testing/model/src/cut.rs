@@ -1,7 +1,7 @@
-//! Cutting off a log's doubtful tail, across checkpoints and takeovers that interrupt each other.
+//! A model of cutting off a log's under-replicated tail, across checkpoints and takeovers that interrupt each other.
 //!
-//! A successor that cannot reach every copy writes the doubtful end of each open extent again, takes a checkpoint,
-//! and seals the extent short. Where the doubt begins depends on which copies answer, so here it may begin
+//! A successor that cannot reach every copy rewrites the uncertain end of each open extent, takes a checkpoint,
+//! and seals the extent short. Where that end begins depends on which copies answer, so here it may begin
 //! anywhere, and each successor may be told something else. What protects the last checkpoint is the production
 //! [`checkpointed_slots`]. Every record is acknowledged, since the others are [`Takeover`](crate::Takeover)'s business.
 
@@ -25,7 +25,7 @@ pub struct Cut {
     pub spares: Spares,
 }
 
-/// What a successor never cuts off. All but the first were once Weir's rule.
+/// The rule for what a successor never cuts off. All but the first are earlier rules of Weir's, which were wrong.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Spares {
     AllUpToTheSummary,
@@ -59,7 +59,7 @@ struct Checkpoint {
     summary: Option<Location>,
 }
 
-/// All of this is lost at a takeover.
+/// The owner's state in memory. All of it is lost at a takeover.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 struct Owner {
     /// The extents that it found open, and has yet to hear of.
@@ -79,7 +79,7 @@ pub enum Step {
     StoreSummary,
     Commit,
     TakeOver,
-    /// Of the next extent that was found open.
+    /// The next extent that was found open is under-replicated from this slot on.
     DoubtFrom(u32),
     WriteAgain,
     SuccessorSeals,
@@ -232,7 +232,7 @@ impl State {
         map
     }
 
-    /// Only what is replayed is written again.
+    /// Returns a block that must be written again because it may be cut off. Only what is replayed counts.
     fn under_replicated_block(&self) -> Option<u8> {
         let is_replayed = |at| self.replayed().any(|(replayed, _)| replayed == at);
         self.map()

@@ -24,7 +24,7 @@ pub enum Bug {
     AppendAfterRestart,
     /// Only the copies that answered are brought to the end before it is sealed.
     LeaveSilentCopiesShort,
-    /// One more than the policy tolerates.
+    /// One more copy may fail than the policy tolerates.
     EveryCopyMayFail,
     /// A silent copy is passed over although both others have been rolled back unnoticed. That is a third fault.
     TwoRollbacksAndASilence,
@@ -38,11 +38,11 @@ pub enum Bug {
 pub struct State {
     pub(crate) copies: Vec<Copy>,
     pub(crate) acknowledged: u8,
-    /// Zero is the owner's. The controller takes a seal only from the latest.
+    /// The original owner has epoch zero. The controller accepts a seal only from the latest epoch.
     pub(crate) epoch: u8,
     /// Where the current successor has decided that the extent ends.
     end: Option<u8>,
-    /// The same of its predecessor, whose mends may still be on their way.
+    /// Where the deposed successor had decided that it ends. Its catch-up writes may still be on their way.
     deposed_end: Option<u8>,
     pub(crate) seal: Option<Seal>,
 }
@@ -74,9 +74,9 @@ pub enum Event {
     Mend,
     DeposedMend,
     Restart,
-    /// Damage or, with a restart, a wiped disk. The node knows.
+    /// The copy shrinks through damage or, with a restart, a wiped disk. The node knows of it.
     ShrinkTo(u8),
-    /// The node does not know.
+    /// The copy is rolled back, and the node does not know it.
     RollBackTo(u8),
     WriteOff,
 }
@@ -90,7 +90,7 @@ impl Model for Takeover {
         vec![State { copies, acknowledged: 0, epoch: 0, end: None, deposed_end: None, seal: None }]
     }
 
-    /// Offers everything. [`Self::next_state`] says what is possible.
+    /// Offers every step. [`Self::next_state`] says which are possible.
     fn actions(&self, state: &State, steps: &mut Vec<Step>) {
         use Event::*;
         steps.extend([
@@ -223,7 +223,7 @@ impl State {
         self.copies.iter().any(|copy| copy.slots >= slots && !copy.written_off)
     }
 
-    /// Whether the successor has found the end without a witness, and without an answer from every copy.
+    /// Whether the successor has found the end without an authoritative copy, and without an answer from every copy.
     pub(crate) fn has_presumed_end(&self) -> bool {
         self.end.is_some()
             && find_end(&self.copies.iter().map(Copy::answer).collect::<Vec<_>>()).is_none()

@@ -1,4 +1,4 @@
-//! Run with `--nocapture` to see the sizes of the searches, and the steps that expose each flaw.
+//! Run with `--nocapture` to see the sizes of the searches, and the steps that expose each planted bug.
 
 use stateright::{Checker, HasDiscoveries, Model};
 use weir_model::{Bug, KEEPS_ACKNOWLEDGED, NOTHING_ACKNOWLEDGED_LATER, SEALED_SLOTS_SURVIVE, Takeover};

@@ -1,4 +1,4 @@
-//! Run with `--nocapture` to see the sizes of the searches, and the steps that expose each flaw.
+//! Run with `--nocapture` to see the sizes of the searches, and the steps that expose each planted bug.
 
 use stateright::{Checker, HasDiscoveries, Model};
 use weir_model::versions::{Budget, Bug, LEAKS_NOTHING, READS_TRUE, Versions};

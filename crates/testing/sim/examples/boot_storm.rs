@@ -1,4 +1,4 @@
-//! What the nodes read and promote when many clones of one template boot from cold.
+//! Prints what the nodes read and promote when many clones of one template boot from cold.
 //!
 //!     cargo run --release -p weir-sim --example boot_storm -- CLONES [GATEWAYS] [STRIPE|none] [WITHIN_SECONDS] [MEBIBYTES]
 

@@ -25,19 +25,19 @@ use crate::{Cluster, Machine, Shape};
 
 const OPERATORS: usize = 3;
 const NAMES_PER_CALL: usize = 4;
-/// Few, so that each is created and deleted many times.
+/// There are few, so that each is created and deleted many times.
 const CONTESTED_GROUPS: usize = 3;
 
 /// For each group of names, whether its creation was confirmed. Contested groups are not listed.
 type Creations = Rc<RefCell<BTreeMap<String, bool>>>;
 
-/// Panics if a promise is broken.
+/// Runs one seed, and panics if a promise is broken.
 pub fn run_cells(seed: u64) {
     // Among other things, `buggify` makes a gateway leave a cell as soon as it may.
     [0.0, 0.2].into_iter().for_each(|buggify_rate| run_with_buggify_rate(seed, buggify_rate, false));
 }
 
-/// The same, with operators who also use snapshots and clones.
+/// Runs one seed as [`run_cells`] does, with operators who also use snapshots and clones.
 pub fn run_cells_with_snapshots(seed: u64) {
     run_with_buggify_rate(seed, if seed.is_multiple_of(2) { 0.0 } else { 0.2 }, true);
 }

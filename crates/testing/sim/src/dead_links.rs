@@ -11,7 +11,7 @@ pub enum DeadLink {
     BothWays(Machine, Machine),
     /// What the first machine sends to the second is lost.
     OneWay(Machine, Machine),
-    /// Between the controller with this number and the store.
+    /// The link between the controller with this number and the store is dead.
     ToStore(usize),
 }
 

@@ -5,7 +5,7 @@
 //!
 //! | Promise | Checked by |
 //! |---|---|
-//! | An acknowledged write is durable on the full count of nodes | `nemesis`: a blackout on the heels of an acknowledgement, which all copies but one do not survive |
+//! | An acknowledged write is durable on the full count of nodes | `nemesis`: a blackout just after an acknowledgement, which all copies but one do not survive |
 //! | No acknowledged write is lost | `nemesis` destroys as much as the policy tolerates, and everything is read back |
 //! | Every read returns the latest acknowledged write | `check::history` |
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |

@@ -15,7 +15,7 @@ use rustix::process::{Pid, Resource, Rlimit, Signal, kill_process, prlimit};
 #[global_allocator]
 static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
 
-/// A seed that takes this long is spinning. By the wall clock, a busy machine would fail sound seeds.
+/// A seed that uses this much CPU time is spinning. A limit on wall time would fail sound seeds on a busy machine.
 const SEED_CPU_SECONDS: u64 = 120;
 /// A seed that is blocked uses no CPU time, and would hold up the sweep for ever.
 const SEED_WALL_LIMIT: Duration = Duration::from_secs(10 * SEED_CPU_SECONDS);
@@ -124,7 +124,7 @@ impl Sweep {
     }
 }
 
-/// In a process of its own, so that the sweep outlives an abort or an endless loop.
+/// Runs a seed in a process of its own, so that the sweep outlives an abort or an endless loop.
 fn run_in_child_process(seed: u64, kind: Kind) -> Result<(), String> {
     let spawn = |program| {
         let mut command = Command::new(program);

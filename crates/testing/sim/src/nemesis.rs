@@ -1,7 +1,7 @@
-//! Random faults, which overlap freely but never destroy more than the policy promises to survive.
+//! The nemesis injects random faults, which overlap freely but never destroy more than the policy promises to survive.
 //!
-//! A failure domain that may have lost data stays on the books as harmed until the cluster has been healed,
-//! scrubbed and seen to be whole. Only `tolerance` domains are ever harmed at once.
+//! A failure domain that may have lost data counts as harmed until the cluster has been healed, scrubbed and seen to
+//! have its full redundancy. Only `tolerance` domains are ever harmed at once.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
@@ -28,7 +28,7 @@ const MAX_DEAD_LINKS: usize = 3;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fault {
     Crash,
-    /// Of a gateway, in good order.
+    /// A gateway is stopped gracefully.
     Stop,
     PowerLoss,
     Pause,
@@ -37,20 +37,21 @@ pub enum Fault {
     Isolation,
     Partition,
     OneWayPartition,
-    /// Between any two roles. It outlasts the storm, so the checks that follow must hold through it.
+    /// The link between any two roles dies. It outlasts the other faults, so the checks that follow must hold through
+    /// it.
     DeadLink,
     /// A gateway still reaches the nodes, but no controller until its lease is over, and its clients move.
     LeaseLapse,
-    /// Between a gateway and the clients.
+    /// A gateway is cut off from the clients.
     ClientPartition,
     ConnectionReset,
-    /// No fault, but it races with everything.
+    /// A scrub is no fault, but it races with everything.
     Scrub,
-    /// No fault either. It may be called off halfway.
+    /// A drain is no fault either. It may be cancelled halfway.
     Drain,
-    /// The node goes down for it, and may overstay.
+    /// A node goes down for maintenance, and may stay away for longer than it was allowed.
     Maintenance,
-    /// Half the nodes or more vanish at once, so that repair is damped.
+    /// Half the nodes or more vanish at once, so that repair is held off.
     MassFailure,
     SlowNode,
     StoreDown,
@@ -63,7 +64,7 @@ pub enum Fault {
     DeadDisk,
     /// One disk completes nothing for a while.
     HungDisk,
-    /// No fault. It is called off, perhaps halfway.
+    /// A disk's drain is no fault. It is cancelled, perhaps halfway.
     DiskDrain,
     FlippedBits,
     Wipe,
@@ -128,16 +129,16 @@ pub struct Nemesis<'a> {
     rng: SmallRng,
     faults: Vec<Fault>,
     tolerance: usize,
-    /// Nodes.
+    /// The nodes that may have lost data.
     harmed: BTreeSet<usize>,
     /// The one harmed failure domain whose disks may have been rolled back.
     rolled_back: Option<usize>,
     slowed: BTreeSet<usize>,
-    /// The order to limp got no answer, so it may still be on its way.
+    /// The nodes for which the order to slow down got no answer, so that it may still be on its way.
     may_slow_later: BTreeSet<usize>,
     old_images: BTreeMap<usize, DrivesImage>,
     dead_links: Vec<DeadLink>,
-    /// By when each is due.
+    /// What will undo the faults, each with the time at which it is due.
     heals: Vec<(Duration, Heal)>,
 }
 
@@ -192,7 +193,7 @@ impl<'a> Nemesis<'a> {
         self.heals.clear();
         self.rolled_back = None;
         for node in std::mem::take(&mut self.harmed) {
-            // Harm to what a node reads only as it starts must come to light now.
+            // Damage to what a node reads only at its start must show now, so the node is restarted.
             self.cluster.process(Machine::Node(node)).lose_power();
         }
         self.cluster.heal();
@@ -250,8 +251,8 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Adds a dead link, and mends the others first if it would be one too many. Any two machines then still have
-    /// a third that both can reach, and a controller reaches the store.
+    /// Adds a dead link, and restores the others first if it would be one too many. Any two machines then still have a
+    /// third that both can reach, and a controller reaches the store.
     pub fn kill_a_link(&mut self) {
         let link = DeadLink::random(self.cluster, &mut self.rng);
         let clashes =
@@ -437,7 +438,7 @@ impl<'a> Nemesis<'a> {
         (path, drive)
     }
 
-    /// A node's flash, all of its spindles, or one of them.
+    /// Picks a node's flash, all of its spindles, or one of them.
     fn some_drives(&mut self, node: usize) -> Vec<Drive> {
         let prefix = self.rng.one_of(["flash", "flash", "slow", "slow/spindle-0"]);
         tracing::info!("choosing {prefix} of n{node}");
@@ -513,7 +514,7 @@ impl<'a> Nemesis<'a> {
         self.heals.sort_by_key(|&(due, _)| std::cmp::Reverse(due));
     }
 
-    /// Lets time pass, and applies the remedies that fall due.
+    /// Lets time pass, and heals the faults whose time is up.
     fn advance(&mut self, duration: Duration) {
         let Cluster { world, .. } = self.cluster;
         let store = &self.cluster.stores[0];
@@ -544,7 +545,8 @@ impl<'a> Nemesis<'a> {
         }
     }
 
-    /// Books a node as harmed: any, while there is tolerance to spare, and then one of a harmed domain.
+    /// Picks a node and counts it as harmed. It may be any node while there is tolerance to spare, and after that is
+    /// one of a domain that is harmed already.
     fn expendable_node(&mut self) -> usize {
         let shape = &self.cluster.shape;
         let domains: BTreeSet<usize> = self.harmed.iter().map(|&node| shape.domain_of(node)).collect();

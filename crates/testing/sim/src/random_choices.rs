@@ -1,4 +1,4 @@
-//! The ways in which the simulator draws.
+//! The kinds of random choice that the simulator makes.
 
 use std::time::Duration;
 
@@ -9,7 +9,8 @@ pub trait RandomChoices: Rng {
         choices[self.random_range(0..N)]
     }
 
-    /// As likely to be around a thousandth of `most` as around a tenth, since races come at every scale.
+    /// Returns a duration that is as likely to be around a thousandth of `most` as around a tenth, since races come at
+    /// every scale.
     fn duration_up_to(&mut self, most: Duration) -> Duration {
         most.mul_f64(10_f64.powf(-3.0 * self.random::<f64>()))
     }

@@ -1,4 +1,4 @@
-//! One seed: a random cluster under random load, through storms of random faults.
+//! One seed: a random cluster under random load, through rounds of random faults.
 //!
 //! Each seed leaves out a random part of what could go wrong, since some bugs show only while certain other
 //! things do not happen ("swarm testing", Groce et al., 2012).
@@ -24,11 +24,11 @@ const MAX_VOLUME_BLOCKS: u32 = 3000;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Report {
-    /// Of everything that happened.
+    /// A hash of everything that happened.
     pub digest: u64,
     pub simulated: Duration,
     pub volumes: Vec<Tally>,
-    /// Since the last change of controller.
+    /// The counters since the last change of leader.
     pub counters: Counters,
     pub rebalanced_bytes: u64,
     pub snapshots: SnapshotTally,
@@ -38,12 +38,12 @@ pub fn replay_command(seed: u64) -> String {
     format!("WEIR_LOG=debug cargo run --release -p weir-sim -- seed {seed}")
 }
 
-/// Panics if a promise is broken.
+/// Runs one seed, and panics if a promise is broken.
 pub fn run(seed: u64) -> Report {
     run_seed(seed, false)
 }
 
-/// The same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
+/// Runs the same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
 pub fn run_with_snapshots(seed: u64) -> Report {
     run_seed(seed, true)
 }
@@ -62,7 +62,7 @@ fn run_seed(seed: u64, has_snapshots: bool) -> Report {
 
     let cluster = Cluster::new(rng.random(), shape);
     cluster.world.adjust(|current| *current = conditions);
-    // Nodes that stand aside until the others are full are as good as added then, and the cell must rebalance.
+    // Nodes that are cordoned until the others are full are as good as added then, and the cell must rebalance.
     let spare_domains = cluster.shape.domains() - Shape::FEWEST_DOMAINS;
     let late_domains = if tight { rng.one_of([0, 1, 3]).min(spare_domains) } else { 0 };
     for node in 0..late_domains * cluster.shape.nodes_per_machine {

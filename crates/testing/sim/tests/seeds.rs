@@ -81,7 +81,7 @@ fn clusters_of_several_cells_keep_every_promise_with_snapshots() {
     }
 }
 
-/// A test for each range, so that they share the cores.
+/// This makes a test for each range, so that they share the cores.
 macro_rules! ranges {
     ($($name:ident: $seeds:expr,)*) => {
         $(#[test]

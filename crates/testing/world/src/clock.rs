@@ -11,7 +11,7 @@ const MAX_OFFSET_SECONDS: u64 = 1_000_000;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Clock {
-    /// What it read when the world began.
+    /// What the clock read when the world began.
     pub offset: Duration,
     /// How much faster than true time it runs, in parts per million.
     pub drift_ppm: i32,
@@ -30,7 +30,7 @@ impl Clock {
         Instant((u128::from(true_time.0) * self.rate() / MILLION) as u64) + self.offset
     }
 
-    /// The first true time at which the clock shows at least `reading`.
+    /// Returns the first true time at which the clock shows at least `reading`.
     pub(crate) fn true_time_of(&self, reading: Instant) -> Instant {
         let run = (reading - (Instant(0) + self.offset)).as_nanos();
         Instant(u64::try_from((run * MILLION).div_ceil(self.rate())).unwrap_or(u64::MAX))

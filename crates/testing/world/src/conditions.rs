@@ -1,13 +1,13 @@
-//! How rough the world is.
+//! The latencies and rates of mishaps in the simulated world.
 
 use std::time::Duration;
 
 /// Rates are probabilities, from 0 to 1.
 #[derive(Clone, Debug)]
 pub struct Conditions {
-    /// One way.
+    /// The latency of the network, one way.
     pub network_latency: Latency,
-    /// Of each read, write, discard and sync.
+    /// The latency of each read, write, discard and sync.
     pub disk_latency: Latency,
     /// How much one direction of a connection holds before its writer must wait.
     pub socket_buffer_bytes: usize,
@@ -48,7 +48,7 @@ impl Default for Conditions {
     }
 }
 
-/// Uniform between two bounds, with a spike now and then.
+/// A latency that is uniform between two bounds, with a spike now and then.
 #[derive(Clone, Copy, Debug)]
 pub struct Latency {
     pub least: Duration,

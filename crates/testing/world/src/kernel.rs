@@ -1,4 +1,4 @@
-//! The executor, true time and chance.
+//! The executor, the true time and the source of randomness.
 //!
 //! Tasks of one thread run in the order in which they became ready, as they do on a real host. Which thread
 //! runs next is random. Time moves only when no task is ready, straight to the next alarm or event.
@@ -56,7 +56,7 @@ pub enum RunState {
     LostPower,
 }
 
-/// The tasks of one thread. That of a process's first thread also stands for the process.
+/// The tasks of one thread. The group of a process's first thread also stands for the process.
 pub struct Group {
     pub name: Rc<str>,
     pub run_state: Cell<RunState>,
@@ -87,7 +87,7 @@ impl Group {
 struct Task {
     group: Rc<Group>,
     task_waker: Arc<TaskWaker>,
-    /// Absent while it is being polled.
+    /// This is None while the task is being polled.
     future: Option<LocalBoxFuture<'static, ()>>,
 }
 
@@ -198,7 +198,7 @@ impl Kernel {
         });
     }
 
-    /// Drops every task and event, which between them hold the world together.
+    /// Drops every task and event, since they hold references to the world and to each other.
     pub fn shut_down(&self) {
         self.ended.set(true);
         drop(self.tasks.take());

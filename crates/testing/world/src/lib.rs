@@ -62,7 +62,7 @@ impl World {
         Self { kernel, net, observer }
     }
 
-    /// The host of the test itself: a process named `test`, whose clock tells the true time.
+    /// Returns the host of the test itself: a process named `test`, whose clock tells the true time.
     pub fn host(&self) -> Host {
         self.observer.host()
     }
@@ -76,7 +76,7 @@ impl World {
         Process::start(&self.kernel, &self.net, name, clock)
     }
 
-    /// The block devices of one machine, none so far. They outlive the processes that open them.
+    /// Returns an empty set of block devices for one machine. They outlive the processes that open them.
     pub fn drives(&self) -> Drives {
         Drives::new(self.kernel.clone())
     }
@@ -109,12 +109,12 @@ impl World {
         self.try_block_on(duration, std::future::pending::<()>());
     }
 
-    /// The true time since the world began.
+    /// Returns the true time since the world began.
     pub fn elapsed(&self) -> Duration {
         self.kernel.now() - Instant(0)
     }
 
-    /// A hash of all that has happened: each poll and its time, and each byte sent.
+    /// Returns a hash of all that has happened: each poll and its time, and each byte sent.
     pub fn digest(&self) -> u64 {
         self.kernel.digest()
     }
@@ -145,7 +145,7 @@ impl World {
         self.net.heal();
     }
 
-    /// As [`World::partition_one_way`], but it outlasts [`World::heal`].
+    /// Partitions as [`World::partition_one_way`] does, except that [`World::heal`] does not end it.
     pub fn sever(&self, from: &str, to: &str) {
         self.net.sever(from, to);
     }
@@ -155,7 +155,7 @@ impl World {
         self.net.mend();
     }
 
-    /// The machines to which this one has connections open that it made.
+    /// Returns the machines to which this one has connections open that it made.
     pub fn callees_of(&self, name: &str) -> BTreeSet<String> {
         self.net.callees_of(name)
     }

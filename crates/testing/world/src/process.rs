@@ -1,4 +1,4 @@
-//! One life of one process, and the ways in which it can end.
+//! One run of one process, and the ways in which it can end.
 
 use std::cell::RefCell;
 use std::io;
@@ -25,7 +25,7 @@ struct Simulated {
     group: Rc<Group>,
     clock: Clock,
     drives: RefCell<Vec<Drives>>,
-    /// Those besides the first.
+    /// The process's threads other than the first.
     threads: RefCell<Vec<Rc<Group>>>,
 }
 
@@ -75,7 +75,7 @@ impl Process {
         self.0.group.run_state.get() == RunState::LostPower
     }
 
-    /// As `SIGSTOP`: its clock runs on, and its sockets accept and buffer.
+    /// Pauses the process as `SIGSTOP` does: its clock runs on, and its sockets accept and buffer.
     pub fn pause(&self) {
         self.become_if_alive(RunState::Paused);
     }
@@ -84,7 +84,7 @@ impl Process {
         self.become_if_alive(RunState::Running);
     }
 
-    /// How many threads it has, the first included.
+    /// Returns how many threads it has, the first included.
     pub fn threads(&self) -> usize {
         1 + self.0.threads.borrow().len()
     }
@@ -97,13 +97,13 @@ impl Process {
         kernel.stall(&thread, time);
     }
 
-    /// As `SIGKILL`: peers hear of it, and unsynced writes stay in the drives' caches.
+    /// Ends the process as `SIGKILL` does: peers hear of it, and unsynced writes stay in the drives' caches.
     pub fn crash(&self) {
         self.become_if_alive(RunState::Crashed);
     }
 
-    /// Peers hear nothing until the machine starts again. Unsynced writes are lost, kept or torn, even if the
-    /// process had crashed already.
+    /// Cuts the machine's power. Peers hear nothing until the machine starts again. Unsynced writes are lost, kept or
+    /// torn, even if the process had crashed already.
     pub fn lose_power(&self) {
         self.0.net.power_off(self.name());
         self.become_if_alive(RunState::LostPower);
@@ -166,7 +166,7 @@ impl Platform for Thread {
         self.group.busy_time.get()
     }
 
-    /// It takes a while, so that other tasks can overtake the one that waits for it.
+    /// The work takes a while, so that other tasks can overtake the one that waits for it.
     fn offload(&self, work: Box<dyn FnOnce() + Send>) {
         self.process.kernel.schedule(
             self.process.kernel.now() + Duration::from_micros(self.process.kernel.pick(0..=2000)),

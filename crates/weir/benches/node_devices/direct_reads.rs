@@ -89,7 +89,7 @@ impl Args {
         Ok(try_join_all(connections).await?.into_iter().sum())
     }
 
-    /// The better of one job and of as many as the node has connections.
+    /// Returns fio's better rate: with one job, or with as many as the node has connections.
     fn fio_rate(&self, file: &Path, depth: usize, bytes: &str) -> Result<f64> {
         let rate_with = |jobs: usize| {
             let shape = [

@@ -1,4 +1,4 @@
-//! A node's process, a controller that only welcomes it, and the pieces that it is given.
+//! A node's process, a controller that only answers its heartbeats, and the pieces that it is given.
 
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
@@ -19,7 +19,7 @@ use weir_wire::rpc::{self, Link};
 pub const PIECE_SLOTS: u32 = MAX_CALL_SLOTS;
 const PUTS_AT_ONCE: usize = 4;
 
-/// Killed when dropped.
+/// A process that is killed when this is dropped.
 pub struct Process(pub Child);
 
 impl Drop for Process {
@@ -83,7 +83,7 @@ impl Rig {
         puts.buffer_unordered(PUTS_AT_ONCE).try_collect().await
     }
 
-    /// Of all the node's threads and of its main one, in user space and in the kernel.
+    /// Returns the processor time of all the node's threads and of its main one, in user space and in the kernel.
     pub fn processor_seconds(&self) -> Result<[f64; 2]> {
         let seconds_in = |file: String| {
             let stat = std::fs::read_to_string(file)?;

@@ -131,7 +131,7 @@ impl Args {
     }
 }
 
-/// Unmounted when dropped.
+/// A mount that is unmounted when this is dropped.
 struct Mount<'a>(&'a Path, Process);
 
 impl<'a> Mount<'a> {

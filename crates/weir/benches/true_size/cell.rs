@@ -20,7 +20,7 @@ const VOLUMES: usize = 6000;
 const WRITERS: usize = 256;
 const REBUILD_AFTER: Duration = Duration::from_secs(20);
 const PHASE_LENGTH: Duration = Duration::from_secs(5);
-/// As long as the identifiers that a controller issues.
+/// This has as many digits as the identifiers that a controller issues.
 pub const FIRST_PIECE: u64 = 1 << 41;
 
 #[derive(clap::Args)]

@@ -34,7 +34,7 @@ pub struct Fleet {
     pub common: Arc<Common>,
 }
 
-/// To all cells.
+/// What is common to the fake nodes of all cells.
 #[derive(Default)]
 pub struct Common {
     /// What planted pieces hold.
@@ -70,7 +70,7 @@ impl Fleet {
         controllers: &[String],
     ) -> Result<Self> {
         let enrolment = Controllers::new(host, controllers);
-        // An address of their own, so that nobody else takes the ports before they do.
+        // They get an address of their own, so that nobody else takes the ports before they do.
         let [b, c, d, ..] = host.random().to_le_bytes().map(|byte| byte % 250 + 1);
         let (mut nodes, mut sockets) = (Vec::new(), Vec::new());
         for (index, size) in terabytes.enumerate() {

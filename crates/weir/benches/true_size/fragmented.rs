@@ -18,7 +18,7 @@ const FANOUT_BITS: u32 = FANOUT.ilog2();
 /// Where an extent's blocks, leaves and index pages begin, and where it ends.
 const STARTS: [u32; 4] = [0, 1 << 17, (1 << 17) + 512, (1 << 17) + 514];
 const ODD: u64 = 0x9e37_79b9_7f4a_7c15;
-/// Of [`ODD`], modulo any power of two.
+/// The inverse of [`ODD`], modulo any power of two.
 const INVERSE: u64 = 0xf1de_83e1_9937_733d;
 
 pub struct Fragmented {
@@ -40,7 +40,7 @@ impl Fragmented {
         volume
     }
 
-    /// With their lengths.
+    /// Returns the extents with their lengths.
     pub fn extents(&self) -> impl Iterator<Item = (ExtentNumber, u32)> {
         let full = (1..self.last().0).map(|number| (ExtentNumber(number), STARTS[3]));
         full.chain([(self.last(), self.summary_slots())])

@@ -22,10 +22,10 @@ use crate::percentiles;
 use crate::rig::Rig;
 
 const BLOCK: u64 = BLOCK_BYTES as u64;
-/// The usual one. Stand-ins never finish a repair.
+/// This is the default. Fake nodes never finish a repair.
 pub const REBUILD_AFTER: Duration = Duration::from_secs(600);
 const SAMPLES: usize = 300;
-/// Several times what the map cache holds.
+/// This is several times what the map cache holds.
 const RANDOM_REQUESTS: usize = 400_000;
 /// A checkpoint, whose pages lie in the tail too, and then just short of what makes a gateway write the next.
 const LONGEST_TAIL: usize = 16_384 + 16_000;
@@ -91,7 +91,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     memory("that takeover, and more writes")?;
     // Otherwise the next takeovers would share the gateway with the adoption of all these.
     drop(clients);
-    // One at a time, since a cell's worth is more than its controller deletes before the command gives up.
+    // They are deleted one at a time, since a whole cell's volumes take longer to delete than the command waits.
     (0..flags.volumes).try_for_each(|volume| rig.cluster.weir(&format!("volume delete --yes v{volume}")))?;
     for (volume, tier) in (flags.volumes..).zip(["flash", "spindles"]) {
         bench.takeover(volume, tier).await?;

@@ -4,7 +4,7 @@
 //!     cargo bench -p weir --bench true_size -- gateway
 //!     cargo bench -p weir --bench true_size -- snapshot
 //!
-//! The nodes are stand-ins that hold no data. The stores live in `TMPDIR`.
+//! The nodes are fakes that hold no data. The stores live in `TMPDIR`.
 
 mod cell;
 mod fake_node;

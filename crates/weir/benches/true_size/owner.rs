@@ -16,7 +16,7 @@ use crate::rig::Rig;
 
 pub struct Session {
     id: SessionId,
-    /// Between two renewals. A lease survives a gap of nearly its own length.
+    /// The longest time between two renewals. A lease survives a gap of nearly its own length.
     pub longest_gap: Rc<Cell<Duration>>,
     _renewals: Task,
 }

@@ -1,4 +1,4 @@
-//! A local cluster whose nodes are stand-ins, and whose extents are planted by editing a backup.
+//! A local cluster whose nodes are fakes, and whose extents are planted by editing a backup.
 
 use std::fs;
 use std::process::Command;
@@ -78,7 +78,7 @@ impl Rig {
         self.controllers.call(&GetStatus).await
     }
 
-    /// Until the controller has compared every node's inventory.
+    /// Waits until the controller has compared every node's inventory.
     pub async fn all_up(&self) {
         let is_whole = |status: Status| {
             status.nodes.iter().filter(|node| node.state == NodeState::Up).count() == self.fleet.nodes.len()
@@ -88,7 +88,7 @@ impl Rig {
         }
     }
 
-    /// Each is called `v` and its number.
+    /// Creates volumes, each of which is named `v` and its number.
     pub async fn create_volumes(
         &self,
         numbers: impl Iterator<Item = usize>,
@@ -135,7 +135,7 @@ impl Cluster {
         Ok(())
     }
 
-    /// From a process's entry in `processes.json`.
+    /// Returns a field of a process's entry in `processes.json`.
     pub fn fact(&self, name: &str, field: &str) -> Result<String> {
         let listed: Vec<Value> = serde_json::from_slice(&fs::read(self.0.path().join("processes.json"))?)?;
         let fact = &listed.iter().find(|process| process["name"] == name).context("no such process")?[field];
@@ -159,7 +159,7 @@ impl Cluster {
         Ok(Size(kib * KIB))
     }
 
-    /// Of its main thread, which does all of a role's work.
+    /// Returns the processor time of a process's main thread, which does all of a role's work.
     pub fn cpu_time(&self, name: &str) -> Result<Duration> {
         let figures = self.kernel_says(name, "schedstat")?;
         Ok(Duration::from_nanos(figures.split(' ').next().unwrap_or_default().parse()?))

@@ -92,7 +92,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     Ok(())
 }
 
-/// Returns from when it was asked for until it was listed.
+/// Takes snapshots, and returns the time from when they were asked for until they were listed.
 async fn take(rig: &Rig, volumes: usize, nth: usize) -> Result<Range<Instant>> {
     let names = (0..volumes).map(|volume| format!("v{volume}@s{nth}")).collect();
     let create =

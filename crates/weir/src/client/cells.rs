@@ -1,4 +1,4 @@
-//! Reaching the cells of a cluster. With only one, each of these is the client itself.
+//! Reaches the cells of a cluster. In a cluster of one cell, the client of that cell is the cluster's client itself.
 
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
@@ -16,7 +16,8 @@ use super::{Client, Peer};
 const LOOKUPS_AT_ONCE: usize = 64;
 
 impl Client {
-    /// In the order of their numbers. A local cluster's are known even while its directory is down.
+    /// Returns a client for each cell, in the order of their numbers. A local cluster's cells are known even while its
+    /// directory is down.
     pub async fn cells(&self) -> Result<Vec<&Client>> {
         let learn = async || {
             let listed = match (&self.local, self.peer) {
@@ -38,18 +39,19 @@ impl Client {
         Ok(join_all(self.cells().await?.into_iter().map(|cell| cell.ask(call))).await)
     }
 
-    /// As `ask_each`, but it fails unless every cell answers.
+    /// Asks all cells at once, and fails unless every cell answers.
     pub async fn ask_all<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<Vec<T>> {
         self.ask_each(call).await?.into_iter().collect()
     }
 
-    /// Of the whole cluster. It fails unless every cell answers.
+    /// Returns the status of the whole cluster. It fails unless every cell answers.
     pub async fn status(&self) -> Result<Status> {
         let mut cells = self.ask_all(&GetStatus).await?;
         Ok(if cells.len() == 1 { cells.remove(0) } else { Status::of_cells(cells.iter().enumerate()) })
     }
 
-    /// Why this cell would turn its directory away, such as for having been started under another number or none.
+    /// Returns why this cell would refuse its directory's calls, such as for having been started under another number
+    /// or none.
     pub async fn objection_to_directory(&self) -> Option<String> {
         let Peer::Cell(cell) = self.peer else { return None };
         let why = self.ask(&GetRoom { cell, copies: 2 }).await.ok()?.err()?;
@@ -79,7 +81,7 @@ impl Client {
         }
     }
 
-    /// It takes a snapshot's name too. With one cell, the volume need not exist.
+    /// Finds the cell of a volume or a snapshot. With only one cell, the volume need not exist.
     pub async fn cell_of_volume(&self, name: &str) -> Result<&Client> {
         let cells = self.cells().await?;
         if let [only] = cells[..] {

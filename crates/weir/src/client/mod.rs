@@ -21,9 +21,9 @@ use weir_wire::status::Status;
 pub use self::software::Unanswered;
 use crate::local::Manifest;
 
-/// Outlasts a failover, even one that needs an election in etcd first.
+/// This outlasts a failover, even one that needs an election in etcd first.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
-/// If nothing even listens, there is no failover to wait for.
+/// If no controller even listens, there is no failover to wait for, so a command gives up sooner.
 const TIMEOUT_IF_NONE_LISTENS: Duration = Duration::from_secs(3);
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
@@ -65,13 +65,13 @@ enum Peer {
     Unknown,
 }
 
-/// Of a whole cluster, or of one of its cells. A cluster of several cells takes calls at its directory.
+/// The client of a whole cluster, or of one of its cells. A cluster of several cells takes calls at its directory.
 pub struct Client {
     host: Host,
     peer: Peer,
     controllers: Vec<Link>,
     local: Option<Rc<Manifest>>,
-    /// Empty unless the peer is a directory.
+    /// This is empty unless the peer is a directory.
     cells: OnceCell<Vec<Client>>,
 }
 
@@ -97,17 +97,17 @@ impl Client {
         &self.host
     }
 
-    /// The gateways' NBD addresses, which only a local cluster's directory can tell.
+    /// Returns the gateways' NBD addresses, which only a local cluster's directory can tell.
     pub fn nbd_addresses(&self) -> Vec<String> {
         self.local.as_deref().map(Manifest::nbd_addresses).unwrap_or_default()
     }
 
-    /// The same for the gateway of that name.
+    /// Returns the NBD address of the gateway with that name, in a local cluster.
     pub fn nbd_address_of(&self, gateway: &str) -> Option<String> {
         self.local.as_deref()?.nbd_address_of(gateway)
     }
 
-    /// What to give QEMU, for each gateway of a local cluster.
+    /// Returns the URI to give QEMU, for each gateway of a local cluster.
     pub fn nbd_uris(&self, volume: &str) -> Vec<String> {
         self.nbd_addresses().iter().map(|address| self.nbd_uri(address, volume)).collect()
     }
@@ -121,13 +121,13 @@ impl Client {
         }
     }
 
-    /// The status a moment from now.
+    /// Waits a moment, and returns the status.
     pub async fn next_status(&self) -> Result<Status> {
         self.host.sleep(STATUS_POLL_INTERVAL).await;
         self.status().await
     }
 
-    /// A call that the controller may refuse, with a reason.
+    /// Makes a call that the controller may refuse, with a reason.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T> {
         self.ask(call).await?.map_err(Error::msg)
     }

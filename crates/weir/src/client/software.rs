@@ -1,4 +1,4 @@
-//! Asking every controller and directory process what it runs. An active one does not know those that stand by.
+//! Asks every controller and directory process which release it runs. A leader does not know that of its standbys.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! `weir assign`.
+//! `weir assign` divides nodes among cells.
 
 use std::num::NonZeroU16;
 

@@ -1,4 +1,4 @@
-//! `weir bench`.
+//! `weir bench` measures volumes under load.
 
 use anyhow::Result;
 use weir_bench::Args;

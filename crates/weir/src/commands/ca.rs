@@ -1,4 +1,5 @@
-//! `weir ca`. It needs no cluster, so the authority's key can stay on a machine that is no part of one.
+//! `weir ca` manages a certificate authority. It needs no cluster, so the authority's key can stay on a machine that is
+//! no part of one.
 
 use std::path::PathBuf;
 use std::time::Duration;

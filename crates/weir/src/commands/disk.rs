@@ -55,7 +55,7 @@ pub struct Which {
     disk: String,
 }
 
-/// One disk of one node, and the way to its controller.
+/// One disk of one node, with the client of the node's cell.
 pub struct NodeDisk<'a> {
     cell: &'a Client,
     node: &'a str,
@@ -125,7 +125,7 @@ impl<'a> NodeDisk<'a> {
         self.cell.order(&CommandDisk { node: self.node.into(), command }).await
     }
 
-    /// Returns once the controller counts on the disk.
+    /// Adds the disk, and returns once the controller counts its space.
     pub async fn add(&self, tier: Tier, file_bytes: Option<u64>, overwrite: bool) -> Result<()> {
         self.order(DiskAction::Add { tier, file_bytes, overwrite }).await?;
         self.until_reported(|disk| !disk.state.is_lost()).await.map(drop)

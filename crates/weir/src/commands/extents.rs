@@ -1,4 +1,4 @@
-//! `weir extents`.
+//! `weir extents` lists every extent and the nodes that hold it.
 
 use anyhow::Result;
 use futures::future::try_join_all;

@@ -1,4 +1,5 @@
-//! `weir metadata`. It goes straight to the store, so it works when no controller does.
+//! `weir metadata` backs up and restores the metadata. It goes straight to the store, so it works when no controller
+//! does.
 
 use std::path::{Path, PathBuf};
 use std::time::{Duration, UNIX_EPOCH};
@@ -98,7 +99,8 @@ async fn back_up(host: &Host, location: &Location, file: &Path, output: Output) 
     )
 }
 
-/// The backup as it must be restored: with the controller's counters moved past all that were used since.
+/// Reads a backup, and prepares it for a restore by moving the controller's counters past all that may have been used
+/// since.
 fn read(file: &Path) -> Result<Backup> {
     let mut backup = Backup::from_bytes(&std::fs::read(file)?)?;
     weir_controller::restore(&mut backup.records)?;

@@ -15,7 +15,7 @@ use crate::terminal::{Consent, Output, Progress, ProgressUpdate, Unit};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
-    /// Make a node's disks limp, or make one of them fail, to see how the cluster copes
+    /// Make a node's disks slow, or make one of them fail, to see how the cluster copes
     #[command(group = clap::ArgGroup::new("fault").required(true))]
     Throttle {
         name: String,
@@ -71,7 +71,7 @@ impl Command {
                 client.order(&ThrottleNode { name: name.clone(), added_latency: add_latency }).await?;
                 let result = json!({ "name": name, "added_latency_seconds": add_latency.as_secs_f64() });
                 output.show(&result, || match add_latency {
-                    Duration::ZERO => format!("{name} no longer limps."),
+                    Duration::ZERO => format!("{name} is no longer slowed."),
                     added => format!("Each disk request of {name} now takes {added:?} more."),
                 })
             }
@@ -111,7 +111,7 @@ impl Command {
     }
 }
 
-/// Returns the node as it was last seen.
+/// Waits until a draining node is empty, and returns its last report.
 pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(ProgressUpdate)) -> Result<NodeReport> {
     let (mut total, mut left) = (0, 0);
     loop {

@@ -1,4 +1,4 @@
-//! `weir scrub`.
+//! `weir scrub` has every stored piece checked.
 
 use std::cell::Cell;
 

@@ -1,4 +1,4 @@
-//! `weir tenant`.
+//! `weir tenant` lists tenants and sets their quotas.
 
 use std::collections::BTreeMap;
 

@@ -14,7 +14,7 @@ use crate::client::Client;
 use crate::terminal::phrase::{count, percent};
 use crate::terminal::{self, BOLD, DIM, Output, Table, WARNING, paint};
 
-/// Gateways report no more often.
+/// Gateways report no more often than this.
 const REFRESH: Duration = Duration::from_secs(1);
 const LEGEND: &str =
     "Latencies are in ms, at the owner. `slow` has the requests of 10 ms or more, and where their time went.";
@@ -152,7 +152,7 @@ fn figures(traffic: Traffic) -> [String; 4] {
     ]
 }
 
-/// Like `reads 4.0% (spindle 81%, map 16%)`.
+/// Returns text such as `reads 4.0% (spindle 81%, map 16%)`.
 fn slow_requests(usage: &Usage) -> String {
     let describe = |(kind, traffic): (&str, Traffic)| {
         let shares = traffic.slow.shares().into_iter().filter(|&(_, share)| share >= LEAST_SHARE_SHOWN);

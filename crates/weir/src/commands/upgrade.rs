@@ -1,4 +1,4 @@
-//! `weir upgrade`: who runs what, and switching a new version on once all have it.
+//! `weir upgrade` shows which release each process runs, and switches a new version on once all have it.
 
 use std::collections::BTreeMap;
 use std::time::Duration;

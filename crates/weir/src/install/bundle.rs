@@ -19,7 +19,8 @@ use crate::terminal::Output;
 const FORMAT: u32 = 1;
 const MAX_LABEL_BYTES: usize = 128;
 
-/// Each has a unit, a user and a directory of credentials that are named after it. They are started in this order.
+/// A service that a machine can run. Each has a unit, a user and a directory of credentials that are named after it.
+/// They are started in this order.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, clap::ValueEnum, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Service {

@@ -1,4 +1,5 @@
-//! `weir join`. Everything is checked before anything is changed, and it can be run again, as with renewed credentials.
+//! `weir join` puts this machine into a cluster. Everything is checked before anything is changed, and it can be run
+//! again, as with renewed credentials.
 //!
 //! It writes to no disk of the node's, and restarts nothing.
 
@@ -18,7 +19,7 @@ use crate::{credentials, files};
 
 const HOME: &str = "/etc/weir";
 const UDEV_RULES: &str = "/etc/udev/rules.d/90-weir.rules";
-/// The node's unit lets it write nowhere else, but for devices.
+/// The node's systemd unit lets it write only here and to devices.
 const MOUNT_POINTS: &str = "/srv/weir";
 
 #[derive(clap::Args)]
@@ -122,7 +123,7 @@ fn check_is_installed(service: Service) -> Result<()> {
 }
 
 enum Disk<'a> {
-    /// By its path below `/dev`.
+    /// A block device, by its path below `/dev`.
     Device {
         name: &'a str,
         is_link: bool,

@@ -1,4 +1,4 @@
-//! Putting machines into a cluster, once the package is on them.
+//! Puts machines into a cluster, once the package is installed on them.
 //!
 //! `weir ca bundle` packs all that one machine needs into a file, and `weir join` lays it out as the units in
 //! `deploy/systemd` expect it.

@@ -10,11 +10,12 @@ use std::ops::Range;
 
 use anyhow::{Context, Result};
 
-/// From NBD's own port to the start of Linux's ephemeral range.
+/// These run from NBD's own port to the start of Linux's ephemeral range.
 const NBD_PORTS: Range<u16> = 10809..20000;
 const INTERNAL_PORTS: Range<u16> = 20000..32768;
 
-/// Never in 127.0.0.0/16, where the machine's own services live, nor the broadcast address.
+/// Picks a random loopback address. It is never the broadcast address, nor in 127.0.0.0/16, where the machine's own
+/// services are.
 pub fn loopback_address(random: u64) -> Ipv4Addr {
     let [a, b, c, ..] = random.to_le_bytes();
     Ipv4Addr::new(127, 1 + a % 254, b, c)

@@ -14,7 +14,7 @@ use super::start_barrier;
 use crate::credentials;
 use crate::store::Location;
 
-/// It waits at the start barrier.
+/// Returns the member's command, which waits at the start barrier.
 pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
     let weir = || std::env::current_exe().context("cannot find the weir binary");
     let mut line =

@@ -178,7 +178,7 @@ async fn replace_disk(client: &Client, root: &Path, name: &str, which: &str, out
     })
 }
 
-/// Every step can be repeated, so the job can be given again wherever it was cut short.
+/// Every step can be repeated, so the job can be started again wherever it was interrupted.
 async fn replace(client: &Client, manifest: &Manifest, member: Member, new: NodeGroup) -> Result<Summary> {
     let (host, root, name) = (client.host(), manifest.root(), &member.to_string());
     let cell = client.cell_of_node(name).await?;
@@ -201,7 +201,7 @@ async fn replace(client: &Client, manifest: &Manifest, member: Member, new: Node
     })
 }
 
-/// Before anything is changed, so that the cluster is not left with a node that cannot start.
+/// This check comes before anything is changed, so that the cluster is not left with a node that cannot start.
 fn check_disks(node: &NodeGroup) -> Result<()> {
     let spindles = node.spindles.map_or(weir_core::size::usual_spindles(node.capacity.0), NonZeroU32::get);
     Ok(weir_node::check_disks(node.capacity.0, node.flash.0, spindles)?)

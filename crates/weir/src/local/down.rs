@@ -1,4 +1,4 @@
-//! `weir down`.
+//! `weir down` stops a local cluster.
 
 use std::path::Path;
 use std::time::Duration;
@@ -16,7 +16,7 @@ use super::process_table::ProcessTable;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
 
-/// Longer than a gateway takes to hand its volumes back.
+/// This is longer than a gateway takes to hand its volumes back.
 const GRACE: Duration = Duration::from_secs(3);
 /// A killed process lingers only while the kernel finishes its disk requests.
 const KILL_TIMEOUT: Duration = Duration::from_secs(40);
@@ -55,7 +55,7 @@ pub(super) async fn stop(host: &Host, processes: &ProcessTable, members: &[Membe
     });
     for role in roles {
         let stage: Vec<_> = members.iter().copied().filter(|member| member.role == role).collect();
-        // Asked politely, etcd spends seconds passing its leadership to members that are stopping too.
+        // After SIGTERM, etcd spends seconds passing its leadership to members that are stopping too.
         signal(&stage, if role == Role::Etcd { Signal::KILL } else { Signal::TERM })?;
         signal(&stage, Signal::CONT)?;
         signal(&survivors(host, processes, &stage, GRACE).await, Signal::KILL)?;
@@ -63,7 +63,7 @@ pub(super) async fn stop(host: &Host, processes: &ProcessTable, members: &[Membe
     until_gone(host, processes, members).await
 }
 
-/// For members that have been killed.
+/// Waits until members that have been killed are gone.
 pub(super) async fn until_gone(host: &Host, processes: &ProcessTable, members: &[Member]) -> Result<()> {
     let stuck = survivors(host, processes, members, KILL_TIMEOUT).await;
     let names: Vec<_> = stuck.iter().map(Member::to_string).collect();

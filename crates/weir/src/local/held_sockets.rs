@@ -1,4 +1,4 @@
-//! Keeping a gateway's NBD sockets open while it is restarted, as a socket unit does under systemd.
+//! Keeps a gateway's NBD sockets open while it is restarted, as a socket unit does under systemd.
 //!
 //! QEMU sleeps for a second once it has been refused. So the launcher binds the sockets as soon as the old gateway has
 //! let go of them, which is a moment before that disconnects its clients, and passes them to the new one.

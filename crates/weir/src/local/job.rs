@@ -28,7 +28,7 @@ use super::process::{Liveness, Process};
 use crate::terminal::{self, Output, Progress, ProgressUpdate};
 use crate::{files, signals};
 
-/// In a worker's environment.
+/// This environment variable marks a process as a worker.
 const WORKER: &str = "WEIR_WORKER";
 const RECORDS: &str = "run/jobs";
 const POLL: Duration = Duration::from_millis(50);
@@ -64,7 +64,7 @@ pub fn is_worker() -> bool {
     std::env::var_os(WORKER).is_some()
 }
 
-/// For a worker, to say how far it is.
+/// A worker calls this to report its progress.
 pub fn report(update: ProgressUpdate) {
     // A log that cannot be written is no reason to leave a job half done.
     drop(Report::Standing(update).write());
@@ -108,7 +108,7 @@ impl Job<'_> {
         }
     }
 
-    /// Asks the worker to stop, and returns the job's last words once it has.
+    /// Asks the worker to stop, and returns the job's last message once it has.
     pub async fn cancel(&self, host: &Host) -> Result<String> {
         let lock = self.lock()?;
         let record = running(&self.record()).with_context(|| format!("no {} is under way", self.name))?;
@@ -118,7 +118,7 @@ impl Job<'_> {
         Ok(self.follow(host, &record.worker, log).await.map_or_else(|why| why.to_string(), |done| done.text))
     }
 
-    /// While it is held no other command starts a job, so a record and a log are those of one worker.
+    /// While this lock is held, no other command starts a job, so a record and a log are those of one worker.
     fn lock(&self) -> Result<File> {
         let records = self.root.join(RECORDS);
         files::create_directory(&records)?;
@@ -147,7 +147,7 @@ impl Job<'_> {
 
     /// The worker waits until its standard input is closed.
     fn spawn(&self) -> Result<Child> {
-        // A new file, since somebody may still be reading the last job's.
+        // The log is a new file, since somebody may still be reading the last job's.
         files::replace(&self.log(), b"")?;
         let log = File::options().append(true).open(self.log())?;
         let mut command = Command::new(std::env::current_exe()?);
@@ -165,12 +165,12 @@ impl Job<'_> {
         Ok(())
     }
 
-    /// Until the worker has ended, so that the next command starts a job of its own.
+    /// Follows the job until the worker has ended, so that the next command starts a job of its own.
     async fn follow(&self, host: &Host, worker: &Process, log: File) -> Result<Summary> {
         let (mut log, mut line, progress) = (BufReader::new(log), String::new(), Progress::default());
         let mut outcome = Err(anyhow!("the job was cut short: see {}", self.log().display()));
         loop {
-            // Before reading, so that its last words are not missed.
+            // This is checked before the log is read, so that the worker's last lines are not missed.
             let has_ended = worker.life() == Liveness::Gone;
             while log.read_line(&mut line)? > 0 && line.ends_with('\n') {
                 match serde_json::from_str(&std::mem::take(&mut line)) {

@@ -1,4 +1,4 @@
-//! Starting members as processes, and waiting until they listen and have joined the cluster.
+//! Starts members as processes, and waits until they listen and have joined the cluster.
 
 use std::fs::{self, File};
 use std::net::TcpListener;
@@ -21,7 +21,7 @@ use crate::client::{Client, Target};
 use crate::terminal::phrase::some_of;
 use crate::{files, terminal};
 
-/// Enough for a thousand processes on a busy machine.
+/// This is enough for a thousand processes on a busy machine.
 const START_TIMEOUT: Duration = Duration::from_secs(120);
 const POLL: Duration = Duration::from_millis(10);
 
@@ -77,7 +77,7 @@ impl<'a> Launch<'a> {
     }
 
     fn spawn(&mut self, member: Member, barrier: &StartBarrier, processes: &mut ProcessTable) -> Result<()> {
-        // Otherwise a stranger on one of its ports would later pass for the member, listening.
+        // Otherwise another program on one of its ports would later be mistaken for the member.
         let held = std::mem::take(&mut self.held);
         for address in self.manifest.addresses(member).all().filter(|&address| !held.holds(address)) {
             TcpListener::bind(address).context(address)?;
@@ -122,7 +122,7 @@ impl<'a> Launch<'a> {
         self.until_none_is_missing(&client, |status| not_joined(members, status)).await
     }
 
-    /// For a node that has been stopped so briefly that status may still show it as it was `before`.
+    /// Waits for a restarted node to be up. It was stopped so briefly that status may still show it as it was `before`.
     pub async fn until_back(&mut self, cell: &Client, before: &NodeReport) -> Result<()> {
         let is_back = |node: &NodeReport| {
             node.name == before.name && node.incarnation != before.incarnation && node.state == NodeState::Up

@@ -34,12 +34,12 @@ pub struct Manifest {
 
 #[derive(Clone, Copy, Serialize, Deserialize)]
 pub(super) struct Addresses {
-    /// For the rest of the cluster.
+    /// Where it listens for the rest of the cluster.
     pub listen: SocketAddr,
-    /// NBD for a gateway, and its peers for an etcd member.
+    /// Where a gateway serves NBD, or where an etcd member listens for its peers.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub second: Option<SocketAddr>,
-    /// Health, metrics and the dashboard. etcd serves its own on `listen`.
+    /// Where it serves health, metrics and the dashboard. etcd serves its own on `listen`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
 }
@@ -78,7 +78,7 @@ impl Manifest {
             .allocate_and_save()
     }
 
-    /// Every process keeps its addresses and its cell.
+    /// Applies a new spec. Every process keeps its addresses and its cell.
     pub(super) fn revise(self, spec: Spec) -> Result<Self> {
         spec.check_succeeds(&self.spec)?;
         Self { spec, ..self }.allocate_and_save()
@@ -120,7 +120,7 @@ impl Manifest {
         self.addresses[&member.to_string()]
     }
 
-    /// None for gateways, the directory, and the directory's etcd members.
+    /// Returns none for gateways, the directory, and the directory's etcd members.
     pub(super) fn cell_of(&self, member: Member) -> Option<CellId> {
         match member.role {
             Role::Etcd | Role::Controller => Some(CellId((member.index / self.spec.replicas()) as u16))
@@ -146,12 +146,12 @@ impl Manifest {
         (0..self.spec.cells.get()).map(|cell| self.controller_addresses(CellId(cell))).collect()
     }
 
-    /// None if there is only one cell.
+    /// Returns none if there is only one cell.
     pub fn directory_addresses(&self) -> Option<Vec<String>> {
         Some(self.addresses_in(None, Role::Directory)).filter(|addresses| !addresses.is_empty())
     }
 
-    /// Of a controller or a directory process.
+    /// Returns the store of a controller or a directory process.
     pub(super) fn store(&self, member: Member) -> Location {
         let cell = self.cell_of(member);
         match self.directory(member) {
@@ -163,7 +163,7 @@ impl Manifest {
         }
     }
 
-    /// The only cell need not be named.
+    /// Returns a cell's store. If there is only one cell, it need not be named.
     pub fn store_of_cell(&self, cell: Option<CellId>) -> Result<Location> {
         let last = self.spec.cells.get() - 1;
         let cell = cell.or((last == 0).then_some(CellId(0)));
@@ -171,7 +171,7 @@ impl Manifest {
         Ok(self.store(controller.with_context(|| format!("which cell? Give --cell, from 0 to {last}"))?))
     }
 
-    /// Of the whole cluster, which only the directory can show if there are several cells.
+    /// Returns the dashboard of the whole cluster. With several cells, only the directory can show that.
     pub(super) fn dashboard(&self) -> Option<String> {
         let mut members = self.spec.members_of(Role::Directory).chain(self.spec.members_of(Role::Controller));
         members.find_map(|member| Some(format!("http://{}/", self.addresses(member).http?)))
@@ -191,13 +191,13 @@ impl Manifest {
         self.addresses(member).second.filter(|_| member.role == Role::Gateway)
     }
 
-    /// A cluster whose directory is too deep does without.
+    /// Returns a gateway's Unix socket. It has none if the cluster's directory makes the path too long.
     pub(super) fn nbd_socket(&self, member: Member) -> Option<PathBuf> {
         let path = self.root.join(format!("run/{member}.sock"));
         (member.role == Role::Gateway && path.as_os_str().len() <= MAX_SOCKET_PATH_BYTES).then_some(path)
     }
 
-    /// Where the process keeps its data, if it has any.
+    /// Returns where the process keeps its data, if it has any.
     pub(super) fn directory(&self, member: Member) -> Option<PathBuf> {
         match (member.role, self.spec.metadata) {
             (Role::Gateway, _) | (Role::Controller | Role::Directory, Metadata::Etcd) => None,

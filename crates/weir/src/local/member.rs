@@ -4,7 +4,7 @@ use std::fmt;
 
 use serde::Serialize;
 
-/// In the order in which they are started: each needs only those before it.
+/// The roles are listed in the order in which they are started. Each needs only those before it.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize)]
 #[serde(rename_all = "lowercase")]
 pub enum Role {

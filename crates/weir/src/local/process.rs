@@ -21,9 +21,9 @@ pub struct Process {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Liveness {
-    /// Running or paused.
+    /// The process is running or paused.
     Alive,
-    /// Past saving, but it may still hold its ports and files.
+    /// The process is certain to end, but it may still hold its ports and files.
     Dying,
     Gone,
 }

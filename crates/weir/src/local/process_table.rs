@@ -17,7 +17,7 @@ use crate::files;
 
 const FILE: &str = "processes.json";
 
-/// Holds the cluster's lock, so that no two commands start or stop processes at once.
+/// The table holds the cluster's lock, so that no two commands start or stop processes at once.
 pub struct ProcessTable {
     processes: BTreeMap<String, Process>,
     _lock: File,
@@ -29,7 +29,7 @@ pub struct Entry<'a> {
     role: Role,
     #[serde(skip_serializing_if = "Option::is_none")]
     cell: Option<CellId>,
-    /// Missing for a member that has never been started.
+    /// This is missing for a member that has never been started.
     #[serde(flatten)]
     process: Option<&'a Process>,
     running: bool,
@@ -53,7 +53,7 @@ struct StoredEntry {
 }
 
 impl ProcessTable {
-    /// Waits for any other command that is at work on the cluster.
+    /// Locks and loads the table. It waits for any other command that is at work on the cluster.
     pub fn lock(root: &Path) -> Result<Self> {
         files::create_directory(&root.join("run"))?;
         let lock = File::create(root.join("run/lock"))

@@ -1,4 +1,4 @@
-//! `weir restart`: each process in turn, and the next only once the cluster is whole again.
+//! `weir restart` restarts each process in turn, and goes on to the next only once the cluster is healthy again.
 //!
 //! The new processes run the binary that runs this command, so it is also how a local cluster is upgraded.
 
@@ -29,7 +29,8 @@ use crate::terminal::{Output, ProgressUpdate, Unit};
 
 /// If the job is killed while a node is down, the node is rebuilt after this long.
 const MAINTENANCE: Duration = Duration::from_secs(300);
-/// A node may falter just after the cluster was seen to be whole, and then no other can be spared until it is back.
+/// A node may fail just after the cluster was seen to be healthy. The controller then refuses maintenance for any other
+/// until it is back, so a step is tried this many times.
 const MAX_REFUSALS: u32 = 10;
 /// When a node goes into maintenance, gateways have its hot blocks copied to other nodes' flash, hottest first.
 const REWARMING: Duration = Duration::from_millis(500);
@@ -51,16 +52,16 @@ pub struct Restart {
 struct RollingRestart<'a> {
     client: &'a Client,
     manifest: &'a Manifest,
-    /// Those that were running at the start.
+    /// The members that were running at the start.
     running: Vec<Member>,
     timeout: Duration,
 }
 
 struct RestartStep {
     member: Member,
-    /// As it was before, if it is a node.
+    /// The member's report from before its restart, if it is a node.
     node: Option<NodeReport>,
-    /// We have put it in maintenance.
+    /// Whether this restart has put the node in maintenance.
     is_excused: bool,
 }
 
@@ -76,7 +77,7 @@ impl Restart {
     }
 
     async fn work(&self, host: &Host, root: &Path) -> Result<Summary> {
-        // It takes effect between steps, so it leaves no process down.
+        // A cancellation takes effect between steps, so it leaves no process down.
         let mut cancelled = pin!(signals::stop_request()?);
         let (manifest, client) =
             (Manifest::load(root)?, Client::reaching(host, Target::Directory(root.into()))?);
@@ -118,7 +119,7 @@ impl Restart {
 }
 
 impl RollingRestart<'_> {
-    /// By role, and each cell's active controller after those that stand by, so that it fails over only once.
+    /// Orders the members by role. Each cell's leader comes after its standbys, so that the cell fails over only once.
     async fn order(&self, names: &[String]) -> Result<Vec<Member>> {
         let mut active = Vec::new();
         for status in self.client.ask_each(&GetStatus).await? {
@@ -144,7 +145,7 @@ impl RollingRestart<'_> {
     async fn begin_step(&self, member: Member) -> Result<Result<RestartStep, String>> {
         let name = member.to_string();
         let node = self.client.status().await?.nodes.into_iter().find(|node| node.name == name);
-        // The operator's own maintenance or drain stands in for ours, and must not be ended by it.
+        // The operator's own maintenance or drain takes the place of ours, and must not be ended by it.
         let is_excused =
             node.as_ref().is_some_and(|node| node.maintenance_seconds.is_none() && !node.draining);
         if is_excused {
@@ -203,7 +204,7 @@ impl RollingRestart<'_> {
         for member in &self.running {
             let name = member.to_string();
             let is_unhealthy = match member.role {
-                // One that has been forgotten is not listed, and nothing depends on it.
+                // A node that has been forgotten is not listed, and nothing depends on it.
                 Role::Node => {
                     status.nodes.iter().any(|node| node.name == name && node.state != NodeState::Up)
                 }

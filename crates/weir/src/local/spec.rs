@@ -18,7 +18,7 @@ use weir_placement::{Candidate, assign_cells};
 
 use super::member::{Member, Role};
 
-/// Well within the ports that one address has below the ephemeral range.
+/// This is well within the ports that one address has below the ephemeral range.
 const MAX_NODES: usize = 4096;
 const MAX_CELLS: u16 = 256;
 const MAX_GATEWAYS: usize = 1024;
@@ -26,10 +26,10 @@ const MAX_GATEWAYS: usize = 1024;
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(deny_unknown_fields, default)]
 pub struct Spec {
-    /// A number, or groups with labels.
+    /// This is written as a number, or as groups with labels.
     #[serde(deserialize_with = "gateway_groups")]
     gateways: Vec<GatewayGroup>,
-    /// As for `weir gateway --threads`.
+    /// This takes the same values as `weir gateway --threads`.
     pub gateway_threads: Option<String>,
     pub metadata: Metadata,
     pub cells: NonZeroU16,
@@ -158,7 +158,7 @@ impl Spec {
         Ok(())
     }
 
-    /// The cell of each node, given those of the first few.
+    /// Returns the cell of each node, given those of the first few.
     pub fn assign_cells(&self, settled: &[CellId]) -> Result<Vec<CellId>> {
         let names: Vec<_> = self.members_of(Role::Node).map(|member| member.to_string()).collect();
         let candidates = self.nodes().enumerate().map(|(index, node)| {
@@ -195,7 +195,7 @@ impl Spec {
         }
     }
 
-    /// `change` gets a group for each node.
+    /// Returns a spec with other nodes. `change` is given one group for each node.
     pub fn with_nodes(&self, change: impl FnOnce(&mut Vec<NodeGroup>)) -> Result<Self> {
         let mut nodes = self.nodes().map(|node| NodeGroup { count: 1, ..node.clone() }).collect();
         change(&mut nodes);
@@ -203,12 +203,12 @@ impl Spec {
         spec.check().map(|()| spec)
     }
 
-    /// One item for each node.
+    /// Returns one item for each node.
     pub fn nodes(&self) -> impl Iterator<Item = &NodeGroup> {
         self.nodes.iter().flat_map(|group| std::iter::repeat_n(group, group.count.into()))
     }
 
-    /// One item for each gateway.
+    /// Returns one item for each gateway.
     pub fn gateways(&self) -> impl Iterator<Item = &GatewayGroup> {
         self.gateways.iter().flat_map(|group| std::iter::repeat_n(group, group.count.into()))
     }
@@ -242,7 +242,7 @@ impl Spec {
     }
 }
 
-/// More than zero. Written as a number, or like `"64MiB"`.
+/// A size above zero, which is written as a number or like `"64MiB"`.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize)]
 pub struct Bytes(pub u64);
 
@@ -262,7 +262,7 @@ impl<'de> Deserialize<'de> for Bytes {
     }
 }
 
-/// By hand, because an untagged enum would hide what is wrong inside a group.
+/// This is written by hand, because an untagged enum would hide what is wrong inside a group.
 fn gateway_groups<'de, D: Deserializer<'de>>(deserializer: D) -> Result<Vec<GatewayGroup>, D::Error> {
     struct Groups;
 

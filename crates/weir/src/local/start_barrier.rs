@@ -1,4 +1,4 @@
-//! Holding new processes back until they are on record, so that a launcher that is killed leaves none unlisted.
+//! Holds new processes back until they are recorded, so that a launcher that is killed leaves none unlisted.
 //!
 //! Each begins as a shell that waits for a line from the launcher, and then becomes the member under the same pid. If
 //! the launcher goes first, the pipe closes and they all end.

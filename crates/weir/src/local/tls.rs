@@ -25,7 +25,7 @@ impl Manifest {
         self.credentials_of(&member.to_string())
     }
 
-    /// The host as this cluster's operator, unless it has been given credentials already.
+    /// Returns the host as this cluster's operator, unless it has been given credentials already.
     pub fn as_operator(&self, host: &Host) -> Result<Host> {
         match self.credentials_of(OPERATOR).filter(|_| host.tls().is_none()) {
             Some(directory) => credentials::secure(host, &directory),
@@ -33,7 +33,7 @@ impl Manifest {
         }
     }
 
-    /// Makes whatever is missing.
+    /// Issues whichever credentials are missing.
     pub(super) fn issue_credentials(&self) -> Result<()> {
         let Some(home) = self.credentials_of("ca") else { return Ok(()) };
         if !AuthorityDirectory::is_at(&home) {

@@ -1,4 +1,4 @@
-//! `weir up`.
+//! `weir up` starts a local cluster.
 
 use std::path::{Path, PathBuf};
 use std::pin::pin;
@@ -35,7 +35,7 @@ impl Up {
     pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
         let spec = self.spec.as_deref().map(Spec::read).transpose()?;
         if spec.is_none() {
-            // Before the lock, which would make a directory out of a mistyped path.
+            // This comes before taking the lock, which would make a directory out of a mistyped path.
             Manifest::load(root)?;
         }
         let mut processes = ProcessTable::lock(root)?;

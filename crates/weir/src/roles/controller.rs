@@ -1,4 +1,4 @@
-//! `weir controller`. All that it has revealed is in its store, so any signal may simply end it.
+//! `weir controller` runs a controller. All that it has told anyone is in its store, so any signal may simply end it.
 
 use std::time::Duration;
 

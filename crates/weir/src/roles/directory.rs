@@ -1,4 +1,5 @@
-//! `weir directory`. All that it has revealed is in its store, so any signal may simply end it.
+//! `weir directory` runs a directory process. All that it has told anyone is in its store, so any signal may simply end
+//! it.
 
 use anyhow::{Context, Result};
 use weir_core::Role;

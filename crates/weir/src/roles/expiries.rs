@@ -1,4 +1,4 @@
-//! Saying in good time, in the log and in status, that a certificate is due for renewal.
+//! Warns in good time, in the log and in status, that a certificate is due for renewal.
 
 use std::time::Duration;
 
@@ -15,7 +15,7 @@ const BETWEEN_REPORTS: Duration = Duration::from_secs(60);
 const BETWEEN_LOG_LINES: Duration = Duration::from_secs(3600);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 const BETWEEN_VISITS: Duration = Duration::from_secs(600);
-/// A member of etcd that was not met, or whose certificate is due, is visited again this soon.
+/// An etcd member that could not be reached, or whose certificate is due, is checked again this soon.
 const BETWEEN_EAGER_VISITS: Duration = Duration::from_secs(10);
 
 /// Whose status is to show the warnings.
@@ -23,7 +23,7 @@ pub enum WarningTarget {
     Cell(Vec<String>),
     /// The first of the cells that this directory knows.
     Directory(Vec<String>),
-    /// The cell of this controller, whose own address this is.
+    /// The cell of this controller. The string is the controller's own address.
     OwnCell(Monitor, String),
 }
 

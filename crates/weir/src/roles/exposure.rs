@@ -11,7 +11,8 @@ use super::CommonFlags;
 impl CommonFlags {
     /// `others` are the addresses that the role listens on besides `--listen`.
     pub(super) fn check_exposure(&self, host: &Host, role: Role, others: &[String]) -> Result<()> {
-        // A flag of its own, so that one given for metrics cannot open the volumes when credentials are forgotten.
+        // HTTP has a flag of its own, so that allowing insecure metrics cannot open the volumes when credentials are
+        // forgotten.
         if let Some(address) = self.http.as_deref().filter(|&address| reaches_beyond_loopback(address)) {
             ensure!(
                 self.insecure_http,

@@ -1,4 +1,5 @@
-//! `weir gateway`. Asked to stop, it first hands its volumes back, so that no successor waits out its lease.
+//! `weir gateway` runs a gateway. When it is asked to stop, it first hands its volumes back, so that no successor has
+//! to wait for its lease to run out.
 
 use std::path::PathBuf;
 

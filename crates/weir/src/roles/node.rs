@@ -1,4 +1,4 @@
-//! `weir node`. Everything that it has acknowledged is on disk, so any signal may simply end it.
+//! `weir node` runs a storage node. Everything that it has acknowledged is on disk, so any signal may simply end it.
 
 use std::collections::BTreeSet;
 use std::fs::{File, TryLockError};
@@ -151,7 +151,7 @@ impl Node {
     }
 }
 
-/// Two nodes on one directory would each take some of its files.
+/// Locks the directory, since two nodes on one directory would each take some of its files.
 fn claim(directory: &Path) -> Result<File> {
     files::create_directory(&std::path::absolute(directory)?)?;
     let handle = File::open(directory).with_context(|| format!("cannot open {}", directory.display()))?;

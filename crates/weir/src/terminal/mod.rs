@@ -1,4 +1,4 @@
-//! Talking to a person, or to the program that stands in for one.
+//! Terminal output and prompts, for a person or for a script.
 
 pub mod phrase;
 mod progress;
@@ -21,7 +21,7 @@ pub const WARNING: Style = AnsiColor::Yellow.on_default();
 pub const BAD: Style = AnsiColor::Red.on_default();
 pub const USED_SPACE: Style = AnsiColor::Blue.on_default();
 
-/// [`print`] takes the colours out again where they are not wanted.
+/// Adds colour to text. [`print`] takes it out again where it is not wanted.
 pub fn paint(style: Style, text: impl Display) -> String {
     let text = text.to_string();
     if text.is_empty() { text } else { format!("{style}{text}{style:#}") }
@@ -40,7 +40,7 @@ impl Output {
     }
 }
 
-/// A reader that has gone away, like `head`, has all that it wanted.
+/// Prints to standard output. It is no error if the reader has gone away, as `head` does.
 pub fn print(text: &str) -> Result<()> {
     let mut stdout = anstream::stdout().lock();
     match stdout.write_all(text.as_bytes()).and_then(|()| stdout.flush()) {
@@ -49,7 +49,7 @@ pub fn print(text: &str) -> Result<()> {
     }
 }
 
-/// One line on standard error.
+/// Prints one line on standard error.
 pub fn print_error(message: &str) {
     let line = message.split_whitespace().collect::<Vec<_>>().join(" ");
     // There is nowhere left to report a failure to.
@@ -65,7 +65,7 @@ pub struct Consent {
 }
 
 impl Consent {
-    /// `consequence` continues "This will".
+    /// Asks for confirmation, unless `--yes` was given. `consequence` continues the sentence "This will".
     pub fn obtain(&self, consequence: &str) -> Result<()> {
         if self.yes {
             return Ok(());

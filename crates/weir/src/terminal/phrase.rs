@@ -1,15 +1,15 @@
-//! Figures in words.
+//! Puts figures into words.
 
 use std::fmt::Display;
 use std::time::Duration;
 
-/// `1 node`, `8 nodes`.
+/// Returns text such as `1 node` or `8 nodes`.
 pub fn count<N: Display>(number: N, noun: &str) -> String {
     let number = number.to_string();
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
 }
 
-/// `a, b, c and 997 more`.
+/// Returns text such as `a, b, c and 997 more`.
 pub fn some_of(names: &[impl AsRef<str>]) -> String {
     const SHOWN: usize = 5;
     let shown = names.iter().take(SHOWN).map(AsRef::as_ref).collect::<Vec<_>>().join(", ");
@@ -27,13 +27,13 @@ pub fn percent(share: f64) -> String {
     format!("{:.0}%", share * 100.0)
 }
 
-/// Rounded up, since it is used for promises.
+/// Formats a time limit. It is rounded up, since it is used for promises.
 pub fn within(seconds: u64) -> String {
     let rounded = if seconds > 600 { seconds.div_ceil(60).saturating_mul(60) } else { seconds };
     humantime::format_duration(Duration::from_secs(rounded)).to_string()
 }
 
-/// `42s`, `17m`, `5h 3m`, `12d 4h`.
+/// Returns text such as `42s`, `17m`, `5h 3m` or `12d 4h`.
 pub fn age(seconds: u64) -> String {
     let (minutes, hours, days) = (seconds / 60, seconds / 3600, seconds / 86_400);
     match (minutes, hours, days) {

@@ -15,7 +15,7 @@ fn free_bytes(status: &Value) -> u64 {
     status["free_bytes"]["3"].as_u64().unwrap()
 }
 
-/// Waits until there is one, other than `earlier`.
+/// Waits until the restart has a worker other than `earlier`, and returns it.
 fn restart_worker(cluster: &Cluster, earlier: Option<Pid>) -> Pid {
     let deadline = Instant::now() + TEST_TIMEOUT;
     loop {

@@ -45,7 +45,7 @@ impl Setting {
         command
     }
 
-    /// Where the volume holds data, by `nbdinfo --map`.
+    /// Returns where the volume holds data, by `nbdinfo --map`.
     fn allocated(&self) -> Vec<(u64, u64)> {
         let map: Vec<Value> = serde_json::from_str(&self.run("nbdinfo --map --json URI")).unwrap();
         let range = |span: &Value| (span["offset"].as_u64().unwrap(), span["length"].as_u64().unwrap());

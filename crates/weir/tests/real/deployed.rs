@@ -15,11 +15,12 @@ use weir_core::size::MIB;
 use crate::support::{Cluster, Load, items, node, refuse, succeed};
 
 const GUIDE: &str = include_str!("../../../../docs/deploying.md");
-/// "Five will do for 3 copies alone."
+/// The guide says: "Five will do for 3 copies alone."
 const STORAGE: [&str; 5] = ["s1", "s2", "s3", "s4", "s5"];
 const CONTROLLERS: usize = 3;
 
-/// Detaches itself once this and every other holder have closed it, so a test that is killed leaves none behind.
+/// A loop device that detaches itself once this and every other holder have closed it, so a test that is killed leaves
+/// none behind.
 struct LoopDevice {
     path: String,
     backing: File,
@@ -57,7 +58,7 @@ fn losetup() -> Command {
 }
 
 struct Site {
-    /// By machine and role.
+    /// The running processes, by machine and role.
     running: BTreeMap<(&'static str, &'static str), Child>,
     /// Each machine's two slow disks, and its flash.
     disks: BTreeMap<&'static str, [LoopDevice; 3]>,
@@ -125,7 +126,7 @@ impl Site {
         self.start(machine, role);
     }
 
-    /// The guide's `cluster.env`, and the `machine.env` that `weir join` would write.
+    /// Returns the guide's `cluster.env`, and the `machine.env` that `weir join` would write.
     fn settings(&self, machine: &str) -> BTreeMap<String, String> {
         let is_name = |name: &str| {
             !name.is_empty() && name.bytes().all(|byte| byte.is_ascii_uppercase() || byte == b'_')

@@ -141,10 +141,10 @@ fn a_client_that_never_reads_its_replies_holds_up_no_other() {
 /// A client whose write of "late" has reached the gateway, as far as `sent`, and waits there behind eight reads.
 fn with_a_stuck_write(cluster: &Cluster, first_read_bytes: u32, sent: &[u8]) -> Raw {
     let mut deaf = Raw::attached(cluster);
-    // Or the kernel might grow it until it took whole replies.
+    // Otherwise the kernel might grow the buffer until it took whole replies.
     set_socket_recv_buffer_size(&deaf.0, 256 << 10).unwrap();
     let reads = [request(READ, 0, first_read_bytes, b""), request(READ, 0, 32 << 20, b"").repeat(7)].concat();
-    // In one segment, so that the first reply shows that all of it has arrived.
+    // This goes in one segment, so that the first reply shows that all of it has arrived.
     deaf.send(&[reads, request(WRITE, 0, 4, sent)].concat());
     assert_eq!(deaf.errno(), 0);
     deaf
@@ -189,7 +189,7 @@ fn a_stuck_write_stays_overtaken_while_the_rest_of_it_is_on_its_way() {
     newer.request(WRITE, 0, 4, b"kept");
     assert_eq!(newer.errno(), 0);
 
-    // All eight replies, less the header that has been read.
+    // This reads all eight replies, less the header that has been read.
     deaf.0.read_exact(&mut vec![0; 8 * (32 << 20) + 7 * 16]).unwrap();
     deaf.send(b"te");
     deaf.expect_hang_up();

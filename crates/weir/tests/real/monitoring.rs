@@ -9,7 +9,7 @@ use serde_json::Value;
 
 use crate::support::{Cluster, Load, TEST_TIMEOUT, eventually, items, refuse, spec, succeed, unpacked, weir};
 
-/// The body. Empty if nothing answers.
+/// Returns the body of a page, which is empty if nothing answers.
 pub fn get(cluster: &Cluster, name: &str, path: &str) -> String {
     let mut reply = String::new();
     let _unanswered =

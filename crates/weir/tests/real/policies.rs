@@ -6,7 +6,7 @@ use weir_core::size::MIB;
 
 use crate::support::{Cluster, Load, items, refuse, spec};
 
-/// The numbers of pieces that a volume's own extents have.
+/// Returns the numbers of pieces that a volume's own extents have.
 fn widths(cluster: &Cluster, volume: &str) -> BTreeSet<usize> {
     let prefix = format!("{}.", cluster.json(&format!("volume show {volume}"))["id"].as_str().unwrap());
     let extents = cluster.json("extents");

@@ -34,7 +34,8 @@ fn has_gone_around(cluster: &Cluster, gateway: &str, node: &str) -> bool {
 #[test]
 fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_moves() {
     let cluster = labelled();
-    // A volume of 1 MiB would have it in four slivers, which the cleaner joins, on other nodes, whenever it rests.
+    // A volume of 1 MiB would have it in four small extents, which the cleaner merges, on other nodes, whenever the
+    // volume is idle.
     cluster.run("volume create hot --size 64MiB --copies 3 --stripe none");
     let written =
         cluster.attach("g8", "hot", async |client| client.write(0, pattern("hot", 0..1 << 16).into()).await);
@@ -56,7 +57,7 @@ fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_mo
     }
     assert!(caching(&status).is_subset(&expected), "{:?}", caching(&status));
 
-    // The last two copies, because the first is the one that a reader without labels would choose.
+    // These are the last two copies, because the first is the one that a reader without labels would choose.
     let mut owner = "g8".to_owned();
     for (holder, reader) in [(holders[2], holders[2]), (holders[1], 4 + holders[1])] {
         let reader = format!("g{reader}");

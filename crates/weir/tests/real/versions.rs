@@ -8,7 +8,7 @@ use weir_wire::rpc::frame::{HEADER_BYTES, VERSION};
 
 use crate::support::{Cluster, Load, eventually, refuse, spec, weir};
 
-/// Of a frame, every release keeps the place of the version.
+/// Every release keeps the version at the same place in a frame.
 fn frame_from_the_future() -> [u8; HEADER_BYTES] {
     std::array::from_fn(|at| if at == 4 { VERSION + 2 } else { 0 })
 }

@@ -53,7 +53,7 @@ fn sizes_mean_what_people_mean_by_them() {
     assert!(refuse(&mut cluster.command("volume grow disk --size +16000PiB")).contains("up to 64"));
 }
 
-/// How long `count` reads of `bytes` take when all are sent at once.
+/// Returns how long `count` reads of `bytes` take when all are sent at once.
 fn time_to_read(cluster: &Cluster, gateway: &str, count: usize, bytes: u64) -> Duration {
     let started = Instant::now();
     let reads = async |client: &Client| try_join_all((0..count).map(|_| client.read(0, bytes as u32))).await;
@@ -85,7 +85,7 @@ fn lifting_a_cap_frees_the_requests_that_wait_for_it() {
     cluster.store("disk", 4, "--copies 2");
     cluster.run("volume cap disk --ops 1");
     std::thread::scope(|scope| {
-        // Under the cap, these would outlast the test's patience.
+        // Under the cap, these would outlast the test's timeout.
         scope.spawn(|| time_to_read(&cluster, "g0", 1000, 4096));
         eventually("requests wait for the cap", || cluster.json("top disk")[0]["capped_share"] == 1.0);
         eventually("top says where the time went", || {

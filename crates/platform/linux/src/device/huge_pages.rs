@@ -13,7 +13,7 @@ use weir_host::device::{PAGE_BYTES, aligned_buffer};
 
 const HUGE_PAGE_BYTES: usize = 2 << 20;
 const READ_BUFFER_BYTES: usize = 2 * PAGE_BYTES;
-/// A node that has read less than this does not spend the memory.
+/// A node that has done fewer reads than this does not spend memory on these buffers.
 const READS_BEFORE_ALLOCATING: u64 = 10_000;
 /// A shorter write gains little, and the scheduler cuts a longer one into slices.
 const LONG_WRITE_BYTES: RangeInclusive<usize> = 48 << 10..=256 << 10;
@@ -28,8 +28,8 @@ pub struct ReadBuffers {
 }
 
 impl ReadBuffers {
-    /// Returns an empty, aligned buffer if one is free and suits a read of `bytes`. Reads go on without, so it does no
-    /// harm that the buffer of a read that fails is not given back.
+    /// Returns an empty, aligned buffer if one is free and suits a read of `bytes`. Reads also work without one, so it
+    /// does no harm that the buffer of a read that fails is not given back.
     pub fn take(&self, bytes: usize) -> Option<BytesMut> {
         if bytes != READ_BUFFER_BYTES {
             return None;
@@ -55,7 +55,7 @@ pub struct WriteBuffers {
     misses: Cell<u32>,
 }
 
-/// Goes back among the free buffers when the request is done with it, on whichever thread that is.
+/// A buffer that returns to the free list when its request is done with it, on whichever thread that is.
 struct LentBuffer {
     buffer: BytesMut,
     free: Arc<Mutex<Vec<BytesMut>>>,

@@ -35,7 +35,7 @@ use self::write_queue::WriteQueue;
 /// How requests reach the kernel.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum IoEngine {
-    /// The pool is used all the same if the kernel does not allow io_uring.
+    /// Requests go through io_uring, or through the pool if the kernel does not allow io_uring.
     Uring {
         /// How many more threads may submit requests when the loop is short of processor time.
         io_threads: usize,
@@ -43,7 +43,7 @@ pub enum IoEngine {
     ThreadPool,
 }
 
-/// This machine's devices, for the loop of the calling thread.
+/// Returns this machine's devices, for the loop of the calling thread.
 pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
     let rings = match engine {
         IoEngine::Uring { io_threads } => Ring::start(Submitter::Loop)
@@ -184,7 +184,7 @@ impl BlockDevice for RealDevice {
     }
 }
 
-/// The pool's threads start on demand, and end when they are idle.
+/// Runs `work` on the pool, whose threads start on demand and end when they are idle.
 fn in_pool<T: Send + 'static>(
     work: impl FnOnce() -> io::Result<T> + Send + 'static,
 ) -> impl Future<Output = io::Result<T>> {

@@ -1,4 +1,4 @@
-//! Opening a path as a device: creating, locking and sizing it. Everything here blocks.
+//! Opens a path as a device, which includes creating, locking and sizing it. Everything here blocks.
 
 use std::fs::{self, File, OpenOptions, TryLockError};
 use std::io::{self, Seek, SeekFrom};
@@ -20,7 +20,7 @@ const FILE_SYSTEM_RESERVE: u64 = 100;
 const LOCK_ATTEMPTS: u32 = 250;
 const LOCK_PAUSE: Duration = Duration::from_millis(20);
 const MEMORY_SECTOR_BYTES: usize = 512;
-/// `_IO(0x12, 119)` in `linux/fs.h`.
+/// This is `_IO(0x12, 119)` in `linux/fs.h`.
 const BLKDISCARD: libc::Ioctl = 0x1277;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -64,7 +64,7 @@ pub fn open(path: &Path, file_bytes: Option<u64>) -> io::Result<OpenDevice> {
     Ok(OpenDevice { file, backing, size_bytes, sector_bytes, physical_sector_bytes })
 }
 
-/// For a file, it is that of the disk below its file system, if there is just one.
+/// Returns the physical sector size. For a file, it is that of the disk below its file system, if there is just one.
 fn physical_sector_bytes(file: &File, backing: Backing) -> Option<usize> {
     if backing == Backing::Block {
         return rustix::fs::ioctl_blkpbszget(file).ok().map(|bytes| bytes as usize);
@@ -146,14 +146,14 @@ fn when_not_busy<T>(mut attempt: impl FnMut() -> io::Result<T>) -> io::Result<T>
     Err(io::Error::new(io::ErrorKind::ResourceBusy, "it is mounted, or another process is using it"))
 }
 
-/// Returns the unit of direct reads.
+/// Turns direct I/O on, and returns the unit of direct reads.
 fn bypass_page_cache(file: &File, backing: Backing) -> io::Result<usize> {
     rustix::fs::fcntl_setfl(file, OFlags::DIRECT)
         .map_err(|error| io::Error::other(format!("it does not support direct I/O: {error}")))?;
     if backing == Backing::Block {
         return Ok(rustix::fs::ioctl_blksszget(file)? as usize);
     }
-    // Only some file systems say, and only since Linux 6.1. A page suits all the others.
+    // Only some file systems report the unit, and only since Linux 6.1. A page suits all the others.
     let found = rustix::fs::statx(file, "", AtFlags::EMPTY_PATH, StatxFlags::DIOALIGN);
     Ok(match found.map(|found| found.stx_dio_offset_align) {
         Ok(bytes @ 1..) => bytes as usize,

@@ -13,12 +13,13 @@ use weir_host::{Host, Instant};
 
 use super::ring::{Ring, Submitter};
 
-/// Between decisions.
+/// The time between two decisions about whether to hand requests over.
 const WINDOW: Duration = Duration::from_millis(20);
-/// The shares of its time for which the loop is running when it begins to hand requests over, and when it ceases to.
+/// The loop begins to hand requests over when it is running for more than the first share of its time, and stops when
+/// that falls below the second.
 const HAND_OVER_ABOVE: f32 = 0.7;
 const TAKE_BACK_BELOW: f32 = 0.35;
-/// With fewer requests in a window, it is not they that keep the loop busy.
+/// With fewer requests than this in a window, something else is keeping the loop busy.
 const LEAST_REQUESTS: u32 = 200;
 
 pub struct PollingThreads {
@@ -37,7 +38,7 @@ struct Load {
 }
 
 impl Load {
-    /// Counts a request.
+    /// Returns the load after counting one more request.
     fn after(self, now: Instant, busy_time: impl FnOnce() -> Duration) -> Self {
         if now - self.since < WINDOW {
             return Self { requests: self.requests + 1, ..self };
@@ -63,7 +64,7 @@ impl PollingThreads {
         }
     }
 
-    /// The ring for the next request to the `nth` device, unless the loop should submit it itself.
+    /// Returns the ring for the next request to the `nth` device, unless the loop should submit it itself.
     pub fn ring_for(&self, nth: usize) -> Option<&Rc<Ring>> {
         let ring = &self.rings[nth.checked_rem(self.rings.len())?];
         self.load.update(|load| load.after(self.host.now(), || self.host.busy_time()));

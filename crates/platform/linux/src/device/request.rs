@@ -9,7 +9,7 @@ use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
 use weir_host::device::Durability;
 
-/// Linux takes no more in one call.
+/// Linux accepts no more buffers than this in one system call.
 const MAX_PARTS: usize = 1024;
 
 pub enum Request {

@@ -46,7 +46,7 @@ pub struct Ring {
     driver: Cell<Option<Waker>>,
 }
 
-/// Owns all that the kernel may touch, until the kernel says that it has finished.
+/// A request in flight. It owns all the memory that the kernel may touch, until the kernel says that it has finished.
 struct Operation {
     device: Arc<OpenDevice>,
     request: Request,
@@ -134,7 +134,7 @@ impl Ring {
         !unsubmitted.is_empty() || self.reason_to_enter(&submissions).is_some()
     }
 
-    /// The flags for a system call, if the ring needs one.
+    /// Returns the flags for a system call, if the ring needs one.
     fn reason_to_enter(&self, submissions: &SubmissionQueue<'_>) -> Option<EnterFlags> {
         let has_completions = submissions.taskrun() || submissions.cq_overflow();
         match self.submitter {

@@ -1,4 +1,4 @@
-//! The same promises through each engine, on a disk and in memory.
+//! Tests that each I/O engine keeps the same promises, on a disk and in memory.
 
 use std::os::unix::fs::MetadataExt;
 use std::path::Path;

@@ -11,7 +11,7 @@ use tokio::sync::oneshot;
 use super::open::OpenDevice;
 use super::request::Request;
 
-/// The scheduler's window bounds it. It is absent while no thread is writing.
+/// The queue of writes, which the device scheduler's window bounds. It is None while no thread is writing.
 type Waiting = Option<VecDeque<(Request, oneshot::Sender<io::Result<Request>>)>>;
 
 #[derive(Clone, Default)]

@@ -31,14 +31,15 @@ const STALL: Duration = Duration::from_millis(380);
 /// A leader is slow once its stalls make up half of this time.
 const STALLS_REMEMBERED: Duration = Duration::from_secs(6);
 
-/// A standby takes over once it has been the fitter for this long. A node that starts or stops is noticed by all the
-/// controllers sooner.
+/// A standby takes over once it has been better placed than the leader for this long. A node that starts or stops is
+/// noticed by all the controllers sooner.
 const FITTER_FOR: Duration = Duration::from_millis(1500);
 
 /// How well a standby would serve, compared with the leader. Two controllers must not each be better than the other.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Fitness {
-    /// It takes over only from a leader that has stopped, and not from one that it merely cannot reach.
+    /// The standby is worse placed. It takes over only from a leader that has stopped, and not from one that it merely
+    /// cannot reach.
     Worse,
     Equal,
     Better,
@@ -122,7 +123,7 @@ impl FailureDetector {
         }
     }
 
-    /// For how long, at least, the head has been as it was at the last look.
+    /// Returns a lower bound on how long the head has been as it was when last read.
     pub fn still_for(&self) -> Duration {
         self.watched_still_for
     }
@@ -131,7 +132,8 @@ impl FailureDetector {
         self.late_heartbeats.are_many() && self.late_pings.are_many()
     }
 
-    /// Takes a fresh head, and the ping's result since the last look. Returns the reason to take over, if there is one.
+    /// Takes a freshly read head, and the result of any ping since the last call. Returns the reason to take over, if
+    /// there is one.
     pub fn observe(
         &mut self,
         now: Instant,

@@ -1,4 +1,4 @@
-//! Standing by, and taking over.
+//! Leader election: a standby follows the store, watches the leader, and takes over when it should.
 
 mod failure_detector;
 
@@ -23,21 +23,21 @@ use crate::store::{RetryingStore, Store};
 /// How often a standby reads the head and pings the leader.
 const POLL: Duration = Duration::from_millis(100);
 const OBSERVATION_LASTS: Duration = Duration::from_secs(3);
-/// A leader may be slow from its work and not from its machine, and then so is the next. So one that has led does not
-/// replace another for slowness this soon.
+/// A leader may be slow because of its work rather than its machine, and then its successor will be slow too. So a
+/// controller that has led waits this long before it replaces another for slowness.
 const MIN_TERM_IF_SLOW: Duration = Duration::from_secs(300);
 const PAUSE_AFTER_ERROR: Duration = Duration::from_secs(1);
 
-/// One controller's place among those that share a store.
+/// One controller's part in the election among those that share a store.
 pub struct Replica {
     store: RetryingStore,
     address: String,
-    /// The times that it has led since it last heard from another leader.
+    /// How many terms this controller has led since it last heard from another leader.
     lone_terms: Cell<u32>,
     has_led: Cell<bool>,
     rests_until: Cell<Instant>,
     last_error: RefCell<Option<ReadError>>,
-    /// The leader's address at the last look, and when that was.
+    /// The leader's address when the head was last read, and the time of that read.
     sighting: RefCell<Option<(String, Instant)>>,
 }
 
@@ -70,8 +70,8 @@ impl Replica {
         leadership
     }
 
-    /// Likewise, but the follower is checked each time that it has caught up. If it fails, the campaign ends, and has
-    /// written nothing.
+    /// Campaigns as [`Self::campaign`] does, but checks the follower each time that it has caught up. If the check
+    /// fails, the campaign ends without having written anything.
     pub async fn campaign_while<F: Follower, E>(
         &self,
         follower: &mut F,
@@ -102,18 +102,18 @@ impl Replica {
         }
     }
 
-    /// Why the campaign is getting nowhere, if it is.
+    /// Returns the error that keeps the campaign from making progress, if there is one.
     pub fn last_error(&self) -> Option<ReadError> {
         self.last_error.borrow().clone()
     }
 
-    /// The leader's address, while this controller stands by and keeps up with the store.
+    /// Returns the leader's address, while this controller stands by and keeps up with the store.
     pub fn leader(&self) -> Option<String> {
         let (leader, at) = self.sighting.borrow().clone()?;
         (self.store.host.now() - at < OBSERVATION_LASTS).then_some(leader)
     }
 
-    /// Why a standby could not take over now, in plain words.
+    /// Returns why a standby could not take over now, in plain words.
     pub fn not_ready_reason(&self) -> Option<String> {
         match self.last_error() {
             Some(last_error) => Some(format!("it cannot follow the metadata store: {last_error}")),
@@ -176,7 +176,7 @@ impl Replica {
             .then_some("the leader keeps stalling"))
     }
 
-    /// Succeeds only if the head is still `old`, so the follower has missed nothing.
+    /// Tries to become the leader. It succeeds only if the head is still `old`, so the follower has missed nothing.
     async fn take_over(
         &self,
         old: Option<Head>,
@@ -238,7 +238,7 @@ async fn ping(host: Host, link: Link, ping_result: Rc<Cell<Option<PingResult>>>)
             Err(LinkError::Unreachable(_) | LinkError::NoHandshake) => {
                 ping_result.set(Some(PingResult::Refused))
             }
-            // Only the next connection will tell.
+            // The cause of the failure shows only at the next attempt to connect.
             Err(_) => {}
         }
         host.sleep(POLL).await;

@@ -1,4 +1,4 @@
-//! Values, and the changes inside them.
+//! The encoding of the store's values, and of the changes inside them.
 //!
 //! A value is `| checksum, little-endian | format version | postcard |`. The checksum is the CRC-32C of the
 //! rest, XOR that of the key: values of different kinds look alike, and must not pass under another key.

@@ -1,4 +1,4 @@
-//! Folding the log into a new snapshot, and deleting what that replaces.
+//! Compaction: folds the log into a new snapshot, and deletes what that replaces.
 //!
 //! The old snapshot and the log are read back from the store and merged, a chunk at a time. The controller's
 //! own state is not involved, so nothing has to stand still, and only the log's changes are held in memory.
@@ -14,9 +14,10 @@ use super::{CompactionLock, WriteError};
 use crate::store::{RetryingStore, Transaction};
 
 const MIN_LOG_WEIGHT: u64 = 4 << 20;
-/// A cold start reads up to a quarter more than the snapshot, and each change is written about five times.
+/// The log is compacted when it reaches a quarter of the snapshot's size. So a cold start reads up to a quarter more
+/// than the snapshot, and each change is written about five times.
 const SNAPSHOT_TO_LOG: u64 = 4;
-/// Standbys that are a moment behind finish with the old entries in this time, and need not start over.
+/// Old entries are deleted only after this long, so that standbys which are a moment behind need not start over.
 const LINGER: Duration = Duration::from_secs(1);
 /// etcd commits nothing else while it deletes a range.
 const ENTRIES_PER_DELETE: u64 = 500;
@@ -34,8 +35,8 @@ pub async fn compact(
 ) -> Result<Manifest, WriteError> {
     let base = old.metadata_version.revision;
     assert!(base < target.revision, "the snapshot that is deleted is not the one that is written");
-    // Clears what an interrupted run left. And since this step comes after `target`, a store that was rolled
-    // back either still has `target` or fails the next step.
+    // This clears what an interrupted run left. And since this step comes after `target`, a store that was rolled back
+    // either still has `target` or fails the next step.
     let strays = Transaction::default().delete(snapshot::keys(0..base));
     compaction_lock.commit(strays.delete(snapshot::keys(base + 1..u64::MAX))).await?;
 

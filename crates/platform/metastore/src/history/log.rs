@@ -12,7 +12,7 @@ use super::codec::{self, Blob, Change};
 use super::{Damage, ReadError, SLICE_BYTES};
 use crate::store::{RetryingStore, Transaction};
 
-/// What a read aims to fetch. Decoding it holds up the thread for a few milliseconds.
+/// A read aims to fetch this much. Decoding it holds up the thread for a few milliseconds.
 const PAGE_BYTES: usize = 1 << 20;
 const FIRST_PAGE_PARTS: usize = 64;
 const MAX_PAGE_PARTS: usize = 1024;
@@ -37,7 +37,8 @@ pub fn keys(revisions: Range<u64>) -> Range<String> {
     key(revisions.start, 0)..key(revisions.end, 0)
 }
 
-/// What a deposed leader may have left of a batch that it never finished, apart from the first part.
+/// Returns the keys that a deposed leader may have left behind from a batch that it never finished, except the first
+/// part.
 pub fn leftovers(revision: u64) -> Range<String> {
     key(revision, 1)..key(revision + 1, 0)
 }
@@ -46,7 +47,7 @@ pub fn weight(changes: &[u8]) -> u64 {
     changes.len() as u64 + ENTRY_WEIGHT
 }
 
-/// The transactions that store a batch, each with the metadata version that the head takes along with it.
+/// Returns the transactions that store a batch, each with the metadata version that the head takes along with it.
 pub fn entry(
     from: MetadataVersion,
     to: MetadataVersion,
@@ -65,11 +66,11 @@ pub fn entry(
     })
 }
 
-/// A place in the log.
+/// A position in the log.
 #[derive(Clone, Copy)]
 pub struct Cursor {
     pub metadata_version: MetadataVersion,
-    /// Of the entries since the snapshot that the cursor set out from.
+    /// The total weight of the entries since the snapshot at which the cursor started.
     pub weight: u64,
 }
 

@@ -33,7 +33,7 @@ use crate::store::{RetryingStore, StoreError};
 pub const HEAD: &str = "head";
 pub const TERM_HISTORY: &str = "lineage";
 pub const SNAPSHOT: &str = "snapshot";
-/// Sorts after every other key.
+/// This key sorts after every other.
 pub const COMPACTION_LOCK: &str = "turn";
 
 /// The most that one value carries. etcd takes 1.5 MiB, but small commits queue behind large ones. It is
@@ -42,14 +42,14 @@ const SLICE_BYTES: usize = 255 << 10;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Head {
-    /// Of the last batch. A takeover commits an empty one, so this names the present term.
+    /// The metadata version of the last batch. A takeover commits an empty batch, so this names the present term.
     pub metadata_version: MetadataVersion,
     pub term: Term,
-    /// The leader's address. None after a restore.
+    /// The leader's address, which is None after a restore.
     pub leader: Option<String>,
-    /// Rises with every change of the head within a term.
+    /// This rises with every change of the head within a term.
     pub heartbeat: u64,
-    /// Rises while the leader is asked to confirm its term, which shows that somebody can reach it.
+    /// This rises while the leader is asked to confirm its term, which shows that somebody can reach it.
     pub served: u64,
 }
 

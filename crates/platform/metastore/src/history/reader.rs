@@ -1,4 +1,4 @@
-//! Bringing a copy of the state up to the head, while the leader commits, snapshots and trims.
+//! Brings a copy of the state up to the head, even while the leader commits, takes snapshots and trims the log.
 
 use weir_core::Term;
 
@@ -18,13 +18,13 @@ pub trait Follower {
     /// Sets a key, or deletes it. A key that is deleted may never have been set.
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>);
 
-    /// How well this standby would do in place of the leader of `term`.
+    /// Returns how well this standby would do in place of the leader of `term`.
     fn fitness(&self, _term: Term) -> Fitness {
         Fitness::Equal
     }
 }
 
-/// Knows how far one follower has come.
+/// Feeds one follower, and knows how far it has come.
 pub struct Reader {
     store: RetryingStore,
     cursor: Option<Cursor>,
@@ -56,7 +56,7 @@ impl Reader {
         }
     }
 
-    /// The weight of the log since `snapshot`, as nearly as the reader knows it.
+    /// Returns the weight of the log since `snapshot`, as nearly as the reader knows it.
     pub fn log_weight(&self, snapshot: &Manifest) -> u64 {
         let (Some(cursor), Some(origin)) = (self.cursor, self.origin) else { return 0 };
         let since = |snapshot: &Manifest| {
@@ -65,7 +65,8 @@ impl Reader {
         cursor.weight / since(&origin).max(1) * since(snapshot)
     }
 
-    /// Whatever is left of a history, however little, must not be written over by a new one.
+    /// Returns whether the store is completely empty. Whatever is left of a history, however little, must not be
+    /// written over by a new one.
     async fn store_is_unused(&self) -> Result<bool, ReadError> {
         Ok(self.store.get(COMPACTION_LOCK).await?.is_none()
             && self.store.range(&(String::new()..COMPACTION_LOCK.into()), 1).await?.is_empty())

@@ -1,4 +1,5 @@
-//! Holds the store's own values to their samples. A simulated test reads a whole store that was kept.
+//! Checks the formats of the store's own values against their samples. A simulated test also reads a whole stored
+//! image.
 
 use weir_core::{MetadataVersion, StoreId, Term, TermNonce};
 

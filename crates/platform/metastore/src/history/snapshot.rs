@@ -1,4 +1,4 @@
-//! Snapshots: every record in key order, cut into chunks. One counts only once the manifest names it.
+//! Snapshots: every record in key order, cut into chunks. A snapshot counts only once the manifest names it.
 
 use std::ops::Range;
 
@@ -16,7 +16,7 @@ pub struct Manifest {
     chunks: u32,
 }
 
-/// Records may straddle chunks, so none is too large.
+/// A slice of a snapshot. A record may straddle chunks, so there is no limit on its size.
 #[derive(Serialize, Deserialize)]
 pub struct Chunk<'a> {
     metadata_version: MetadataVersion,
@@ -29,7 +29,7 @@ fn key(revision: u64, index: u32) -> String {
     format!("chunk/{revision:016x}/{index:08x}")
 }
 
-/// The chunks of all snapshots that were taken at these revisions.
+/// Returns the keys of the chunks of all snapshots that were taken at these revisions.
 pub fn keys(revisions: Range<u64>) -> Range<String> {
     key(revisions.start, 0)..key(revisions.end, 0)
 }
@@ -99,7 +99,7 @@ impl<'a> Writer<'a> {
         Ok(())
     }
 
-    /// Puts the snapshot in force, along with `rest`.
+    /// Makes the snapshot the current one, and commits `rest` in the same transaction.
     pub async fn finish(mut self, rest: Transaction) -> Result<Manifest, WriteError> {
         if !self.unwritten.is_empty() {
             self.write_chunk(self.unwritten.len()).await?;

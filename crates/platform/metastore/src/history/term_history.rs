@@ -1,4 +1,4 @@
-//! Telling a store's own past from a future that it lost by being rolled back.
+//! Tells whether a metadata version is in this store's past, or in a future that the store lost by being rolled back.
 //!
 //! A term commits each revision at most once, because its leader stops as soon as the head is not what it
 //! left there. So a metadata version belongs to this history exactly if its term does, and had not ended yet.

@@ -14,7 +14,7 @@ use super::{Reply, Store, StoreError, Transaction};
 /// How long a client waits for an answer that does not come.
 const TIMEOUT: Duration = Duration::from_millis(400);
 const MAX_STRAGGLERS: usize = 16;
-/// A straggler arrives just before one request in this many.
+/// A delayed transaction (a straggler) is applied just before one request in this many.
 const STRAGGLER_ODDS: u64 = 8;
 
 #[derive(Clone, Debug)]
@@ -23,7 +23,7 @@ pub struct Faults {
     pub latency: Duration,
     /// Every request also waits this long inside the store, as it does in an etcd on slow disks.
     pub delay: Duration,
-    /// Nobody is answered.
+    /// If this is set, no client is answered.
     pub down: bool,
     /// The clients that are not answered, by the names that they connected under.
     pub cut_off: BTreeSet<String>,
@@ -61,7 +61,7 @@ struct State {
 }
 
 impl MemoryStore {
-    /// A client for one process, known as `name` to [`Faults::cut_off`].
+    /// Returns a client for one process, known as `name` to [`Faults::cut_off`].
     pub fn connect(&self, host: &Host, name: &str) -> Rc<dyn Store> {
         Rc::new(Client { host: host.clone(), name: name.into(), store: self.clone() })
     }
@@ -70,7 +70,7 @@ impl MemoryStore {
         change(&mut self.0.borrow_mut().faults);
     }
 
-    /// As [`Faults::cut_off`], but only [`Self::mend`] ends it.
+    /// Cuts a client off as [`Faults::cut_off`] does, except that only [`Self::mend`] ends it.
     pub fn sever(&self, client: &str) {
         self.0.borrow_mut().severed.insert(client.into());
     }
@@ -83,7 +83,7 @@ impl MemoryStore {
         self.0.borrow().entries.clone()
     }
 
-    /// Rolls the store back, empties it or damages it, under the feet of its clients.
+    /// Rolls the store back, empties it or damages it, while its clients are using it.
     pub fn replace(&self, image: Image) {
         let mut state = self.0.borrow_mut();
         state.entries = image;

@@ -1,4 +1,5 @@
-//! The little that Weir asks of a store. `weir-stores` has the real ones, and [`MemoryStore`] is simulated.
+//! The small interface that Weir needs from a store. `weir-stores` has the real stores, and [`MemoryStore`] is
+//! simulated.
 
 mod memory;
 mod retrying;
@@ -21,17 +22,17 @@ pub type Reply<'a, T> = LocalBoxFuture<'a, Result<T, StoreError>>;
 pub trait Store {
     fn get<'a>(&'a self, key: &'a str) -> Reply<'a, Option<Bytes>>;
 
-    /// The first `limit` entries in `keys`, in order. The limit is not zero.
+    /// Returns the first `limit` entries in `keys`, in order. The limit is not zero.
     fn range<'a>(&'a self, keys: &'a Range<String>, limit: usize) -> Reply<'a, Vec<(String, Bytes)>>;
 
-    /// Whether the conditions held. If so, the transaction is durable.
+    /// Commits a transaction, and returns whether its conditions held. If they did, it is durable.
     fn commit<'a>(&'a self, transaction: &'a Transaction) -> Reply<'a, bool>;
 
     /// Whether several controllers can use the store at once.
     fn is_shared(&self) -> bool;
 }
 
-/// Takes effect whole or not at all. No key is put twice, or both put and deleted: etcd refuses that.
+/// A transaction takes effect whole or not at all. No key is put twice, or both put and deleted: etcd refuses that.
 #[derive(Clone, Debug, Default)]
 pub struct Transaction {
     /// What each key must hold. `None` means that it must be absent.

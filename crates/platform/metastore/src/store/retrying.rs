@@ -32,7 +32,7 @@ impl RetryingStore {
         self.retry(|| self.store.get(key)).await
     }
 
-    /// After a failure it asks for less, in case the reply was too large to arrive in time.
+    /// Reads a range of keys. After a failure it asks for less, in case the reply was too large to arrive in time.
     pub async fn range(
         &self,
         keys: &Range<String>,
@@ -42,7 +42,7 @@ impl RetryingStore {
         self.retry(|| self.store.range(keys, limits.next().unwrap_or(1))).await
     }
 
-    /// False does not rule out that an earlier attempt took effect.
+    /// Commits a transaction. A result of false does not rule out that an earlier attempt took effect.
     pub async fn commit(&self, transaction: &Transaction) -> Result<bool, StoreError> {
         self.retry(|| self.store.commit(transaction)).await
     }
@@ -51,7 +51,7 @@ impl RetryingStore {
         self.store.commit(transaction).await
     }
 
-    /// Changes `key` from one value to another, along with `rest`. False if someone else has changed it, in
+    /// Changes `key` from one value to another, along with `rest`. Returns false if someone else has changed it, in
     /// which case our change may or may not have come before theirs.
     ///
     /// The key must never hold the same value twice. A repeat or a straggler then does nothing, and finding
@@ -72,7 +72,7 @@ impl RetryingStore {
         let mut pauses = 0;
         loop {
             match attempt().await {
-                // Never on the first failure: it may be this process that was held up.
+                // It never gives up on the first failure, since it may be this process that was held up.
                 Err(error) if pauses == 0 || self.host.now() < give_up_at => {
                     tracing::debug!(%error, "asking again");
                 }

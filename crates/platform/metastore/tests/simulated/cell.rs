@@ -70,7 +70,7 @@ impl Controller {
         }
     }
 
-    /// What it believes, rightly or not.
+    /// Returns its leadership if it believes that it leads, rightly or not.
     pub fn leadership(&self) -> Option<Leadership> {
         self.state.leadership.borrow().clone().filter(|_| self.process.is_alive())
     }
@@ -93,7 +93,7 @@ impl Cell {
         self.controllers[index] = Controller::start(&self.world, &self.store, index);
     }
 
-    /// Of those that believe they lead, the one with the highest term.
+    /// Returns the controller with the highest term among those that believe that they lead.
     pub fn leader(&self) -> Option<(usize, Leadership)> {
         let believers = self.controllers.iter().enumerate();
         let believers = believers.filter_map(|(index, controller)| Some((index, controller.leadership()?)));
@@ -104,7 +104,7 @@ impl Cell {
         self.leader().expect("someone leads").1
     }
 
-    /// Who leads, and in which term.
+    /// Returns who leads, and in which term.
     pub fn leader_and_term(&self) -> Option<(usize, u64)> {
         self.leader().map(|(index, leadership)| (index, leadership.term().0))
     }
@@ -115,7 +115,7 @@ impl Cell {
         self.world.block_on(leadership.durable()).unwrap();
     }
 
-    /// As a cell with gateways runs: they keep asking the latest leader to renew their leases.
+    /// Runs the world while the latest leader is asked to confirm its term, as it is when gateways renew their leases.
     pub fn run_in_demand(&self, duration: Duration) {
         for _ in 0..duration.as_millis() / 400 {
             drop(self.leader().map(|(_, leadership)| leadership.confirm()));

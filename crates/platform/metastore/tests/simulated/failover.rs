@@ -1,4 +1,4 @@
-//! Who leads. Times are virtual: they test the rules, not the machine.
+//! Tests of who leads. Times are virtual, so these test the rules and not the machine.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! What the store holds, through unknown outcomes, snapshots, rollbacks, damage and restores.
+//! Tests of what the store holds, through unknown outcomes, snapshots, rollbacks, damage and restores.
 
 use std::time::Duration;
 

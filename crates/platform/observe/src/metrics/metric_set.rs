@@ -9,7 +9,7 @@ use prometheus_client::metrics::MetricType;
 use prometheus_client::registry::Registry;
 use weir_wire::latency::Histogram;
 
-/// Of the fine buckets, every second one is kept. The bounds then are 64, 96, 128, 192 µs and so on.
+/// Every second one of the fine buckets is kept. The bounds then are 64, 96, 128, 192 µs and so on.
 const BUCKETS_MERGED: usize = 2;
 const FINEST_BOUND_SECONDS: f64 = 64e-6;
 

@@ -7,7 +7,7 @@ use weir_wire::status::{NodeState, Status};
 
 use crate::rig::{HOSTILE, active, serve, status};
 
-/// The page, once its scripts have run.
+/// Returns the page, once its scripts have run.
 fn browse(name: &str, health_report: HealthReport) -> String {
     let (address, profile) = (serve(move || health_report.clone()), tempfile::tempdir().unwrap());
     let output = Command::new("chromium")

@@ -8,7 +8,7 @@ use std::time::Instant;
 
 use crate::rig::{TEST_TIMEOUT, active, request, serve, status};
 
-/// What the server said before it hung up.
+/// Returns what the server said before it hung up.
 fn last_words(mut stream: TcpStream) -> String {
     let mut said = Vec::new();
     stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();

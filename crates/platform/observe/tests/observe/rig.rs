@@ -1,4 +1,4 @@
-//! A stand-in for a controller, on a thread of its own.
+//! A fake controller, on a thread of its own.
 
 use std::io::{Read, Write};
 use std::net::{SocketAddr, TcpStream};
@@ -44,7 +44,7 @@ pub fn active(status: &Status) -> HealthReport {
     HealthReport { not_ready_reason: None, figures: RoleMetrics::Active(Box::new(status.clone())) }
 }
 
-/// The code and the body.
+/// Sends a request, and returns the status code and the body.
 pub fn request(address: SocketAddr, method_and_path: &str) -> (u16, String) {
     let (mut stream, mut reply) = (TcpStream::connect(address).unwrap(), String::new());
     stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();

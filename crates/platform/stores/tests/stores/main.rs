@@ -96,7 +96,7 @@ fn a_damaged_embedded_file_is_refused_rather_than_rolled_back() {
         let (leader, _) = lead(&host, &store).await;
         leader.write(b"key", Some(b"precious"));
         leader.durable().await.unwrap();
-        // As a crash would leave it, with this commit as its last.
+        // This is the file as a crash would leave it, with this commit as its last.
         let mut bytes = fs::read(&path).unwrap();
         let at = bytes.windows(8).position(|window| window == b"precious").unwrap();
         bytes[at] ^= 1;

@@ -31,9 +31,9 @@ fn on_a_free_port(ip: Ipv4Addr) -> OwnedFd {
 }
 
 impl Members {
-    /// Returns once they answer.
+    /// Starts the members, and returns once they answer.
     pub async fn start(host: &Host, count: usize) -> Self {
-        // An address of their own, so that nobody else takes the ports before they do.
+        // They get an address of their own, so that nobody else takes the ports before they do.
         let [_, b, c, d, ..] = host.random().to_le_bytes().map(|byte| byte % 250 + 1);
         let sockets: Vec<_> = (0..2 * count).map(|_| on_a_free_port(Ipv4Addr::new(127, b, c, d))).collect();
         let url = |socket| format!("http://{}", SocketAddr::try_from(getsockname(socket).unwrap()).unwrap());

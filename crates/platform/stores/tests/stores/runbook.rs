@@ -33,7 +33,7 @@ ssh() { M=$1; eval "$2"; }
 
 struct Site {
     directory: tempfile::TempDir,
-    /// Like `127.9.9.`, to which the number of a machine is added.
+    /// A prefix such as `127.9.9.`, to which the number of a machine is added.
     network: String,
 }
 
@@ -105,7 +105,7 @@ impl Drop for Site {
     }
 }
 
-/// The shell blocks of a section, each with the machines that its first line names.
+/// Returns the shell blocks of a section, each with the machines that its first line names.
 fn steps_of(heading: &str) -> Vec<(Vec<&'static str>, &'static str)> {
     let section = RUNBOOK.split_once(heading).unwrap().1.split_once("\n## ").unwrap().0;
     let blocks = section.split("```sh\n# on ").skip(1).map(|block| block.split_once("```").unwrap().0);

@@ -1,4 +1,4 @@
-//! One term as the active directory. No reply leaves before the store has confirmed that the term goes on.
+//! The directory's leader, for one term. No reply leaves before the metadata store has confirmed that the term goes on.
 
 mod names;
 mod tenants;
@@ -25,9 +25,9 @@ use crate::reconciler::{NoRoom, Reconciler};
 use crate::spread::spread;
 use crate::volume_index::VolumeIndex;
 
-/// How long a call waits for cells. It outlasts a failover in one.
+/// How long a call waits for cells. This is longer than a failover in a cell takes.
 const CELL_TIMEOUT: Duration = Duration::from_secs(6);
-/// A cell that takes longer to tell its room is passed over, if another has told its own.
+/// A cell that takes longer than this to report its free space is skipped, provided that another cell has reported.
 const ROOM_TIMEOUT: Duration = Duration::from_millis(700);
 const BETWEEN_ROOM_QUERIES: Duration = Duration::from_millis(100);
 
@@ -38,7 +38,7 @@ pub struct Leader {
     changed: Signal,
     /// This is held from the check of a quota until the cell has what was admitted.
     admitting: Mutex<()>,
-    /// In the order of the cells' numbers.
+    /// There is one for each cell, in the order of the cells' numbers.
     reconcilers: Vec<Reconciler>,
 }
 
@@ -62,7 +62,7 @@ impl Leader {
         })
     }
 
-    /// Until the term ends.
+    /// Runs every cell's reconciler until the term ends.
     pub async fn run(&self) {
         let reconcilers = join_all(self.reconcilers.iter().map(|reconciler| reconciler.serve(self)));
         select(pin!(self.leadership.deposed()), reconcilers).await;
@@ -91,7 +91,8 @@ impl Leader {
         self.volume_index.borrow().cluster_version()
     }
 
-    /// The directory has no version of its own. Each volume list records that of a cell.
+    /// Waits until every cell is known to have switched `version` on. The directory has no version of its own: it
+    /// records each cell's version from that cell's volume list.
     pub async fn wait_for_version(&self, version: u8) -> Outcome<()> {
         let lagging_cells = || {
             self.reconcilers.iter().find(|it| !self.volume_index.borrow().has_switched_on(it.cell, version))
@@ -153,8 +154,8 @@ impl Leader {
         self.give_names(call.request, &call.names, "created", too_late, record).await
     }
 
-    /// Has `record` reserve the names, unless the request is a repeat, and waits for their cell. If what they were to
-    /// be given to has gone meanwhile, the error is `too_late`.
+    /// Calls `record` to reserve the names, unless the request is a repeat, and waits for their cell to apply them. If
+    /// the snapshot or volume that they were meant for has gone meanwhile, the error is `too_late`.
     async fn give_names(
         &self,
         request: u64,
@@ -189,7 +190,7 @@ impl Leader {
         Ok(outcome.and_then(|()| spared.map_or(Ok(()), reason)))
     }
 
-    /// This goes ahead while a cell is down. If a volume there turns out to have a snapshot, it is spared.
+    /// Records a deletion even while a cell is down. If a volume there turns out to have a snapshot, it is kept.
     async fn record_forced_deletion(&self, names: &[String]) -> Outcome<()> {
         let by_cell = self.volume_index.borrow().by_cell(names);
         let checks = by_cell
@@ -234,7 +235,7 @@ impl Leader {
         &self.reconcilers[usize::from(cell.0)]
     }
 
-    /// The cells that can take new volumes just now: at least one.
+    /// Returns the cells that can take new volumes now, or an error if there is none.
     async fn cells_with_room(&self, copies: u8, only: Option<CellId>) -> Result<Vec<(CellId, Room)>, String> {
         let candidates = match only {
             None => &self.reconcilers[..],
@@ -249,7 +250,8 @@ impl Leader {
         let (mut rooms, mut reasons) = (Vec::new(), Vec::new());
         let mut answers =
             join_all(candidates.iter().map(|reconciler| reconciler.room(copies, ROOM_TIMEOUT))).await;
-        // Standbys refuse at once, and they are all that is asked while the active controller is passed over or dead.
+        // While a cell's leader is dead or being skipped, only its standbys are asked, and they refuse at once. So the
+        // question is repeated for as long as a failover may take.
         let deadline = self.host.now() + CELL_TIMEOUT;
         while answers.iter().all(Result::is_err)
             && answers.iter().any(|answer| matches!(answer, Err(NoRoom::Unreachable(_))))

@@ -57,7 +57,8 @@ impl Leader {
         Ok(self.pass_on_if_admitted(&call.name, call, wanted).await)
     }
 
-    /// `wanted` says which tenant the call gives how much more.
+    /// Forwards a call to the volume's cell if the quota allows it. `wanted` says which tenant the call gives more, and
+    /// how much.
     async fn pass_on_if_admitted<C: Call<Reply = Outcome<()>>>(
         &self,
         name: &str,

@@ -25,7 +25,7 @@ pub struct Cleaning {
     moves: Vec<(u8, Location)>,
 }
 
-/// It is stored, and has yet to be committed.
+/// A checkpoint that is stored, and has yet to be committed.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
 pub struct Checkpoint {
     root: Root,
@@ -177,7 +177,7 @@ impl State {
         let snapshot = self.add(Version::snapshot(root, cut, content));
         self.tree.snapshot(id, snapshot, cut);
         let head = self.head_mut(id);
-        // Only a flaw lets a later checkpoint be committed first.
+        // Only a planted bug lets a later checkpoint be committed first.
         if head.root.replay_from <= root.replay_from {
             head.root = root;
         }

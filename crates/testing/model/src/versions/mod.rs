@@ -32,7 +32,7 @@ pub struct Versions {
 pub struct Budget {
     pub writes: u8,
     pub snapshots: u8,
-    /// Clones and rollbacks.
+    /// This counts clones and rollbacks.
     pub branches: u8,
     pub cleanings: u8,
     pub checkpoints: u8,

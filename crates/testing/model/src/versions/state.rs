@@ -38,7 +38,7 @@ pub(super) enum Kind {
 pub(super) struct Review {
     version: VersionId,
     floor: u8,
-    /// A bit for each slot.
+    /// There is a bit for each slot.
     live: Vec<(ExtentId, u16)>,
 }
 

@@ -1,4 +1,4 @@
-//! The controller's own [`VersionTree`], spoken to in the model's small numbers.
+//! Wraps the controller's own [`VersionTree`], so that the model can use its small numbers.
 
 use weir_controller::{Outcome, VersionKind, VersionTree};
 use weir_core::{ExtentNumber, ExtentSpan, VolumeId};
@@ -11,7 +11,7 @@ pub type ExtentId = (VersionId, u8);
 #[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Tree {
     real: VersionTree,
-    /// For the third trap: a child, and the extents that it wrongly takes for its own.
+    /// For the planted bug `OneOfSeveralChildrenInherits`: a child, and the extents that it wrongly takes for its own.
     wrong_heir: Option<(VersionId, Vec<ExtentSpan>)>,
 }
 
@@ -74,7 +74,7 @@ impl Tree {
         change
     }
 
-    /// This is the third trap: the extents will go with the first child, however many others there are.
+    /// This is a planted bug: the extents will go with the first child, however many others there are.
     pub fn delete_in_favour_of_the_first_child(&mut self, version: VersionId) -> Change {
         if let [first, _, ..] = self.real.children(real(version)).collect::<Vec<_>>()[..] {
             self.wrong_heir = Some((small(first), self.real[real(version)].kept_spans().collect()));

@@ -32,7 +32,7 @@ struct Write {
     id: WriteId,
     value: Value,
     sent: Moment,
-    /// Acknowledged, or read. Any other may never have been applied.
+    /// Whether the write was acknowledged or has been read. Any other may never have been applied.
     is_certain: bool,
     is_answered: bool,
     applied_by: Moment,
@@ -63,13 +63,13 @@ pub enum Anomaly {
 
 #[derive(Clone)]
 pub struct History {
-    /// In order of sending, which is that of their identifiers.
+    /// The writes in the order in which they were sent, which is that of their identifiers.
     writes: Vec<Write>,
-    /// The places of those that store zeros.
+    /// The indices of the writes that store zeros.
     zeros: Vec<usize>,
-    /// The places of those that store the value of an earlier write.
+    /// The indices of the writes that store the value of an earlier write.
     restored: Vec<usize>,
-    /// The places of those that are neither answered nor fenced.
+    /// The indices of the writes that are neither answered nor fenced.
     open: Vec<usize>,
 }
 
@@ -180,7 +180,7 @@ impl History {
         self.writes.binary_search_by_key(&id.0, |write| write.id.0).ok()
     }
 
-    /// A write that would have to come both before and after this one.
+    /// Returns a write that would have to come both before and after this one.
     fn conflict_with(&self, write: &Write) -> Option<WriteId> {
         // It precedes none of the others.
         let recent = self.writes.iter().rev().take_while(|other| write.applied_by < other.any_current_at);
@@ -189,7 +189,7 @@ impl History {
     }
 }
 
-/// The last few writes.
+/// This shows the last few writes.
 impl fmt::Display for History {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         for write in &self.writes[self.writes.len().saturating_sub(8)..] {

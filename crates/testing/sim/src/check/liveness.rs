@@ -11,7 +11,7 @@ use weir_wire::admin::AttachMode;
 use crate::guest::{Change, Connection, Orchestrator, Outcome, registers};
 use crate::{Cluster, Volume};
 
-/// A controller's election, the lease that it must wait out, and a recovery.
+/// This allows for a controller's election, the lease that it must wait out, and a recovery.
 const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
@@ -55,7 +55,7 @@ struct Probe {
     volume: Rc<Volume>,
     gateway: usize,
     writes: bool,
-    /// Set if it must attach the volume before it writes.
+    /// This is set if the probe must attach the volume before it writes.
     orchestrator: Option<Orchestrator>,
 }
 

@@ -38,12 +38,12 @@ impl Placement {
         Self { free_bytes, piece_bytes }
     }
 
-    /// Nothing can be rebuilt on `domain` any more.
+    /// Notes that nothing can be rebuilt on `domain` any more.
     pub fn close(&mut self, domain: usize) {
         self.free_bytes[domain] = 0;
     }
 
-    /// A domain whose pieces would not all find a new home, even if they could be split.
+    /// Returns a domain whose pieces could not all be placed elsewhere, even if they could be split.
     pub fn irreparable_domain(&self) -> Option<usize> {
         (0..self.free_bytes.len()).find(|&domain| !self.can_rebuild(domain))
     }

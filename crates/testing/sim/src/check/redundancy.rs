@@ -5,7 +5,7 @@ use std::time::Duration;
 use crate::check::placement::Placement;
 use crate::{Cluster, Machine};
 
-/// Long enough for a connection that broke during the faults to be found out, and a restarted node to be heard.
+/// This is long enough for a connection that broke during the faults to be found out, and a restarted node to be heard.
 const SETTLING_TIME: Duration = Duration::from_secs(7);
 /// The shortest bound that status ever states.
 const LONGEST_WITHDRAWAL: Duration = Duration::from_secs(6);
@@ -22,7 +22,7 @@ impl Cluster {
         Placement::of(&self.shape, &self.extents());
     }
 
-    /// As [`Cluster::settle`], and also finds and mends what nobody has noticed to be damaged.
+    /// Settles as [`Cluster::settle`] does, and also scrubs, to find and repair damage that nobody has noticed.
     #[track_caller]
     pub fn settle_and_scrub(&self) {
         self.settle();

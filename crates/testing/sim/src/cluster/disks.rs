@@ -20,7 +20,7 @@ impl Cluster {
         self.ask_cell(self.shape.cell_of(node), &command(node, path, action))
     }
 
-    /// It may be refused, or reach no controller.
+    /// Sends a command about a disk. It may be refused, or reach no controller.
     pub(crate) fn try_command_disk(&self, node: usize, path: &str, action: DiskAction) {
         self.try_ask(&command(node, path, action));
     }
@@ -36,7 +36,8 @@ impl Cluster {
         self.command_disk(node, path, addition_of(path))
     }
 
-    /// As [`Cluster::add_disk`], at a time when the node may be down, or may not have missed the old drive yet.
+    /// Does what [`Cluster::add_disk`] does, at a time when the node may be down, or may not have missed the old drive
+    /// yet.
     pub(crate) fn try_replace_disk(&self, node: usize, path: &str) {
         let old = self.disks[node].get(path).expect("only a drive that exists is replaced");
         self.disks[node].insert(path, old.size_bytes());

@@ -14,7 +14,7 @@ impl Cluster {
         self.ask(&DrainNode { name: Machine::Node(node).to_string() }).is_ok()
     }
 
-    /// It may be refused, or reach no controller.
+    /// Asks for a drain. It may be refused, or reach no controller.
     pub(crate) fn try_drain(&self, node: usize) {
         self.try_ask(&DrainNode { name: Machine::Node(node).to_string() });
     }

@@ -31,7 +31,7 @@ impl fmt::Display for Machine {
 }
 
 impl Machine {
-    /// The number in a name like `n3`.
+    /// Returns the number in a name like `n3`.
     pub(crate) fn number_in(name: &str) -> usize {
         name.get(1..).and_then(|number| number.parse().ok()).expect("the name of a machine")
     }

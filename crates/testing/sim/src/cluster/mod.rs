@@ -27,7 +27,7 @@ const POLL_INTERVAL: Duration = Duration::from_millis(200);
 
 pub struct Cluster {
     pub shape: Shape,
-    /// Each cell's, and then the directory's.
+    /// The store of each cell, and then that of the directory.
     pub stores: Vec<MemoryStore>,
     /// Each node's spindles and flash.
     pub disks: Vec<Drives>,
@@ -36,7 +36,7 @@ pub struct Cluster {
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
-    /// The directory, or the only cell.
+    /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
     pub(crate) timeline: Rc<Timeline>,
@@ -44,7 +44,7 @@ pub struct Cluster {
 }
 
 impl Cluster {
-    /// Returns once every node is up.
+    /// Starts a cluster, and returns once every node is up.
     pub fn new(seed: u64, shape: Shape) -> Self {
         let world = World::new(seed);
         let cluster = Self {
@@ -88,7 +88,7 @@ impl Cluster {
         self.ensure_running(machine);
     }
 
-    /// As `SIGTERM`, with the wait for it to hand its volumes back and exit.
+    /// Stops a gateway as `SIGTERM` does, and waits for it to hand its volumes back and exit.
     pub fn stop_gateway(&self, gateway: usize) {
         let process = self.process(Machine::Gateway(gateway));
         self.stop_buttons.borrow_mut().remove(&gateway);
@@ -101,12 +101,12 @@ impl Cluster {
         self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());
     }
 
-    /// The node loses power and all its disks. If it is revived, it is empty.
+    /// The node loses power and all its disks. If it is started again, it is empty.
     pub fn destroy(&self, node: usize) {
         self.roll_back(node, &Default::default());
     }
 
-    /// The node's drives whose paths start with `prefix`, such as "slow" or "flash".
+    /// Returns the node's drives whose paths start with `prefix`, such as "slow" or "flash".
     pub fn drives_of(&self, node: usize, prefix: &str) -> Vec<Drive> {
         self.disks[node]
             .all()

@@ -33,7 +33,7 @@ impl Cluster {
         self.wait("an active controller", self.cells[cell].call(call))
     }
 
-    /// For the calls that go to the directory, if there is one.
+    /// Asks the directory if there is one, and otherwise the only cell.
     #[track_caller]
     pub fn ask_front<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> T {
         if self.shape.cells == 1 {
@@ -47,12 +47,12 @@ impl Cluster {
         (0..self.shape.cells).flat_map(|cell| self.ask_cell(cell, &ListVolumes)).collect()
     }
 
-    /// As [`Cluster::ask`], for when there may be no active controller.
+    /// Asks as [`Cluster::ask`] does, but gives up soon, for when there may be no leader.
     pub(crate) fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
         self.world.try_block_on(TRY_TIMEOUT, self.cells[0].call(call))
     }
 
-    /// As [`Cluster::ask`], without waiting for the answer.
+    /// Sends a call as [`Cluster::ask`] does, without waiting for the answer.
     pub(crate) fn tell<C: Call<Reply = Answer<T>> + 'static, T: 'static>(&self, call: C) {
         let controllers = self.cells[0].clone();
         self.world.host().spawn(async move { drop(controllers.call(&call).await) });
@@ -95,7 +95,8 @@ impl Cluster {
             .expect("a volume that exists")
     }
 
-    /// Waits until the node has been missed, since one that is up is not given up.
+    /// Has the controller forget a node. It first waits until the node has been missed, since one that is up cannot be
+    /// forgotten.
     pub fn forget(&self, node: usize) {
         let forget = ForgetNode { name: Machine::Node(node).to_string() };
         self.wait_until("a node to be forgotten", || {
@@ -121,8 +122,9 @@ impl Cluster {
         (0..self.shape.cells).flat_map(|cell| self.extents_of(cell)).collect()
     }
 
-    /// As of one moment, if they fit a page. What follows a short page has been opened since, perhaps in room that
-    /// the listed extents have given up. It is still asked for, so that recorded seeds keep their timing.
+    /// Returns a cell's extents, which are as of one moment if they fit in a page. What follows a short page has been
+    /// opened since, perhaps in room that the listed extents have given up. It is still asked for, so that recorded
+    /// seeds keep their timing.
     fn extents_of(&self, cell: usize) -> Vec<ExtentReport> {
         let (mut extents, mut after, mut is_complete) = (Vec::new(), None, false);
         loop {
@@ -136,7 +138,7 @@ impl Cluster {
         }
     }
 
-    /// The nodes of the first extent there is, in layout order.
+    /// Returns the nodes of the first extent there is, in layout order.
     pub fn first_extent_nodes(&self) -> Vec<usize> {
         self.extents()[0].nodes.iter().map(|name| Machine::number_in(name)).collect()
     }
@@ -163,7 +165,7 @@ impl Cluster {
         });
     }
 
-    /// Waits until status has every node as up, but for those that are `away`, and none of those.
+    /// Waits until status shows that every node is up, except those that are `away`, and that none of those is.
     #[track_caller]
     pub(crate) fn wait_for_nodes(&self, away: &[usize]) {
         self.wait_until("status to show which nodes are up", || {
@@ -173,7 +175,7 @@ impl Cluster {
         });
     }
 
-    /// The state of things, for the message of a failure.
+    /// Describes the cluster's state, for the message of a failure.
     pub(crate) fn describe(&self) -> String {
         let Some(status) = self.try_ask(&GetStatus) else { return "no controller is active".into() };
         let Status { degraded_bytes, redundancy_bound_seconds, free_bytes, extents, warnings, .. } = &status;

@@ -16,7 +16,7 @@ const ROOMY_BYTES: u64 = 32 * MIB;
 
 #[derive(Clone, Debug)]
 pub struct Shape {
-    /// Of each node's slow tier.
+    /// The size of each node's slow tier.
     pub capacities: Vec<u64>,
     /// With more than one, the machine is the failure domain.
     pub nodes_per_machine: usize,
@@ -26,9 +26,9 @@ pub struct Shape {
     pub gateways: usize,
     pub gateway_threads: Threads,
     pub map_cache_bytes: u64,
-    /// Of each cell. A cluster of several has as many directory processes.
+    /// How many controllers each cell has. A cluster of several cells has as many directory processes.
     pub controllers: usize,
-    /// Failure domains are dealt to them in turn.
+    /// How many cells there are. Failure domains are assigned to them in turn.
     pub cells: usize,
     pub max_extent_slots: u32,
     pub keep_deleted: Duration,
@@ -37,13 +37,13 @@ pub struct Shape {
 }
 
 impl Shape {
-    /// Three copies, and a place to rebuild one.
+    /// This allows for three copies, and a place to rebuild one.
     pub(crate) const FEWEST_DOMAINS: usize = 4;
 
-    /// No seed lasts as long as the second.
+    /// No seed lasts as long as the second of these.
     pub(crate) const TIMES_TO_KEEP_DELETED: [Duration; 2] = [Duration::ZERO, Duration::from_secs(86_400)];
 
-    /// Nodes of these sizes, two gateways and one controller.
+    /// Returns a cluster with nodes of these sizes, two gateways and one controller.
     pub fn of_mebibytes(sizes: &[u64]) -> Self {
         Self {
             capacities: sizes.iter().map(|size| size * MIB).collect(),
@@ -108,7 +108,7 @@ impl Shape {
         self.capacities.iter().any(|&bytes| bytes < ROOMY_BYTES)
     }
 
-    /// Controllers first.
+    /// Returns all machines, with the controllers first.
     pub fn machines(&self) -> Vec<Machine> {
         let controllers = (0..self.cells).flat_map(|cell| self.controllers_of(cell));
         controllers
@@ -130,7 +130,7 @@ impl Shape {
         self.controllers_of(cell).map(Machine::address).collect()
     }
 
-    /// Of whoever creates and finds volumes.
+    /// Returns the addresses of the processes that create and find volumes.
     pub fn front_addresses(&self) -> Vec<String> {
         if self.cells > 1 {
             self.directories().map(Machine::address).collect()

@@ -17,9 +17,9 @@ use crate::Machine;
 pub enum Change {
     Write,
     Trim,
-    /// Zeros that may be a hole, which is a trim by another name.
+    /// Writes zeros that may become a hole, which has the effect of a trim.
     Punch,
-    /// Zeros that take space.
+    /// Writes zeros that take space.
     Zero,
 }
 
@@ -40,12 +40,13 @@ pub struct Connection {
 }
 
 impl Connection {
-    /// None if the gateway is down, or goes down.
+    /// Returns none if the gateway is down, or goes down.
     pub async fn open(host: &Host, volume: &Rc<Volume>, gateway: usize) -> Option<Self> {
         Self::open_at(host, volume, &volume.plain_uri(gateway)).await
     }
 
-    /// As [`Self::open`]. It is also None if the URI is that of an attachment, and the gateway refuses that.
+    /// Connects as [`Self::open`] does. It also returns None if the URI is that of an attachment, and the gateway
+    /// refuses it.
     pub async fn open_at(host: &Host, volume: &Rc<Volume>, uri: &Uri) -> Option<Self> {
         let (opened, gateway, generation) = (volume.now(), uri.gateway, uri.generation);
         match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &uri.export).await {

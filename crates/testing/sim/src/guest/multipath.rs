@@ -51,7 +51,7 @@ impl Cluster {
 }
 
 impl MultipathClient {
-    /// The time since a write of its was last acknowledged.
+    /// Returns the time since one of its writes was last acknowledged.
     pub fn stalled_for(&self) -> Duration {
         self.vm.host.now() - self.vm.written_at.get()
     }

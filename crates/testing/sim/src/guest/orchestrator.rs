@@ -18,7 +18,7 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 pub struct Uri {
     pub gateway: usize,
     pub export: String,
-    /// Each attachment has a higher one than all before it. So has the plain name, after each detach.
+    /// Each attachment has a higher generation than all before it. So has the plain name, after each detach.
     pub(super) generation: u64,
 }
 

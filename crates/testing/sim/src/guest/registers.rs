@@ -44,7 +44,7 @@ pub fn fill(salt: u32, write: WriteId, registers: Registers) -> Bytes {
     data.into()
 }
 
-/// None if no write could have left these bytes in this register.
+/// Returns none if no write could have left these bytes in this register.
 pub fn recognise(salt: u32, register: u32, data: &[u8]) -> Option<Value> {
     let (first, rest) = data.split_first_chunk::<8>()?;
     let word = u64::from_le_bytes(*first);

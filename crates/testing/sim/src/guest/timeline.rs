@@ -11,7 +11,7 @@ use crate::check::history::Moment;
 pub struct Timeline {
     pub host: Host,
     events: Cell<u64>,
-    /// For each gateway that has been cut off from its clients, until when.
+    /// For each gateway that has been cut off from its clients, the time until which it was.
     cut_off_until: RefCell<BTreeMap<usize, Duration>>,
 }
 
@@ -34,7 +34,8 @@ impl Timeline {
         self.cut_off_until.borrow_mut().values_mut().for_each(|until| *until = now.min(*until));
     }
 
-    /// If so, the gateway may be late to hear of the hang-up of a connection that was opened then.
+    /// If the gateway has been cut off since `then`, it may be late to hear the hang-up of a connection that was opened
+    /// then.
     pub fn was_cut_off_since(&self, gateway: usize, then: Moment) -> bool {
         self.cut_off_until.borrow().get(&gateway).is_some_and(|&until| then.time <= until)
     }

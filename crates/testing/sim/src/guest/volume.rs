@@ -11,18 +11,18 @@ use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use super::{Timeline, Uri};
 use crate::check::history::{Anomaly, History, Moment, NEVER, Value, WriteId};
 
-/// Longer than a packet ever takes, outside a partition.
+/// This is longer than a packet ever takes, outside a partition.
 const CLOSE_ARRIVES_WITHIN: Duration = Duration::from_millis(100);
 
 pub struct Volume {
     pub name: String,
     pub blocks: u32,
-    /// What it was created with. No random change makes it weaker.
+    /// The policy that it was created with. No random change makes it weaker.
     pub policy: Policy,
     /// How many copies its new data gets, as last reported.
     pub(crate) copies: Cell<u8>,
     pub shared: bool,
-    /// Raised as a client hears that a write is durable.
+    /// This is raised when a client hears that a write is durable.
     pub acknowledged: Signal,
     pub(super) tally: RefCell<Tally>,
     timeline: Rc<Timeline>,
@@ -49,7 +49,7 @@ pub struct Volume {
 /// What a volume shares with its clones, since they hold its writes.
 struct Family {
     salt: u32,
-    /// Who sent each write, and when. By identifier, from 1.
+    /// Who sent each write, and when, in the order of the writes' identifiers, which start at 1.
     senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
 }
 
@@ -61,11 +61,11 @@ pub struct Tally {
     pub unanswered: u64,
 }
 
-/// Of one connection.
+/// The lifetime of one connection.
 pub(super) struct Lifetime {
     pub gateway: usize,
     pub generation: u64,
-    /// Before and after its handshake.
+    /// The moments before and after its handshake.
     pub opened: Moment,
     pub established: Moment,
     pub closed: Cell<Option<Moment>>,
@@ -128,7 +128,7 @@ impl Volume {
         Uri { gateway, export: self.name.clone(), generation: self.plain_generation.get() }
     }
 
-    /// The operator has been told that they are fenced.
+    /// Notes that the operator has been told that all earlier generations are fenced.
     pub(super) fn end_generations_before(&self, generation: u64) {
         self.newest_writer.update(|newest| newest.max((generation, Moment::default())));
     }
@@ -204,7 +204,7 @@ impl Volume {
         id
     }
 
-    /// It fences every connection that was there when it was asked for.
+    /// A rollback fences every connection that existed when it was asked for.
     pub(crate) fn acknowledge_rollback(&self, id: WriteId) {
         let (senders, now) = (self.family.senders.borrow(), self.now());
         let sender_of = |write: WriteId| &senders[write.0 as usize - 1];

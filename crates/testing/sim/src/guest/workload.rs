@@ -36,7 +36,7 @@ pub struct WorkloadProfile {
     hot_blocks: u32,
     hot_share: f64,
     max_request_blocks: u32,
-    /// After each burst.
+    /// The probability that the VM migrates after each burst.
     migration_rate: f64,
 }
 
@@ -73,7 +73,7 @@ struct Vm {
     gateways: usize,
     /// Where it writes, unless the volume is shared.
     home: Cell<usize>,
-    /// Set if the volume needs an attachment.
+    /// This is set if the volume needs an attachment.
     orchestrator: Option<Orchestrator>,
     /// Every attachment that the VM has had, oldest first.
     uris: RefCell<Vec<Uri>>,
@@ -188,7 +188,7 @@ impl Vm {
         }
     }
 
-    /// The source of a migration, which has not been shut down.
+    /// Keeps sending requests as the source of a migration does if it has not been shut down.
     async fn run_as_old_source(self: Rc<Self>, connection: Connection, writes: bool) {
         let mut rng = self.host.rng();
         while self.burst(&connection, writes, &mut rng).await {
@@ -196,7 +196,7 @@ impl Vm {
         }
     }
 
-    /// The destination of a migration that was called off, which starts up all the same.
+    /// Acts as the destination of a migration that was cancelled, but which starts up all the same.
     async fn run_as_cancelled_destination(self: Rc<Self>, connection: Connection, writes: bool) {
         self.rest(&mut self.host.rng()).await;
         self.run_as_old_source(connection, writes).await;

@@ -40,7 +40,8 @@ impl SnapshotLoad {
                 });
             }
             volume.copies.set(cluster.report_on(volume).info.policy.copies());
-            // Overwriting what a snapshot shares takes new space, so this is a harder test than it is without.
+            // Overwriting what a snapshot shares takes new space, so this is a harder test than it is without
+            // snapshots.
             cluster.check_free_space(volume, any_gateway(rng));
             let free_bytes = cluster.status().free_bytes[&volume.copies.get().to_string()];
             if free_bytes >= ROOM_FOR_A_SNAPSHOT && !cluster.report_on(volume).info.is_flattening {

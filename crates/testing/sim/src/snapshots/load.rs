@@ -22,7 +22,7 @@ use crate::guest::{Workload, WorkloadProfile};
 use crate::random_choices::RandomChoices;
 use crate::{Cluster, Volume};
 
-/// To keep a seed cheap.
+/// This limit keeps a seed cheap.
 const MAX_CLONES: usize = 4;
 const BETWEEN_BURSTS: Duration = Duration::from_millis(4);
 
@@ -84,7 +84,7 @@ pub(super) struct Head {
     pub volume: Rc<Volume>,
     /// The name of the volume that it descends from, which is its own unless it is a clone.
     pub family: String,
-    /// Only a clone's is run from here.
+    /// This is set only for a clone, whose workload is run from here.
     workload: RefCell<Option<Workload>>,
     is_being_rolled_back: Cell<bool>,
 }
@@ -389,7 +389,7 @@ impl Shared {
         Some(())
     }
 
-    /// Its snapshots must go first.
+    /// Deletes a clone that nobody holds, after deleting its snapshots.
     async fn delete_clone(&self, rng: &mut SmallRng) -> Option<()> {
         let unused = unlist(&mut self.heads.borrow_mut(), Head::is_clone, rng);
         if let Some(head) = unused {

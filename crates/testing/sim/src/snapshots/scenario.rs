@@ -32,7 +32,7 @@ impl Cluster {
         async move { admin.snapshot(&volumes, &name, volumes.len() > 1).await }
     }
 
-    /// Reads all of it.
+    /// Reads and checks all of a snapshot.
     #[track_caller]
     pub fn verify_snapshot(&self, snapshot: &Snapshot, gateway: usize) {
         let what = format!("{} to be read through g{gateway}", snapshot.name);

@@ -20,7 +20,7 @@ const REQUEST_TIMEOUT: Duration = Duration::from_secs(5);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 pub struct Snapshot {
-    /// `VOLUME@NAME`.
+    /// The full name, which is `VOLUME@NAME`.
     pub name: String,
     pub volume: Rc<Volume>,
     pub(super) cut: Rc<Cut>,

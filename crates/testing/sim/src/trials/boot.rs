@@ -98,7 +98,7 @@ impl BootTrial {
     }
 }
 
-/// They cover about a quarter of the template.
+/// Returns the reads of one boot, which cover about a quarter of the template.
 fn reads_of_a_boot(blocks: u32, rng: &mut SmallRng) -> Vec<Range<u32>> {
     let in_requests = |file: Range<u32>, most: u32| {
         file.clone().step_by(most as usize).map(move |first| first..file.end.min(first + most))

@@ -24,7 +24,7 @@ pub struct RetentionTrial {
     pub max_extent_slots: u32,
     /// The exponent of the Zipf distribution of the writes. They are uniform at zero.
     pub skew: f64,
-    /// In each, a tenth of the volume's size is written, a snapshot is taken, and the oldest is deleted.
+    /// In each round, a tenth of the volume's size is written, a snapshot is taken, and the oldest is deleted.
     pub rounds: u32,
     pub kept_snapshots: usize,
     /// The time between rounds.
@@ -34,12 +34,12 @@ pub struct RetentionTrial {
 /// Space is given as a multiple of what the distinct blocks would take in the policy's best scheme.
 #[derive(Debug, Default)]
 pub struct RetentionFigures {
-    /// At the end of the last pause, and the most at the end of any.
+    /// The space at the end of the last pause, and the most at the end of any pause.
     pub last_space: f64,
     pub worst_space: f64,
-    /// The most just after a deletion, before anything has been squeezed or encoded.
+    /// The most space just after a deletion, before anything has been squeezed or encoded.
     pub peak_space: f64,
-    /// As a multiple of the fewest extents that could hold the distinct blocks.
+    /// The number of extents, as a multiple of the fewest that could hold the distinct blocks.
     pub extents: f64,
     /// These two are for each byte that the guest wrote after the volume had been filled.
     pub squeezed: f64,

@@ -10,7 +10,7 @@ use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
-/// More than a volume has seats for. To be refused one fails the scenario.
+/// This is more than a volume's quota of connections. The scenario fails if one is refused.
 const CONNECTIONS: usize = 1100;
 
 fn keep_giving_up(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize, request: impl Fn(&Guest)) {
@@ -51,7 +51,8 @@ fn abandoned_reads_of_nodes_that_are_away_do_not_use_up_a_volume_s_connection_qu
     cluster.attach(&volume, 0).verify(0..1);
 }
 
-/// A patient client's write is first in every line. Those behind it wait in the log's queue, or for their turn.
+/// A client that keeps waiting has its write first in every queue. Those behind it wait in the log's queue, or for an
+/// overlapping write.
 #[test]
 fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_connection_quota() {
     for (gateway, blocks) in [(0, 0..1), (0, 1..2), (1, 0..1), (1, 1..2)] {
@@ -70,7 +71,7 @@ fn abandoned_writes_behind_one_that_is_held_up_do_not_use_up_a_volume_s_connecti
     }
 }
 
-/// Each is of another block, so they wait in the log's queue and not for their turn.
+/// Each trim is of another block, so they wait in the log's queue and not for an overlapping write.
 #[test]
 fn abandoned_trims_behind_one_that_is_held_up_do_not_use_up_a_volume_s_connection_quota() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });

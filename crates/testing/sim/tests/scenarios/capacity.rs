@@ -14,7 +14,7 @@ fn small(sizes: &[u64]) -> Shape {
     Shape { max_extent_slots: 32, ..Shape::of_mebibytes(sizes) }
 }
 
-/// Also returns how many blocks it took.
+/// Returns a cluster that one volume has filled, the volume, and how many blocks it took.
 fn filled(shape: Shape, policy: Policy) -> (Cluster, Rc<Volume>, u32) {
     let cluster = Cluster::new(1, shape);
     let volume = cluster.create_volume("disk", PLENTY_OF_BLOCKS, policy, false);
@@ -216,7 +216,7 @@ fn copies_do_not_take_the_room_that_the_stripes_of_a_full_cluster_need_to_be_cle
     fill_and_overwrite(shape, striped(3, 4));
 }
 
-/// Two volumes, of which the first has filled the cluster until `free_blocks` or a few less are on offer.
+/// Returns two volumes, of which the first has filled the cluster until `free_blocks` or a few less are on offer.
 fn nearly_full(free_blocks: u64) -> (Cluster, [Rc<Volume>; 2], u32) {
     let cluster = Cluster::new(1, small(&[4; 5]));
     let volumes =

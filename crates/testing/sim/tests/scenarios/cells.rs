@@ -11,7 +11,7 @@ use weir_wire::directory::{ChangeVolumes, GetVolumeList};
 
 use crate::SECOND;
 
-/// With a volume in each cell, in the cells' order.
+/// Returns a cluster with a volume in each cell, in the cells' order.
 fn cells<const N: usize>(gateways: usize) -> (Cluster, [Rc<Volume>; N]) {
     let cluster = Cluster::new(1, Shape { cells: N, gateways, ..Shape::roomy(5 * N) });
     let volumes = std::array::from_fn(|cell| {

@@ -6,7 +6,7 @@ use crate::{MILLISECOND, SECOND, replicated};
 
 const BLOCKS: u32 = 256;
 
-/// Cleans and checkpoints whenever it can.
+/// Returns a cluster that cleans and checkpoints whenever it can.
 fn cluster_with_eager_gc(seed: u64) -> Cluster {
     let cluster = Cluster::new(seed, Shape { max_extent_slots: 32, ..Shape::roomy(4) });
     cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
@@ -138,7 +138,7 @@ fn garbage_leaves_room_to_lose_two_nodes_and_write_on() {
         cluster.world.run_for(30 * MILLISECOND);
     }
 
-    // What is left after the loss, less the room to rebuild one more node.
+    // This is what is left after the loss, less the room to rebuild one more node.
     let room_bytes = 5 * (16 << 20);
     let raw_bytes = cluster.report_on(&volume).raw_bytes;
     assert!(raw_bytes < room_bytes, "{raw_bytes}");

@@ -169,7 +169,7 @@ fn a_disk_that_has_corrupted_pieces_is_remembered_after_they_are_mended() {
     assert!(disk(&cluster, SPINDLE).errors.checksum >= errors.checksum);
 }
 
-/// Fails spindles of the first node until it has noticed, and then mends them.
+/// Fails spindles of the first node until it has noticed, and then makes them work again.
 fn fail_for_a_while(cluster: &Cluster, volume: &Rc<Volume>, paths: &[&str]) {
     let drives: Vec<_> = paths.iter().map(|path| cluster.disks[0].get(path).unwrap()).collect();
     drives.iter().for_each(Drive::fail);

@@ -9,7 +9,7 @@ use crate::{MILLISECOND, SECOND};
 
 const BLOCKS: u32 = 192;
 
-/// Three copies of everything, about to become 4+2.
+/// Returns a cluster with three copies of everything, which is about to become 4+2.
 fn cluster_about_to_encode(seed: u64) -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(seed, Shape { encode_after: SECOND, ..Shape::roomy(8) });
     let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);

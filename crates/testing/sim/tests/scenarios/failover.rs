@@ -36,7 +36,7 @@ fn stall_after_death(cluster: &Cluster, volume: &Rc<Volume>, meanwhile: impl FnO
     cluster.world.elapsed() - died
 }
 
-/// The machine's node goes too, and its etcd member was the one that led.
+/// Cuts the power of the leader's machine. Its node goes too, and its etcd member was the one that led.
 fn lose_the_active_controllers_machine(cluster: &Cluster) {
     cluster.process(cluster.active_controller()).lose_power();
     cluster.process(Node(0)).lose_power();
@@ -159,7 +159,7 @@ fn controllers_that_are_all_starved_keep_their_leader_and_still_renew_leases() {
     }
 }
 
-/// One blow to the control plane, or the end of one, and then up to 1.5 s.
+/// Injects one fault into the control plane, or ends one, and then lets up to 1.5 s pass.
 fn disrupt_the_controllers(cluster: &Cluster, rng: &mut impl Rng) -> Duration {
     let (controller, store) = (Controller(rng.random_range(0..3)), &cluster.stores[0]);
     match rng.random_range(0..10) {

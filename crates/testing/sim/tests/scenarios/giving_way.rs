@@ -10,7 +10,7 @@ use crate::{SECOND, longest_wait};
 
 const BLOCKS: u32 = 6000;
 
-/// Nine nodes, well filled with stripes that have some garbage in them.
+/// Returns nine nodes, well filled with stripes that have some garbage in them.
 fn striped(controllers: usize) -> (Cluster, Rc<Volume>) {
     let shape = Shape { controllers, encode_after: SECOND, ..Shape::of_mebibytes(&[12; 9]) };
     let cluster = Cluster::new(1, shape);

@@ -10,7 +10,7 @@ use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
-/// Its owner has died. With no checkpoint, and a slow network, the replay takes many seconds.
+/// Returns a volume whose owner has died. With no checkpoint, and a slow network, the replay takes many seconds.
 fn with_a_long_recovery() -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(1, Shape { gateways: 4, max_extent_slots: 4, ..Shape::roomy(6) });
     let volume = replicated(&cluster, 2, 8000);

@@ -1,4 +1,4 @@
-//! What a gateway lets go of when it has no use for it.
+//! Tests of what a gateway releases when it has no use for it.
 
 use std::rc::Rc;
 
@@ -18,7 +18,7 @@ fn nodes_called_by(cluster: &Cluster, gateway: usize) -> usize {
     (0..cluster.shape.nodes()).filter(|&node| callees.contains(&Node(node).to_string())).count()
 }
 
-/// With a volume in each, in the cells' order.
+/// Returns two cells with a volume in each, in the cells' order.
 fn two_cells(gateways: usize, shared: bool) -> (Cluster, [Rc<Volume>; 2]) {
     let cluster = Cluster::new(1, Shape { cells: 2, gateways, ..Shape::roomy(10) });
     let volumes =

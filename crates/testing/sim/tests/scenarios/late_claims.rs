@@ -10,7 +10,8 @@ use weir_wire::control::{Claim, Claimed, Join, LEASE};
 
 use crate::{SECOND, replicated};
 
-/// Also returns the session of g0. Sessions are numbered in turn, so it is the one before a stranger's.
+/// Returns a cluster, a volume and the session of g0. Sessions are numbered in turn, so it is the one before that which
+/// the test opens.
 fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
     let cluster = Cluster::new(1, Shape::roomy(5));
     cluster.world.run_for(2 * LEASE);

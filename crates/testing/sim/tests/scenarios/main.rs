@@ -64,7 +64,7 @@ fn longest_wait(cluster: &Cluster, guest: &Guest<'_>, blocks: Range<u32>, time: 
     longest_wait_in_streams(cluster, [guest; 16], blocks, time, 160)
 }
 
-/// Each lane has one request under way at a time, and rests for up to `most_rest_ms` before the next.
+/// Each stream has one request under way at a time, and rests for up to `most_rest_ms` before the next.
 fn longest_wait_in_streams<'a>(
     cluster: &Cluster,
     streams: impl IntoIterator<Item = &'a Guest<'a>>,

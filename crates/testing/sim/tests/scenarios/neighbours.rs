@@ -27,7 +27,7 @@ struct Flood {
     request_bytes: u64,
     depth: usize,
     is_sequential: bool,
-    /// For reads and for writes. Fairness that starved the floods would not reach these.
+    /// The least throughput of reads and of writes. Fairness that starved the floods would not reach these.
     least_mb_per_second: [f64; 2],
 }
 

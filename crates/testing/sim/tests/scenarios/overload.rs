@@ -10,7 +10,7 @@ use crate::{MILLISECOND, SECOND};
 
 const BLOCKS: u32 = 512;
 
-/// Unthrottled nodes, and volumes that have gone cold and been encoded.
+/// Returns unthrottled nodes, and volumes that have gone cold and been encoded.
 fn striped(seed: u64, nodes: usize, volumes: usize) -> (Cluster, Vec<Rc<Volume>>) {
     let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(nodes) };
     let cluster = Cluster::new(seed, shape);
@@ -28,7 +28,7 @@ fn carried(cluster: &Cluster, guests: &[Guest], depth: u32) -> u32 {
     cluster.wait("the load to end", load(cluster, guests, depth)).0
 }
 
-/// Also returns the longest that a request took.
+/// Runs the load. Returns how many requests were answered, and the longest that one took.
 async fn load(cluster: &Cluster, guests: &[Guest<'_>], depth: u32) -> (u32, Duration) {
     let (done, longest, host) = (Cell::new(0), Cell::new(Duration::ZERO), cluster.world.host());
     let end = host.now() + 10 * SECOND;
@@ -49,7 +49,7 @@ async fn load(cluster: &Cluster, guests: &[Guest<'_>], depth: u32) -> (u32, Dura
     (done.get(), longest.get())
 }
 
-/// In all but the first seed, the volumes came to have slivers to join at the same moment.
+/// In all but the first seed, the volumes came to have small extents to merge at the same moment.
 #[test]
 fn a_gateway_whose_own_network_is_full_carries_as_much_with_a_long_queue_as_with_a_short_one() {
     for seed in [1, 19, 21, 27, 31] {
@@ -74,7 +74,7 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
     }
 }
 
-/// Every node is slow here, so each is excused, and probed only once in two seconds.
+/// Every node is slow here, so none is ejected for it. Each is probed only once in two seconds.
 #[test]
 fn a_node_that_freezes_during_an_overload_is_not_waited_for_until_its_next_probes() {
     for seed in 1..=6 {

@@ -127,7 +127,7 @@ fn restarting_the_nodes_does_not_undo_a_fence() {
     successor.verify(0..8);
 }
 
-/// Two copies of an open extent, of which the first has been rolled back. Everything is without power.
+/// Returns two copies of an open extent, of which the first has been rolled back. Everything is without power.
 fn with_a_copy_rolled_back() -> (Cluster, std::rc::Rc<weir_sim::Volume>, Vec<usize>) {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 2, 8);
@@ -201,7 +201,8 @@ fn rot_in_one_copy_cuts_no_acknowledged_write_off_the_log_though_every_node_has_
         cluster.black_out();
         cluster.roll_back(homes[0], &old);
         cluster.heal();
-        // Only now, or recovery would find the rot first and the copy would look merely short.
+        // This comes only now, because recovery would otherwise find the damage first and the copy would look merely
+        // short.
         cluster.world.run_for(SECOND);
         cluster.drives_of(homes[1], "").iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
         cluster.attach(&volume, 1).verify(0..32);
@@ -349,8 +350,8 @@ fn a_takeover_that_is_only_slow_does_not_ask_for_another_node() {
     });
 }
 
-/// The first successor hears only from the copy that knows the first write to be acknowledged, so its checkpoint
-/// leaves that write where it is. The second hears only from the other copy, and doubts it.
+/// The first successor hears only from the copy that knows the first write to be acknowledged, so its checkpoint leaves
+/// that write where it is. The second hears only from the other copy, and takes that write for under-replicated.
 #[test]
 fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs() {
     let mut interruptions = 0;

@@ -14,7 +14,7 @@ use crate::{MILLISECOND, SECOND};
 
 const BLOCKS: u32 = 2048;
 
-/// A volume that has been written, sealed and, if its policy says so, encoded.
+/// Returns a volume that has been written, sealed and, if its policy says so, encoded.
 fn at_rest(seed: u64, nodes: usize, policy: Policy) -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(seed, Shape { encode_after: SECOND, ..Shape::roomy(nodes) });
     let volume = cluster.create_volume("disk", BLOCKS, policy, false);

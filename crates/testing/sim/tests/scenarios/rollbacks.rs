@@ -1,4 +1,4 @@
-//! The metadata store goes back in time. That must come to light, or do no harm.
+//! The metadata store goes back in time. That must be detected, or do no harm.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -182,7 +182,7 @@ fn cut_off(cluster: &Cluster, machine: Machine) {
 fn a_rollback_does_not_cut_short_the_lease_of_a_gateway_that_had_been_silent() {
     for seed in 0..24 {
         let cluster = Cluster::new(seed, Shape::roomy(4));
-        // With such news, the renewal is answered without delay.
+        // With a notification to deliver, the renewal is answered without delay.
         let stage =
             Stage::after_a_silence(&cluster, 2, seed as u32 * 20 * MILLISECOND, || cluster.restart(Node(0)));
         stage.guest.verify(0..8);
@@ -255,7 +255,7 @@ fn a_quorum_member_that_is_cordoned_is_waited_for_like_any_other() {
             } else {
                 cluster.ask(&MaintainNode { name: Node(0).to_string(), period: 600 * SECOND }).unwrap();
             }
-            // Or a call that was on its way would tell them of the renewal when the network heals.
+            // Otherwise a call that was on its way would tell them of the renewal when the network heals.
             (2..5).for_each(|node| cut_off(&cluster, Node(node)));
         });
         (2..5).for_each(|node| cut_off(&cluster, Node(node)));
@@ -304,7 +304,7 @@ fn an_owner_whose_replacement_is_rolled_back_does_not_serve_again() {
         guest.write(0..8);
         cluster.world.run_for(10 * SECOND);
         cut_off(&cluster, Gateway(0));
-        // These know no better, and are enough to witness.
+        // These nodes have not seen the newer metadata version, and are enough for a rollback quorum.
         let ignorant: Vec<_> =
             (0..6).filter(|node| !cluster.first_extent_nodes().contains(node)).take(2).collect();
         ignorant.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
@@ -360,7 +360,8 @@ fn a_frozen_leader_that_finds_its_own_head_again_does_not_carry_on() {
         cluster.world.run_for(50 * MILLISECOND);
         let old = cluster.stores[0].image();
         cluster.partition(Gateway(0), leader);
-        // These are the witnesses that the leader will call. It then has only the length of its absence to go by.
+        // These are the members of the rollback quorum that the leader will call. It then has only the length of its
+        // absence to go by.
         let ignorant = (0..2).filter(|_| seed % 2 == 0).map(Node);
         ignorant.for_each(|node| cut_off(&cluster, node));
         let guest = cluster.attach(&volume, 0);
@@ -441,7 +442,7 @@ fn three_gateways_behave_as_one_disk_whichever_store_is_put_in_when() {
     }
 }
 
-/// One blow to a node, a controller or the guest's gateway, or the end of all of them.
+/// Injects one fault into a node, a controller or the guest's gateway, or ends all faults.
 fn trouble(cluster: &Cluster, rng: &mut impl Rng) {
     let node = rng.random_range(0..cluster.shape.nodes());
     match rng.random_range(0..12) {

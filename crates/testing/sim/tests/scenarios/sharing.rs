@@ -10,7 +10,7 @@ use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND};
 
-/// Of three gateways, the first is its owner.
+/// Returns a shared volume and three gateways, of which the first is its owner.
 fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(seed, Shape { gateways: 3, ..Shape::roomy(4) });
     let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);

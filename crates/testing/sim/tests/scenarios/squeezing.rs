@@ -19,7 +19,7 @@ fn squeezed(cluster: &Cluster) -> u64 {
     cluster.status().counters.extents_squeezed
 }
 
-/// The raw space in use, in blocks.
+/// Returns the raw space in use, in blocks.
 fn used_blocks(cluster: &Cluster) -> u64 {
     let pieces = cluster.extents().into_iter().map(|extent| extent.piece_bytes * extent.nodes.len() as u64);
     pieces.sum::<u64>() / BLOCK_BYTES as u64

@@ -15,8 +15,8 @@ use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};
 const BLOCKS: u32 = 512;
 const VOLUMES: u32 = 16;
 
-/// The longest that a request takes from the fault until the node has been rebuilt. The volumes range from busy to
-/// nearly idle, and hold both stripes and new copies.
+/// Returns the longest that a request takes from the fault until the node has been rebuilt. The volumes range from busy
+/// to nearly idle, and hold both stripes and new copies.
 fn longest_request(seed: u64, copies: u8, fault: fn(&Process)) -> Duration {
     let shape = Shape { throttle: false, encode_after: SECOND, max_extent_slots: 256, ..Shape::roomy(12) };
     let (cluster, policy) = (Cluster::new(seed, shape), Policy::with_usual_stripe(copies).unwrap());

@@ -20,7 +20,7 @@ fn volumes(cluster: &Cluster, count: usize, blocks: u32, policy: Policy) -> Vec<
     volumes
 }
 
-/// With a node of the same machine. Returns when.
+/// Cuts the power of the first gateway and of the node on the same machine, and returns the time.
 fn lose_the_first_gateway(cluster: &Cluster) -> Duration {
     [Gateway(0), Node(0)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
     cluster.world.elapsed()

@@ -42,7 +42,7 @@ fn only_the_copy_beside_a_reader_is_promoted_wherever_the_reader_goes() {
     }
 }
 
-/// A volume in stripes, more than twice as large as all of flash, of which a few blocks have been read.
+/// Returns a volume in stripes, more than twice as large as all of flash, of which a few blocks have been read.
 fn hot_stripe(seed: u64) -> (Cluster, Rc<Volume>) {
     let shape = Shape { encode_after: SECOND, flash_bytes: 1 << 20, ..Shape::roomy(7) };
     let cluster = Cluster::new(seed, shape);
@@ -58,7 +58,7 @@ fn hot_blocks() -> impl Iterator<Item = u32> {
     (0..20).map(|nth| nth * 7 % 20 * 200)
 }
 
-/// How many of the hot blocks take as long as a seek.
+/// Returns how many of the hot blocks take as long as a seek.
 fn misses_of_hot_blocks(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize) -> usize {
     let guest = cluster.attach(volume, gateway);
     // This waits for the volume to be opened, and for its map.
@@ -96,7 +96,7 @@ fn a_hot_block_keeps_its_heat_when_a_gateway_that_never_saw_it_read_rewrites_it(
     }
 }
 
-/// The times that all nodes' flash has been missed.
+/// Returns how many reads have missed flash, on all nodes together.
 fn misses(cluster: &Cluster) -> u64 {
     cluster.world.run_for(2 * SECOND);
     cluster.status().counters.flash_misses

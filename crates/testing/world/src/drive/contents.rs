@@ -60,7 +60,7 @@ impl Contents {
         data
     }
 
-    /// Stops and returns false on needing more than `spare_pages` new pages.
+    /// Writes data. It stops and returns false if that needs more than `spare_pages` new pages.
     pub fn write(&mut self, offset: u64, mut data: &[u8], mut spare_pages: u64) -> bool {
         for (number, span) in spans(offset, data.len()) {
             let mut page = match self.visible.get(&number) {
@@ -93,13 +93,13 @@ impl Contents {
         }
     }
 
-    /// Names the changes made so far, for a sync that begins now.
+    /// Returns a mark for the changes made so far, for a sync that begins now.
     pub fn mark(&self) -> u64 {
         self.changes_made
     }
 
-    /// Settles the changes before `mark`. Those that do not `persist` stay visible, as after a failed sync on
-    /// Linux, and no later sync will save them.
+    /// Syncs the changes before `mark`. Those that do not `persist` stay visible, as after a failed sync on Linux, and
+    /// no later sync will save them.
     pub fn sync(&mut self, mark: u64, mut persist: impl FnMut() -> bool) {
         while let Some(change) = self.unsynced.pop_front_if(|change| change.serial < mark) {
             if persist() {

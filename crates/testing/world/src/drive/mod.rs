@@ -165,7 +165,7 @@ impl Drive {
         self.0.presence.set(Presence::Working);
     }
 
-    /// How much has been written and not discarded.
+    /// Returns how much has been written and not discarded.
     pub fn used_bytes(&self) -> u64 {
         (self.contents().borrow().pages().len() * PAGE_BYTES) as u64
     }
@@ -209,7 +209,7 @@ impl Drive {
         }
     }
 
-    /// The offsets at which `needle`, of at most a page, is stored.
+    /// Returns the offsets at which `needle`, of at most a page, is stored.
     pub fn find(&self, needle: &[u8]) -> Vec<u64> {
         let contents = self.contents();
         let contents = contents.borrow();

@@ -20,7 +20,7 @@ use crate::{Latency, OBSERVER};
 /// How long a sender takes to try again once a path has opened.
 const RETRANSMISSION: Latency = Latency::between(Duration::ZERO, Duration::from_millis(200));
 
-/// Linux's, on a local network.
+/// These are Linux's timeouts on a local network.
 const DATA_TIMEOUTS: Backoff =
     Backoff { first: Duration::from_millis(204), longest: Duration::from_secs(120) };
 const SYN_TIMEOUTS: Backoff = Backoff { first: Duration::from_secs(1), ..DATA_TIMEOUTS };
@@ -35,7 +35,7 @@ pub struct Net {
     kernel: Rc<Kernel>,
     ports: RefCell<BTreeMap<String, Port>>,
     cuts: RefCell<Vec<(MachineFilter, MachineFilter)>>,
-    /// Like cuts, but healing leaves them.
+    /// These work as partitions do, but healing does not end them.
     severed: RefCell<Vec<(MachineFilter, MachineFilter)>>,
     powered_off: RefCell<BTreeSet<String>>,
     bottlenecks: RefCell<BTreeMap<String, Bottleneck>>,
@@ -56,7 +56,7 @@ struct HeldTraffic {
     retry: Box<dyn FnOnce()>,
 }
 
-/// Outlasts its listener, to remember which machine has the address.
+/// A port outlasts its listener, in order to remember which machine has the address.
 struct Port {
     owner: Rc<Group>,
     backlog: Weak<Backlog>,
@@ -212,7 +212,7 @@ impl Net {
         (is_cut && from != to) || self.powered_off.borrow().contains(to)
     }
 
-    /// Lasts as long as one packet takes to get through.
+    /// Waits for as long as one packet takes to get through.
     async fn travel(&self, from: &str, to: &str) {
         let (arrive, arrived) = oneshot::channel::<()>();
         self.kernel.schedule(self.kernel.now() + self.latency(), move || drop(arrive));

@@ -46,13 +46,13 @@ pub struct Connection {
 
 #[derive(Default)]
 struct End {
-    /// On its way to this end, in order of arrival.
+    /// The segments that are on their way to this end, in order of arrival.
     incoming: VecDeque<(Instant, Segment)>,
     is_held_up: bool,
     unread: VecDeque<Bytes>,
-    /// Sent to this end and not yet read.
+    /// The bytes that have been sent to this end and not yet read.
     buffered_bytes: usize,
-    /// Sent to this end, and it has not arrived, or found the end closed.
+    /// The bytes that have been sent to this end, and have not arrived or have found it closed.
     unacknowledged_bytes: u64,
     /// When the large read that is under way will be done.
     reading_until: Option<Instant>,
@@ -79,7 +79,7 @@ impl Connection {
         Rc::new(Socket { connection: self.clone(), side })
     }
 
-    /// If that machine made the connection, and has not closed it.
+    /// Returns the other machine, if this `machine` made the connection and has not closed it.
     pub fn callee_of(&self, machine: &str) -> Option<String> {
         let ([caller, callee], [calling_end, _]) = (&self.owners, &self.ends);
         (&*caller.name == machine && !calling_end.borrow().is_closed).then(|| callee.name.to_string())
@@ -195,7 +195,7 @@ impl Connection {
         }
     }
 
-    /// Usually `bytes`, and sometimes fewer.
+    /// Usually returns `bytes`, and sometimes fewer.
     fn shortened(&self, bytes: usize) -> usize {
         let kernel = &self.net.kernel;
         let is_short = bytes > 1 && kernel.chance(kernel.conditions.borrow().short_io_rate);

@@ -19,7 +19,7 @@ pub(super) async fn read(client: &Client, cell: Option<usize>) -> Result<(Vec<No
     let cells = client.cells().await?;
     let chosen = cell.or((cells.len() == 1).then_some(0)).and_then(|cell| cells.get(cell));
     let cell = chosen.with_context(|| format!("which cell? Give --cell, from 0 to {}", cells.len() - 1))?;
-    // In this order, so that the nodes include any that has joined meanwhile.
+    // The extents are listed first, so that the nodes include any that has joined meanwhile.
     let (extents, reports) = (extents::list(cell).await?, cell.status().await?.nodes);
 
     let positions: BTreeMap<&String, NodeId> =
@@ -42,7 +42,8 @@ fn describe(node: &NodeReport) -> Node {
 }
 
 impl Contents {
-    /// What `nodes` would have free, before any rebalancing, once `retired` are drained. Also why they cannot be.
+    /// Returns what `nodes` would have free once `retired` are drained, before any rebalancing. If those cannot be
+    /// drained, it also returns why.
     pub(super) fn on(&self, nodes: &[Node], retired: &[usize]) -> (BTreeMap<String, u64>, Option<String>) {
         let mut space_map = SpaceMap::new(0);
         for (id, Node { spec, .. }) in (0..).map(NodeId).zip(nodes) {

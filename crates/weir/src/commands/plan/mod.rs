@@ -50,7 +50,7 @@ struct Node {
 struct Report {
     #[serde(flatten)]
     now: Forecast,
-    /// With `--add` and `--retire`.
+    /// The forecast after applying `--add` and `--retire`.
     #[serde(skip_serializing_if = "Option::is_none")]
     after: Option<Forecast>,
 }
@@ -59,7 +59,7 @@ struct Report {
 struct Forecast {
     #[serde(flatten)]
     plan: Plan,
-    /// Of a live cluster, by number of copies: the new data that it would take beside what it holds.
+    /// For a live cluster, how much new data it would take beside what it holds, by number of copies.
     #[serde(skip_serializing_if = "Option::is_none")]
     free_bytes: Option<BTreeMap<String, u64>>,
     /// Why a live cluster could not do without the retired nodes.
@@ -111,7 +111,7 @@ fn with_added(mut nodes: Vec<Node>, groups: &[Group], prefix: &str) -> Result<Ve
         let name = format!("{prefix}{index}");
         let spec = NodeSpec {
             capacity_bytes: group.size.0,
-            // No label that somebody gives has a space in front.
+            // The leading space keeps this apart from every label that an operator can give.
             domain: group.domain.clone().unwrap_or_else(|| format!(" {name}")),
             spindles: usual_spindles(group.size.0),
             standing: Standing::Accepting,
@@ -122,10 +122,10 @@ fn with_added(mut nodes: Vec<Node>, groups: &[Group], prefix: &str) -> Result<Ve
     Ok(nodes)
 }
 
-/// The positions of distinct members, each by its name or else by its size.
+/// Returns the positions of distinct nodes, each of which is given by its name or by its size.
 fn choose(nodes: &[Node], wanted: &[String]) -> Result<Vec<usize>> {
     let mut chosen = Vec::new();
-    // Names first, or a size might take a node that is named later.
+    // Names are matched first, because a size might otherwise take a node that is named later.
     let (sizes, names): (Vec<_>, Vec<_>) = wanted.iter().partition(|text| text.parse::<Size>().is_ok());
     for text in names.into_iter().chain(sizes) {
         let left = || {

@@ -1,4 +1,4 @@
-//! A plan as tables.
+//! Prints a plan as tables.
 
 use std::collections::BTreeMap;
 

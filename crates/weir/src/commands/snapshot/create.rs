@@ -1,4 +1,4 @@
-//! `weir snapshot create`.
+//! `weir snapshot create` takes snapshots.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! `weir snapshot list`.
+//! `weir snapshot list` shows snapshots, with their age and what deleting each would free.
 
 use anyhow::{Error, Result};
 use futures::future::join_all;
@@ -18,7 +18,7 @@ struct Snapshot {
     volume: String,
     cell: CellId,
     tenant: Option<String>,
-    /// In seconds since 1970.
+    /// When it was taken, in seconds since 1970.
     created: u64,
     age_seconds: u64,
     size_bytes: u64,
@@ -49,7 +49,7 @@ impl Snapshot {
     }
 }
 
-/// Lists those of the cells that answer, and then fails if another did not.
+/// Lists the snapshots of the cells that answer, and then fails if another cell did not.
 pub async fn run(client: &Client, volumes: &[String], output: Output) -> Result<()> {
     let cells = match volumes {
         [] => client.cells().await?.into_iter().map(|cell| (cell, Vec::new())).collect(),

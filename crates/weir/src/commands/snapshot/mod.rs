@@ -1,4 +1,4 @@
-//! `weir snapshot`.
+//! `weir snapshot` takes, lists and deletes snapshots, and rolls volumes back to them.
 
 mod create;
 mod list;

@@ -1,4 +1,4 @@
-//! A cluster of several cells, one to a row.
+//! The status of a cluster of several cells, with one row for each.
 
 use anyhow::Result;
 use serde::Serialize;
@@ -10,7 +10,7 @@ use crate::terminal::{BAD, BOLD, GOOD, Table, WARNING, paint};
 #[derive(Serialize)]
 pub struct CellStatus {
     cell: usize,
-    /// Why there is nothing else to say of it.
+    /// The reason why the cell's status is missing, if it is.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub error: Option<String>,
     #[serde(flatten)]

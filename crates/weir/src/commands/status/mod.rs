@@ -32,13 +32,13 @@ pub struct Args {
 struct Report {
     #[serde(flatten)]
     status: Status,
-    /// Empty if there is only one.
+    /// This is empty if there is only one cell.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     cells: Vec<CellStatus>,
 }
 
 impl Report {
-    /// It fails only if no cell answers.
+    /// Collects the status of every cell. It fails only if no cell answers.
     async fn gather(client: &Client) -> Result<Self> {
         let mut answers = client.ask_each(&GetStatus).await?;
         if answers.len() == 1 || answers.iter().all(Result::is_err) {
@@ -75,7 +75,7 @@ impl Args {
     }
 }
 
-/// Puts n9 before n10.
+/// Returns a sort key that puts n9 before n10.
 pub(super) fn in_counting_order(name: &str) -> (String, usize, String) {
     (name.trim_end_matches(|c: char| c.is_ascii_digit()).into(), name.len(), name.into())
 }

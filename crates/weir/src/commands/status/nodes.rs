@@ -1,4 +1,5 @@
-//! The nodes, as vessels of unequal length. A large cluster is shown by size, with its ailing nodes by name.
+//! Shows the nodes as bars whose lengths follow their capacities. A large cluster is grouped by size, and only its
+//! unhealthy nodes are named.
 
 use std::cmp::Reverse;
 
@@ -57,7 +58,7 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
     format!("{table}{}\n", paint(DIM, footnote))
 }
 
-/// By size, or by rank if there are too many sizes.
+/// Groups the nodes by size, or by rank if there are too many sizes.
 fn groups<'a>(largest_first: &'a [&'a NodeReport]) -> Vec<&'a [&'a NodeReport]> {
     let alike: Vec<_> = largest_first.chunk_by(|a, b| a.capacity_bytes == b.capacity_bytes).collect();
     if alike.len() <= MAX_GROUPS {
@@ -73,7 +74,7 @@ fn name(node: &NodeReport) -> String {
     format!("{} {}", node.name, paint(DIM, &node.domain))
 }
 
-/// The average of `nodes`, which are all in one state.
+/// Returns a row with the average of `nodes`, which are all in one state.
 fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
     let mean =
         |of: &dyn Fn(&NodeReport) -> f64| nodes.iter().map(|n| of(n)).sum::<f64>() / nodes.len() as f64;
@@ -108,7 +109,7 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
     cells
 }
 
-/// Like ", 1 failed", or nothing.
+/// Returns text such as ", 1 failed", or nothing if all disks are healthy.
 fn unhealthy_disks(node: &NodeReport) -> String {
     let mut states: Vec<_> = node
         .disks
@@ -132,7 +133,7 @@ fn state(node: &NodeReport) -> String {
     }
 }
 
-/// All vessels are drawn to one scale, so that skew can be seen.
+/// All bars are drawn to one scale, so that differences in size can be seen.
 fn usage_bar(capacity_bytes: u64, used_bytes: u64, striped_bytes: u64, largest_bytes: u64) -> String {
     let cells = |bytes| (share(bytes, largest_bytes) * BAR_CELLS).round() as usize;
     let length = cells(capacity_bytes).max(1);

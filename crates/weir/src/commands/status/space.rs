@@ -1,4 +1,4 @@
-//! For each policy, what can really be written and where the rest of the raw space goes.
+//! Shows, for each policy, what can really be written and where the rest of the raw space goes.
 
 use anstyle::Style;
 use weir_core::size::Size;
@@ -11,7 +11,7 @@ const BAR_CELLS: f64 = 64.0;
 
 struct Part {
     name: &'static str,
-    /// Distinct without colour too.
+    /// Each part has its own glyph, so that parts can be told apart without colour.
     glyph: &'static str,
     style: Style,
     bytes: fn(&SpaceReport) -> u64,

@@ -1,4 +1,4 @@
-//! `weir volume attach` and `weir volume detach`.
+//! `weir volume attach` and `weir volume detach` give a volume to one VM, and take it back.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use super::{describe, volume_name};
 use crate::client::Client;
 use crate::terminal::Output;
 
-/// Far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
+/// This is far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
 const FENCED_WITHIN: Duration = Duration::from_secs(60);
 const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 
@@ -80,7 +80,7 @@ impl Detach {
     }
 }
 
-/// A gateway joins a cell only once it has business there, so the other cells are asked too.
+/// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
 async fn address_of(client: &Client, cell: &Client, gateway: &str) -> Result<String> {
     let find = FindGateway { name: gateway.into() };
     let mut address = client.nbd_address_of(gateway);

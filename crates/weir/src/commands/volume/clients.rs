@@ -1,4 +1,4 @@
-//! `weir volume clients` and `weir volume evict`.
+//! `weir volume clients` and `weir volume evict` list and disconnect a volume's clients.
 
 use std::time::Duration;
 
@@ -33,7 +33,7 @@ pub struct Evict {
 
 #[derive(Serialize)]
 struct Listed {
-    /// A client that is still connecting has none.
+    /// A client that is still connecting has no identifier yet.
     id: Option<u64>,
     client: String,
     gateway: String,
@@ -132,7 +132,7 @@ pub async fn evict(
     }
 }
 
-/// Returns the client of the cell as well.
+/// Finds a volume or a snapshot, and returns its cell's client with its identifier.
 async fn find<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, VolumeId)> {
     if !name.contains('@') {
         return describe(client, name).await.map(|(cell, volume)| (cell, volume.info.id));

@@ -1,4 +1,4 @@
-//! `weir volume clone` and `weir volume flatten`.
+//! `weir volume clone` makes volumes from a snapshot, and `weir volume flatten` ends their sharing.
 
 use std::time::Duration;
 

@@ -1,4 +1,4 @@
-//! `weir volume create`.
+//! `weir volume create` makes empty volumes.
 
 use anyhow::Result;
 use serde_json::json;

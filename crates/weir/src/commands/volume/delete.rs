@@ -1,4 +1,4 @@
-//! `weir volume delete`.
+//! `weir volume delete` deletes volumes.
 
 use std::collections::BTreeSet;
 

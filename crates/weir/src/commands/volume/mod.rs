@@ -1,4 +1,4 @@
-//! `weir volume`.
+//! `weir volume` has the commands that act on volumes.
 
 mod attach;
 mod clients;
@@ -165,7 +165,7 @@ impl Command {
     }
 }
 
-/// Returns the client of the volume's cell as well.
+/// Returns the client of the volume's cell, and the volume's report.
 async fn describe<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, VolumeReport)> {
     let cell = client.cell_of_volume(name).await?;
     let volume = cell.ask(&DescribeVolume { name: name.into() }).await?;

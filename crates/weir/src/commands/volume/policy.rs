@@ -1,4 +1,4 @@
-//! `weir volume policy`.
+//! `weir volume policy` changes a volume's number of copies or its stripe.
 
 use std::time::Duration;
 

@@ -109,7 +109,7 @@ impl Volume {
     }
 }
 
-/// Those of the cells that answer, and why another did not.
+/// Returns the volumes of the cells that answer, and the error of a cell that did not.
 async fn list_all(client: &Client) -> Result<(Vec<Volume>, Option<Error>)> {
     let (mut volumes, mut silence) = (Vec::new(), None);
     for answer in client.ask_each(&ListVolumes).await? {

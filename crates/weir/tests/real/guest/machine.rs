@@ -67,7 +67,7 @@ impl Machine {
         console
     }
 
-    /// While it ran here.
+    /// Returns how many files the guest wrote while it ran here.
     pub fn files_written(&self) -> usize {
         self.console().matches("wrote a file").count()
     }

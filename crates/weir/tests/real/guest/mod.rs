@@ -24,7 +24,7 @@ fn make_initramfs(at: &Path) {
     archive(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init");
 }
 
-/// The `-drive` option that `make run` prints for the volume `disk`, exactly as it is printed.
+/// Returns the `-drive` option that `make run` prints for the volume `disk`, exactly as it is printed.
 fn printed_drive(cluster: &Cluster) -> String {
     let weir = format!("WEIR={} --cluster {}", env!("CARGO_BIN_EXE_weir"), cluster.path("cluster").display());
     let root = Path::new(env!("CARGO_MANIFEST_DIR")).join("../..");
@@ -32,7 +32,7 @@ fn printed_drive(cluster: &Cluster) -> String {
     hints.split_whitespace().skip_while(|&word| word != "-drive").nth(1).expect("a line for QEMU").into()
 }
 
-/// The same options, for another URI.
+/// Returns the same options, for another URI.
 fn drive_at(cluster: &Cluster, uri: &str) -> String {
     let printed = printed_drive(cluster);
     format!("file={uri},{}", printed.split_once(',').unwrap().1)

@@ -33,7 +33,7 @@ fn send(host: &Host, stream: &Rc<dyn Stream>, parts: &[Bytes]) -> Task {
     host.spawn_scoped(async move { drop(outbox.pump(&*stream).await) })
 }
 
-/// A connection to volume `red`, ready for requests.
+/// Returns a connection to volume `red`, ready for requests.
 async fn attach(host: &Host, address: &str) -> Rc<dyn Stream> {
     let plain = host.connect(address).await.unwrap();
     let _asking = send(host, &plain, &[Bytes::from_static(b"\0\0\0\x03IHAVEOPT\0\0\0\x05\0\0\0\0")]);

@@ -24,12 +24,13 @@ fn secured(settings: &str) -> Cluster {
 }
 
 impl Cluster {
-    /// From the cluster's own authority.
+    /// Issues credentials from the cluster's own authority.
     fn issue(&self, role: &str, name: &str) -> PathBuf {
         self.issue_from("cluster/tls/ca", role, name)
     }
 
-    /// From an authority of its own. The holder trusts the cluster, so it is the cluster that must refuse.
+    /// Issues credentials from a foreign authority. The holder trusts the cluster, so it is the cluster that must
+    /// refuse.
     fn forge(&self, role: &str, name: &str) -> PathBuf {
         succeed(self.command("ca create").arg(self.path("foreign")));
         let forged = self.issue_from("foreign", role, name);

@@ -1,4 +1,4 @@
-//! Between the roles, and from operators.
+//! Tests of the calls that are refused between the roles, and from operators.
 
 use std::fs;
 use std::os::unix::fs::PermissionsExt;

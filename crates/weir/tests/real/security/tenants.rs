@@ -14,7 +14,7 @@ fn uri(cluster: &Cluster, credentials: &Path, volume: &str) -> String {
     format!("nbds://{}/{volume}?tls-certificates={}", cluster.at("g0", "nbd"), credentials.display())
 }
 
-/// `qemu-img` with the words of `line`, and then the volume.
+/// Runs `qemu-img` with the words of `line`, and then the volume.
 pub fn qemu_img(cluster: &Cluster, credentials: &Path, line: &str, volume: &str) -> Command {
     let address = cluster.at("g0", "nbd");
     let (host, port) = address.split_once(':').unwrap();

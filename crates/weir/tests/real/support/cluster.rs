@@ -10,13 +10,13 @@ use tempfile::TempDir;
 
 use super::{succeed, weir, weir_at};
 
-/// A spec with unthrottled nodes of these sizes. `settings` are its first lines, such as `gateways = 2`.
+/// Returns a spec with unthrottled nodes of these sizes. `settings` are its first lines, such as `gateways = 2`.
 pub fn spec(settings: &str, node_mib: &[u64]) -> String {
     let node = |mib: &u64| format!("[[nodes]]\ncapacity = \"{mib}MiB\"\nflash = \"{}MiB\"\n", mib / 16 + 4);
     format!("throttle = false\n{settings}\n{}", node_mib.iter().map(node).collect::<String>())
 }
 
-/// Stopped and removed when dropped. A failing test first prints the ends of the logs.
+/// The cluster is stopped and removed when this is dropped. A failing test first prints the ends of the logs.
 pub struct Cluster {
     home: TempDir,
     /// The controllers of a cluster that the test has started by hand.
@@ -33,7 +33,7 @@ impl Cluster {
         cluster
     }
 
-    /// Only writes `spec.toml`.
+    /// Writes `spec.toml`, and starts nothing.
     pub fn unstarted(spec: &str) -> Self {
         let cluster = Self {
             home: TempDir::with_prefix("weir-test-").unwrap(),
@@ -44,7 +44,7 @@ impl Cluster {
         cluster
     }
 
-    /// A place for a test's own files. The cluster's are under `cluster/`.
+    /// Returns a place for a test's own files. The cluster's are under `cluster/`.
     pub fn path(&self, name: &str) -> PathBuf {
         self.home.path().join(name)
     }
@@ -59,7 +59,7 @@ impl Cluster {
         *self.binary.lock().unwrap() = binary.map(Into::into);
     }
 
-    /// `weir` with the words of `line`, aimed at this cluster.
+    /// Returns `weir` with the words of `line`, aimed at this cluster.
     pub fn command(&self, line: &str) -> Command {
         let mut command = self.binary.lock().unwrap().as_deref().map_or_else(weir, weir_at);
         command.env("WEIR_CLUSTER", self.path("cluster")).args(line.split_whitespace());
@@ -81,7 +81,7 @@ impl Cluster {
         serde_json::from_str(&self.run(&format!("{line} --json"))).unwrap()
     }
 
-    /// A process's entry in `processes.json`: its `pid`, `address`, `dir`, `nbd`, `nbd_socket` and `log`.
+    /// Returns a process's entry in `processes.json`: its `pid`, `address`, `dir`, `nbd`, `nbd_socket` and `log`.
     pub fn process(&self, name: &str) -> Value {
         self.processes().into_iter().find(|process| process["name"] == name).unwrap()
     }
@@ -90,7 +90,7 @@ impl Cluster {
         serde_json::from_slice(&fs::read(self.path("cluster/processes.json")).unwrap()).unwrap()
     }
 
-    /// Like `nbd://127.9.9.9:10809/disk`.
+    /// Returns a URI such as `nbd://127.9.9.9:10809/disk`.
     pub fn uri(&self, gateway: &str, volume: &str) -> String {
         format!("nbd://{}/{volume}", self.process(gateway)["nbd"].as_str().unwrap())
     }

@@ -60,7 +60,7 @@ impl Cluster {
     }
 }
 
-/// The host, with the credentials in `directory`.
+/// Returns the host, with the credentials in `directory`.
 pub fn holding(host: &Host, directory: &Path) -> Host {
     weir_tls::secure(host, credentials_in(directory)).unwrap()
 }

@@ -1,4 +1,4 @@
-//! Doing harm to a cluster's processes, and waiting for it to pass.
+//! Injects faults into a cluster's processes, and waits for it to recover.
 
 use std::path::PathBuf;
 
@@ -16,7 +16,7 @@ impl Cluster {
         self.process(name)["dir"].as_str().unwrap().into()
     }
 
-    /// Paused counts as alive. A zombie does not, once its last thread has ended.
+    /// A paused process counts as alive. A zombie does not, once its last thread has ended.
     pub fn is_alive(&self, name: &str) -> bool {
         let status = std::fs::read_to_string(format!("/proc/{}/status", self.pid(name)));
         status.is_ok_and(|status| !(status.contains("State:\tZ") && status.contains("Threads:\t1\n")))
@@ -27,7 +27,7 @@ impl Cluster {
         kill_process(self.pid(name), signal).unwrap();
     }
 
-    /// All at the same moment.
+    /// Kills the processes, all at the same moment.
     pub fn kill(&self, names: &[&str]) {
         names.iter().for_each(|name| self.signal(name, Signal::KILL));
         eventually("the killed are gone", || names.iter().all(|name| !self.is_alive(name)));
@@ -58,7 +58,7 @@ impl Cluster {
         status
     }
 
-    /// Until `lost` are lost, the other nodes are up, and every extent is whole on those.
+    /// Waits until `lost` are lost, the other nodes are up, and every extent is whole on those.
     #[track_caller]
     pub fn await_redundancy(&self, lost: &[&str]) {
         let is_lost = |name: &Value| lost.iter().any(|lost| name == lost);
@@ -78,7 +78,7 @@ pub fn items(array: &Value) -> &[Value] {
     array.as_array().unwrap()
 }
 
-/// A node's part of a status.
+/// Returns a node's part of a status.
 #[track_caller]
 pub fn node<'a>(status: &'a Value, name: &str) -> &'a Value {
     items(&status["nodes"]).iter().find(|node| node["name"] == name).unwrap()

@@ -1,4 +1,4 @@
-//! Reads and writes that go on while a test does its harm. Every read is checked.
+//! Reads and writes that go on while a test injects faults. Every read is checked.
 
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -21,10 +21,10 @@ pub struct Load<'a> {
 }
 
 impl<'a> Load<'a> {
-    /// On four new volumes, spread over all gateways. `bench_flags` are more flags of `weir bench`.
+    /// Starts load on four new volumes, spread over all gateways. `bench_flags` are more flags of `weir bench`.
     pub fn start(cluster: &'a Cluster, policy_flags: &str, bench_flags: &str) -> Self {
         cluster.run(&format!("volume create {VOLUMES} --size 4MiB {policy_flags}"));
-        // Not from status, which leaves out a gateway whose renewal is late just then.
+        // The gateways are not taken from status, which leaves out one whose renewal is late just then.
         let processes = cluster.processes();
         let gateways: Vec<_> =
             processes.iter().filter_map(|process| Some(process["nbd"].as_str()?.to_owned())).collect();
@@ -43,7 +43,7 @@ impl<'a> Load<'a> {
         load
     }
 
-    /// Until writes are being acknowledged.
+    /// Waits until writes are being acknowledged.
     #[track_caller]
     pub fn await_progress(&self) {
         // A new controller counts from zero.

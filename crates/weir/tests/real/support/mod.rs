@@ -28,7 +28,7 @@ fn weir_at(binary: &Path) -> Command {
     command
 }
 
-/// Something that `scripts/install-tools` has unpacked instead of installing.
+/// Returns the path of a tool that `scripts/install-tools` has unpacked instead of installing.
 pub fn unpacked(name: &str) -> PathBuf {
     let cache = env::var_os("XDG_CACHE_HOME").filter(|cache| !cache.is_empty()).map(PathBuf::from);
     let path = cache.unwrap_or_else(|| env::home_dir().unwrap().join(".cache")).join("weir").join(name);
