@@ -3,7 +3,7 @@
 //! One is active, and the others stand by. All that it decides is decided by a state machine, `cell`, which does
 //! no I/O and is spread over these folders:
 //!
-//! - `records`: what is durable. `estate` keeps it ready on a standby.
+//! - `records`: what is durable. `standby_state` keeps it ready on a standby.
 //! - `membership`: nodes, their health, and their inventories.
 //! - `ownership`: volumes, sessions, leases and claims.
 //! - `extents`: opening, sealing and deleting, and the room that is left.
@@ -11,17 +11,17 @@
 //! - `background`: repair, encoding and scrub.
 //! - `status`: what operators are told.
 //!
-//! `shell` connects it to the store and the network.
+//! `server` connects it to the store and the network.
 
 mod background;
-mod cell;
 mod config;
-mod estate;
 mod extents;
 mod membership;
 mod ownership;
 mod records;
-mod shell;
+mod server;
+mod standby_state;
+mod state;
 mod status;
 #[cfg(test)]
 mod tests;
@@ -30,5 +30,5 @@ mod versions;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};
 pub use records::{Key, RecordError, restore};
-pub use shell::{StartError, run, run_monitored};
+pub use server::{StartError, run, run_monitored};
 pub use versions::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};

@@ -3,11 +3,11 @@
 use weir_core::compat::{ClusterVersion, Software, VERSION};
 use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 const MAX_RELEASE_BYTES: usize = 64;
 
-impl Cell {
+impl ControllerState {
     /// Since nobody who is behind gets in, all have the cell's version from when it is switched on.
     pub fn admit_software(&self, software: &Software) -> Result<(), String> {
         if software.release.len() > MAX_RELEASE_BYTES {

@@ -9,10 +9,10 @@ use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
 use super::Repairs;
 use super::obstacle::Deadline;
-use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
 use crate::membership::Node;
 use crate::ownership::LONGEST_LEASE;
+use crate::state::ControllerState;
 
 /// This allows for a heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
@@ -41,7 +41,7 @@ struct SuspectExtents<'a> {
     sample: Vec<(ExtentId, &'a Extent)>,
 }
 
-impl Cell {
+impl ControllerState {
     pub fn repair_forecast(&mut self) -> Forecast {
         let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
         let extents = if self.nodes.iter().any(is_unchecked) {

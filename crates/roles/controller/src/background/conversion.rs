@@ -13,8 +13,8 @@ use weir_host::Instant;
 use weir_wire::control::{Extent, Notification};
 
 use super::jobs::Kind;
-use crate::cell::Cell;
 use crate::extents::{is_open, raw_bytes, slots};
+use crate::state::ControllerState;
 
 /// After this many extents that could not be started on, the queue rests.
 const MAX_FRUITLESS_TRIALS: usize = 16;
@@ -77,7 +77,7 @@ impl Conversions {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn consider_for_conversion(&mut self, id: ExtentId) {
         self.conversions.withdraw(id);
         let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
@@ -151,7 +151,7 @@ impl Cell {
         let layout = self.new_layout(scheme, &nodes);
         self.charge_optional_rewrite(id, &layout);
         self.start_job(Kind::Convert, id, layout, worker, None);
-        self.judge_room();
+        self.update_admission();
         true
     }
 

@@ -11,8 +11,8 @@ use weir_core::{ExtentId, NodeId, Piece, Scheme};
 use weir_placement::{Nodes, SpaceMap};
 
 use super::pending::Move;
-use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes};
+use crate::state::ControllerState;
 
 /// A piece moves only to a node that has this many times its size more room.
 const LEAST_GAP_PIECES: u64 = 4;
@@ -20,7 +20,7 @@ const LEAST_GAP_PIECES: u64 = 4;
 const MAX_TRIALS_PER_TICK: usize = 16;
 const MAX_PIECES_PER_NODE: usize = 32;
 
-impl Cell {
+impl ControllerState {
     /// Starts once the cell is stuck, and goes on while room is tight and moves are to be had.
     pub fn rebalance_if_stuck(&mut self) {
         if !self.repairs.pending.is_empty() || !self.may_change_disks() {

@@ -13,8 +13,8 @@ use weir_placement::{NoGain, Nodes, Refusal, Request};
 use weir_wire::status::NodeState;
 
 use super::jobs::Kind;
-use crate::cell::Cell;
 use crate::extents::{Limits, is_open, piece_bytes, raw_bytes, slots};
+use crate::state::ControllerState;
 
 /// A smaller extent costs more in seeks and records than its stripe would save.
 const MIN_SLOTS: u32 = 32;
@@ -27,7 +27,7 @@ const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
 const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
 
 /// Why an extent whose turn has come is not being encoded.
-pub(super) enum Unstarted {
+pub(super) enum NotStarted {
     /// There is no room for any stripe, or no node is free for another job.
     NoRoom,
     /// Room is tight, and this extent's copies leave more of it than its stripe would.
@@ -53,7 +53,7 @@ pub struct Encoding {
     /// Until when, and the place in its queue that each then takes.
     backing_off: BTreeSet<(Instant, ExtentId, Instant)>,
     /// The policies in use whose stripes the present members do not suit.
-    pub pointless: BTreeMap<Policy, NoGain>,
+    pub useless_stripes: BTreeMap<Policy, NoGain>,
     /// Raw bytes of the new pieces of the extents that are being rewritten.
     pub building_bytes: u64,
     /// Whether the last job that ended had failed.
@@ -63,17 +63,17 @@ pub struct Encoding {
 impl Encoding {
     /// The raw bytes that encoding everything now would free.
     pub fn gain_bytes(&self) -> u64 {
-        let useful = self.queues.iter().filter(|(policy, _)| !self.pointless.contains_key(policy));
+        let useful = self.queues.iter().filter(|(policy, _)| !self.useless_stripes.contains_key(policy));
         useful.map(|(_, queue)| queue.gain_bytes).sum()
     }
 }
 
-impl Cell {
-    pub fn weigh_stripes(&mut self) {
+impl ControllerState {
+    pub fn evaluate_stripes(&mut self) {
         let verdict = |policy: Policy| {
             Some((policy, self.space_map.stripe_gain(policy.stripe()?, policy.copies()).err()?))
         };
-        self.encoding.pointless =
+        self.encoding.useless_stripes =
             self.volumes.policies().chain(self.versions.shared_policies()).filter_map(verdict).collect();
     }
 
@@ -81,7 +81,7 @@ impl Cell {
     pub fn stripe_for(&self, policy: Policy, slots: u32) -> Option<Scheme> {
         let is_worthwhile = slots >= self.min_striped_slots() && gain_bytes(policy, slots) > 0;
         let stripe =
-            policy.stripe().filter(|_| is_worthwhile && !self.encoding.pointless.contains_key(&policy));
+            policy.stripe().filter(|_| is_worthwhile && !self.encoding.useless_stripes.contains_key(&policy));
         stripe.map(Scheme::Stripe)
     }
 
@@ -159,9 +159,9 @@ impl Cell {
             }
             let must_pause = match self.start_encoding(policy, id) {
                 Ok(()) => false,
-                Err(Unstarted::NoRoom) => true,
+                Err(NotStarted::NoRoom) => true,
                 // It must not hold up those that would gain, nor be counted on meanwhile.
-                Err(Unstarted::NoGain) => {
+                Err(NotStarted::NoGain) => {
                     self.withdraw_from_encoding(id);
                     self.encoding.backing_off.insert((self.now + RETRY_AFTER_NO_GAIN, id, self.now));
                     fruitless += 1;
@@ -185,7 +185,7 @@ impl Cell {
             true => is_cold || !self.is_cleaning_better(),
             false => is_cold && is_calm,
         };
-        if !is_due || self.now < queue.not_before || self.encoding.pointless.contains_key(&policy) {
+        if !is_due || self.now < queue.not_before || self.encoding.useless_stripes.contains_key(&policy) {
             return None;
         }
         self.may_start_rewrite(policy.copies()).then_some(id)
@@ -213,15 +213,15 @@ impl Cell {
         self.nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
     }
 
-    fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> Result<(), Unstarted> {
+    fn start_encoding(&mut self, policy: Policy, id: ExtentId) -> Result<(), NotStarted> {
         let slots = slots(&self.extents.all[&id]);
-        let scheme = self.stripe_for(policy, slots).ok_or(Unstarted::NoRoom)?;
+        let scheme = self.stripe_for(policy, slots).ok_or(NotStarted::NoRoom)?;
         let nodes = self.place_rewrite(&self.encoding_limits(policy), id, scheme, slots)?;
-        let worker = self.worker_for_rewrite(id, &nodes).ok_or(Unstarted::NoRoom)?;
+        let worker = self.worker_for_rewrite(id, &nodes).ok_or(NotStarted::NoRoom)?;
         self.withdraw_from_encoding(id);
         let layout = self.new_layout(scheme, &nodes);
         self.start_job(Kind::Encode, id, layout, worker, None);
-        self.judge_room();
+        self.update_admission();
         Ok(())
     }
 
@@ -232,7 +232,7 @@ impl Cell {
         id: ExtentId,
         scheme: Scheme,
         slots: u32,
-    ) -> Result<Nodes, Unstarted> {
+    ) -> Result<Nodes, NotStarted> {
         let extent = &self.extents.all[&id];
         let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
         let request = Request {
@@ -242,8 +242,8 @@ impl Cell {
         };
         match self.space_map.place_replacing(request, &old_nodes, piece_bytes(extent), &mut self.rng) {
             Ok(nodes) => Ok(nodes),
-            Err(Refusal::UnderFloor) => Err(Unstarted::NoGain),
-            Err(_) => Err(Unstarted::NoRoom),
+            Err(Refusal::UnderFloor) => Err(NotStarted::NoGain),
+            Err(_) => Err(NotStarted::NoRoom),
         }
     }
 
@@ -264,14 +264,14 @@ impl Cell {
         let raw_bytes = piece_bytes * layout.pieces().len() as u64;
         self.space_map.add(layout.nodes(), piece_bytes);
         self.encoding.building_bytes += raw_bytes;
-        self.room.drift(raw_bytes);
+        self.room.note_change(raw_bytes);
     }
 
     pub(super) fn unreserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
         let raw_bytes = piece_bytes * layout.pieces().len() as u64;
         self.space_map.remove(layout.nodes(), piece_bytes);
         self.encoding.building_bytes -= raw_bytes;
-        self.room.drift(raw_bytes);
+        self.room.note_change(raw_bytes);
     }
 }
 

@@ -16,9 +16,9 @@ use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Build, Class, JobError, Selection, Source, Target};
 
 use super::repair::Charge;
-use crate::cell::{Cell, Chore};
 use crate::extents::{piece_bytes, slots};
-use crate::membership::Flaw;
+use crate::membership::PieceFault;
+use crate::state::{ControllerState, NodeCommand};
 
 /// Replaced pieces stay for reads under way, and for the owner to take their heat. The longer time applies if
 /// the owner has not confirmed the news.
@@ -66,7 +66,7 @@ struct Job {
 
 /// Whose fault the failure of a job is taken to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum Blame {
+pub(super) enum FailureCause {
     Sources,
     /// It may do better next time.
     Target(NodeId),
@@ -76,15 +76,15 @@ pub(super) enum Blame {
 
 impl Job {
     /// `error` is the worker's answer, if there was one.
-    fn blame_for(&self, error: Option<&JobError>) -> Blame {
+    fn cause_of(&self, error: Option<&JobError>) -> FailureCause {
         match error {
-            Some(JobError::Unreadable { .. } | JobError::Inconsistent) => Blame::Sources,
-            Some(JobError::Unreachable { .. }) => Blame::IsolatedWorker(self.worker),
+            Some(JobError::Unreadable { .. } | JobError::Inconsistent) => FailureCause::Sources,
+            Some(JobError::Unreachable { .. }) => FailureCause::IsolatedWorker(self.worker),
             Some(JobError::Unwritable { piece, .. }) => {
                 let target = self.new_pieces.iter().find(|new| new.id == *piece);
-                Blame::Target(target.map_or(self.worker, |new| new.node))
+                FailureCause::Target(target.map_or(self.worker, |new| new.node))
             }
-            Some(JobError::Node(_)) | None => Blame::Target(self.worker),
+            Some(JobError::Node(_)) | None => FailureCause::Target(self.worker),
         }
     }
 }
@@ -125,8 +125,8 @@ impl Jobs {
     }
 }
 
-impl Cell {
-    /// Where a job may read an extent. Flawed pieces and doubtful nodes are offered only if they may be needed.
+impl ControllerState {
+    /// Where a job may read an extent. Faulty pieces and doubtful nodes are offered only if they may be needed.
     pub(super) fn source(&self, extent: &Extent) -> Source {
         let layout = &extent.layout;
         let good = layout.pieces().iter().filter(|&&piece| self.is_good(piece)).count();
@@ -153,7 +153,7 @@ impl Cell {
 
     pub(super) fn may_be_readable(&self, piece: Piece) -> bool {
         let node = &self.nodes[piece.node];
-        (node.is_up() || node.answers(self.now)) && node.flaws.get(&piece.id) != Some(&Flaw::Wrong)
+        (node.is_up() || node.answers(self.now)) && node.faults.get(&piece.id) != Some(&PieceFault::Wrong)
     }
 
     /// Has `worker` build the pieces of `layout` that the extent does not have yet. Only a squeeze has a `selection`.
@@ -209,7 +209,7 @@ impl Cell {
         let other = jobs.by_extent.insert(id, job_id);
         assert!(other.is_none(), "extent {id} has two jobs");
         jobs.all.insert(job_id, job);
-        self.chores.push((worker, Chore::Build(job_id, build)));
+        self.commands.push((worker, NodeCommand::Build(job_id, build)));
     }
 
     /// `outcome` is the worker's answer, if there was one.
@@ -236,7 +236,7 @@ impl Cell {
         }
         for &piece in &job.new_pieces {
             if is_wanted {
-                self.doom(piece, job.piece_bytes);
+                self.add_pending_delete(piece, job.piece_bytes);
             }
             let node = &mut self.nodes[piece.node];
             node.unsettled.delete(piece.id);
@@ -247,13 +247,13 @@ impl Cell {
         if is_wanted {
             let error = outcome.and_then(Result::err);
             tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
-            let blame = job.blame_for(error.as_ref());
+            let cause = job.cause_of(error.as_ref());
             match job.kind {
                 Kind::Repair | Kind::Move => {
                     let description = self.describe_failure(&job, error);
-                    self.repair_failed(job.extent, blame, description);
+                    self.repair_failed(job.extent, cause, description);
                 }
-                Kind::Encode => self.encoding_failed(job.extent, blame != Blame::Sources),
+                Kind::Encode => self.encoding_failed(job.extent, cause != FailureCause::Sources),
                 Kind::Convert => self.conversions.note_failure(self.now),
                 // The snapshot's owner will ask again.
                 Kind::Squeeze => self.consider_for_encoding(job.extent, self.now),
@@ -294,7 +294,7 @@ impl Cell {
             job.kind.is_rewrite() || pieces.len() == job.new_pieces.len(),
             "a repair of extent {id} would delete a piece that it has not replaced"
         );
-        pieces.iter().for_each(|&piece| self.doom(piece, piece_bytes(&old)));
+        pieces.iter().for_each(|&piece| self.add_pending_delete(piece, piece_bytes(&old)));
         job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
         match job.kind {
             Kind::Move if is_optional => self.rebalancing.report.moved_bytes += job.piece_bytes,
@@ -318,14 +318,14 @@ impl Cell {
             _ => self.shrink_unreported_garbage(keeper, raw_bytes_before),
         }
         let told = self.tell_readers_of_move(id).into_iter();
-        let readers = told.map(|session| (session, self.sessions[&session].mailbox.end())).collect();
+        let readers = told.map(|session| (session, self.sessions[&session].notifications.end())).collect();
         self.jobs.replaced.push_back(Replaced { at: self.now, readers, pieces });
     }
 
     pub fn release_replaced_pieces(&mut self) {
         while let Some(front) = self.jobs.replaced.front() {
             let is_known = front.readers.iter().all(|&(session, end)| {
-                self.sessions.get(&session).is_none_or(|session| session.mailbox.has_confirmed(end))
+                self.sessions.get(&session).is_none_or(|session| session.notifications.has_confirmed(end))
             });
             if !self.room.space.under_pressure
                 && self.now - front.at < if is_known { LINGER.0 } else { LINGER.1 }
@@ -342,7 +342,7 @@ impl Cell {
         let (kind, layout, pieces, bytes) =
             (job.kind, job.layout.clone(), job.new_pieces.clone(), job.piece_bytes);
         self.stop_building(kind, &layout, &pieces, bytes);
-        pieces.into_iter().for_each(|piece| self.doom(piece, bytes));
+        pieces.into_iter().for_each(|piece| self.add_pending_delete(piece, bytes));
         if kind.is_rewrite() {
             self.consider_for_encoding(extent, Instant::default());
         }

@@ -1,6 +1,6 @@
 //! The work that nodes do for the controller: repair, encoding, squeezing, conversion, rebalancing and scrub.
 //!
-//! Each keeps a queue, starts a bounded number of chores from it, and can begin again from the records and the
+//! Each keeps a queue, starts a bounded number of node commands from it, and can begin again from the records and the
 //! inventories alone.
 
 mod bound;

@@ -10,7 +10,7 @@ use weir_core::ExtentId;
 use weir_host::Instant;
 
 use super::bound::SEALING;
-use crate::cell::{Cell, TICK};
+use crate::state::{ControllerState, TICK};
 
 /// A repair that has been failing for this long is not just waiting for a failure to be noticed.
 const FAILING_FOR: Duration = Duration::from_secs(5);
@@ -45,7 +45,7 @@ impl Deadline {
     }
 }
 
-impl Cell {
+impl ControllerState {
     /// What keeps some degraded extent from being repaired, as a phrase. The warnings say what would help.
     pub(super) fn obstacle_to_repair(&self) -> Option<String> {
         let repairs = &self.repairs;

@@ -10,8 +10,8 @@ use weir_host::Instant;
 use weir_placement::RepairModel;
 
 use super::jobs::Kind;
-use crate::cell::{Cell, TICK};
 use crate::extents::piece_bytes;
+use crate::state::{ControllerState, TICK};
 
 /// At true size this is about twice what daily snapshots need, if a tenth of all data is rewritten each day.
 const SHARE_OF_SPINDLES: f64 = 0.1;
@@ -21,7 +21,7 @@ pub struct OptionalPace {
     next_start: Instant,
 }
 
-impl Cell {
+impl ControllerState {
     pub(super) fn may_start_optional_rewrite(&self) -> bool {
         let is_calm = self.repairs.degraded_bytes == 0 && self.jobs.running(Kind::Move) == 0;
         let is_its_turn =

@@ -16,8 +16,8 @@ use weir_wire::control::{Extent, ExtentState};
 use super::obstacle::Deadline;
 use super::pace::Pace;
 use super::progress::Progress;
-use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes, slots};
+use crate::state::ControllerState;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
@@ -92,10 +92,10 @@ pub struct Repairs {
     pub(super) is_rebalancing_in_emergency: bool,
 }
 
-impl Cell {
+impl ControllerState {
     pub fn is_good(&self, piece: Piece) -> bool {
         let node = &self.nodes[piece.node];
-        node.is_up() && !node.flaws.contains_key(&piece.id)
+        node.is_up() && !node.faults.contains_key(&piece.id)
     }
 
     /// No inventory can judge an open piece, so one whose node has restarted is not counted on.
@@ -118,7 +118,7 @@ impl Cell {
     pub(super) fn must_move(&self, extent: &Extent, piece: Piece) -> bool {
         let node = &self.nodes[piece.node];
         self.must_leave_its_node(extent, piece)
-            || node.flaws.contains_key(&piece.id)
+            || node.faults.contains_key(&piece.id)
             || node.disks.evacuating.contains(&piece.id)
     }
 
@@ -189,8 +189,8 @@ impl Cell {
             // A node in maintenance is not waited for, except to mend a piece of its own that may stay there.
             let is_in_place =
                 planned.to == planned.piece.node && !self.must_leave_its_node(extent, planned.piece);
-            let is_excused = target.record.maintenance.is_some() && !is_in_place;
-            !self.must_move(extent, planned.piece) || target.is_leaving() || is_excused
+            let is_in_maintenance = target.record.maintenance.is_some() && !is_in_place;
+            !self.must_move(extent, planned.piece) || target.is_leaving() || is_in_maintenance
         };
         let plan_is_outdated =
             self.repairs.pending.get(&id).is_some_and(|repair| repair.moves.iter().any(is_outdated));
@@ -264,9 +264,9 @@ impl Cell {
         let old = std::mem::replace(&mut repair.moves, moves.clone());
         let extent = &self.extents.all[&id];
         let bytes = piece_bytes(extent);
-        self.space_map.remove(homes(extent, &old), bytes);
-        self.space_map.add(homes(extent, &moves), bytes);
-        self.room.drift(bytes * (old.len() + moves.len()) as u64);
+        self.space_map.remove(placement(extent, &old), bytes);
+        self.space_map.add(placement(extent, &moves), bytes);
+        self.room.note_change(bytes * (old.len() + moves.len()) as u64);
         for dropped in old {
             self.nodes[dropped.to].incoming.remove(&id);
             if dropped.to != dropped.piece.node {
@@ -283,10 +283,10 @@ impl Cell {
     }
 }
 
-pub(super) fn home(piece: Piece, moves: &[Move]) -> NodeId {
+pub(super) fn planned_node(piece: Piece, moves: &[Move]) -> NodeId {
     moves.iter().find(|planned| planned.piece == piece).map_or(piece.node, |planned| planned.to)
 }
 
-fn homes(extent: &Extent, moves: &[Move]) -> Nodes {
-    extent.layout.pieces().iter().map(|&piece| home(piece, moves)).collect()
+fn placement(extent: &Extent, moves: &[Move]) -> Nodes {
+    extent.layout.pieces().iter().map(|&piece| planned_node(piece, moves)).collect()
 }

@@ -8,9 +8,9 @@ use weir_core::size::GIB;
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_placement::{Damage, Nodes};
 
-use super::pending::{Move, Moves, home};
-use crate::cell::Cell;
+use super::pending::{Move, Moves, planned_node};
 use crate::extents::piece_bytes;
+use crate::state::ControllerState;
 
 /// Planning all of a 48 TB node in one step would keep the controller silent for so long that it would be replaced.
 const MAX_PLANNED_AT_ONCE: usize = 32_768;
@@ -18,7 +18,7 @@ const BETWEEN_PLANS: Duration = Duration::from_millis(500);
 /// One spindle writes this much in about half a minute while clients keep it busy.
 const MAX_REBUILT_IN_PLACE_BYTES: u64 = GIB;
 
-impl Cell {
+impl ControllerState {
     /// Finds targets for all pieces that lack one, together: one at a time could leave some without on a full cluster.
     pub fn plan_repairs(&mut self) {
         if self.repairs.unplanned.is_empty() || self.now < self.repairs.next_plan {
@@ -47,7 +47,7 @@ impl Cell {
         let damage = ids.iter().zip(&needs).map(|(id, (moves, unplaced))| {
             let extent = &self.extents.all[id];
             let staying = extent.layout.pieces().iter().filter(|piece| !unplaced.contains(piece));
-            let mut siblings: Nodes = staying.map(|&piece| home(piece, moves)).collect();
+            let mut siblings: Nodes = staying.map(|&piece| planned_node(piece, moves)).collect();
             siblings.extend(self.repairs.pending[id].avoided.iter().copied());
             Damage { piece_bytes: piece_bytes(extent), siblings, missing: unplaced.len() }
         });
@@ -64,7 +64,7 @@ impl Cell {
                 moves.push(Move { piece: unplaced.remove(local_to(&unplaced, to).unwrap_or(0)), to });
             }
             self.fall_back_on_own_nodes(id, &mut moves, &mut unplaced);
-            self.give_homes_to_lost_pieces(&mut moves, &mut unplaced);
+            self.give_targets_to_lost_pieces(&mut moves, &mut unplaced);
             let repair = self.repairs.pending.get_mut(&id).expect("only a pending repair is planned");
             if unplaced.is_empty() {
                 self.repairs.unplaceable.remove(&id);
@@ -95,7 +95,7 @@ impl Cell {
     }
 
     /// Where homes are too few, a good piece stays where it is, though it had found one first.
-    fn give_homes_to_lost_pieces(&self, moves: &mut [Move], unplaced: &mut [Piece]) {
+    fn give_targets_to_lost_pieces(&self, moves: &mut [Move], unplaced: &mut [Piece]) {
         let domain = |node: NodeId| &self.nodes[node].domain;
         let targets: Vec<NodeId> = moves.iter().map(|planned| planned.to).collect();
         let can_stay =
@@ -109,7 +109,7 @@ impl Cell {
     /// Whether a node lacks so many pieces of this size, as after it was wiped, that the whole cell should write them.
     fn has_lost_much(&self, id: NodeId, piece_bytes: u64) -> bool {
         let node = &self.nodes[id];
-        node.flaws.len() as u64 * piece_bytes > MAX_REBUILT_IN_PLACE_BYTES * node.spindles() as u64
+        node.faults.len() as u64 * piece_bytes > MAX_REBUILT_IN_PLACE_BYTES * node.spindles() as u64
     }
 
     /// A bad piece on a member is rebuilt where it is, which no admission can object to. Returns the moves so

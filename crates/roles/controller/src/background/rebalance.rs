@@ -14,8 +14,8 @@ use weir_wire::control::Extent;
 use weir_wire::status::RebalanceReport;
 
 use super::pending::Move;
-use crate::cell::Cell;
 use crate::extents::{is_open, piece_bytes};
+use crate::state::ControllerState;
 
 /// It starts for one part in this many of the bound, and goes on for a quarter of that. Chance alone strands less.
 const WORTHWHILE_ONE_IN: u64 = 100;
@@ -33,7 +33,7 @@ pub struct Rebalancing {
     not_before: Instant,
 }
 
-impl Cell {
+impl ControllerState {
     pub fn watch_balance(&mut self) {
         let is_calm = self.repairs.pending.is_empty()
             && self
@@ -101,7 +101,7 @@ impl Cell {
     /// Copies that are yet to become a stripe will be placed afresh anyway, or be cleaned away before that.
     fn is_at_rest(&self, id: ExtentId, extent: &Extent) -> bool {
         let policy = self.policy_of(id);
-        let stays_copied = policy.stripe().is_none() || self.encoding.pointless.contains_key(&policy);
+        let stays_copied = policy.stripe().is_none() || self.encoding.useless_stripes.contains_key(&policy);
         let is_final = stays_copied || matches!(extent.layout.scheme(), Scheme::Stripe(_));
         is_final && !is_open(extent) && !self.jobs.is_busy(id)
     }

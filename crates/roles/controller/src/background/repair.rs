@@ -16,12 +16,12 @@ use weir_placement::RepairModel;
 use weir_wire::control::Notification;
 use weir_wire::status::NodeState;
 
-use super::jobs::{Blame, Kind};
+use super::jobs::{FailureCause, Kind};
 use super::pending::{Failure, Moves, Rank};
 use super::progress::Progress;
-use crate::cell::{Cell, TICK};
 use crate::extents::piece_bytes;
 use crate::membership::Node;
+use crate::state::{ControllerState, TICK};
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
@@ -55,7 +55,7 @@ impl Rank {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn watch_repairs(&mut self) {
         self.detect_mass_failure();
         let requests = self.counters.client_reads.saturating_add(self.counters.client_writes);
@@ -188,7 +188,11 @@ impl Cell {
         let readable = layout.pieces().iter().filter(|&&piece| self.may_be_readable(piece)).count();
         let has_sources = readable >= layout.scheme().data_pieces();
         if !has_sources {
-            self.repair_failed(id, Blame::Sources, "because too few of its pieces are in reach".into());
+            self.repair_failed(
+                id,
+                FailureCause::Sources,
+                "because too few of its pieces are in reach".into(),
+            );
         }
         has_sources
     }
@@ -207,7 +211,7 @@ impl Cell {
         Layout::new(layout.scheme(), pieces).expect("a plan keeps pieces apart")
     }
 
-    pub(super) fn repair_failed(&mut self, id: ExtentId, blame: Blame, description: String) {
+    pub(super) fn repair_failed(&mut self, id: ExtentId, cause: FailureCause, description: String) {
         let repairs = &mut self.repairs;
         let Some(repair) = repairs.pending.get_mut(&id) else { return };
         repair.not_before = self.now + BACKOFF.after(repair.failures);
@@ -215,10 +219,10 @@ impl Cell {
         repairs.backing_off.insert((repair.not_before, id));
         let since = repairs.failing.get(&id).map_or(self.now, |earlier| earlier.since);
         repairs.failing.insert(id, Failure { since, description });
-        let culprit = match blame {
-            Blame::IsolatedWorker(node) => node,
-            Blame::Target(node) if repair.failures.is_multiple_of(FAILURES_PER_TARGET) => node,
-            Blame::Target(_) | Blame::Sources => return,
+        let culprit = match cause {
+            FailureCause::IsolatedWorker(node) => node,
+            FailureCause::Target(node) if repair.failures.is_multiple_of(FAILURES_PER_TARGET) => node,
+            FailureCause::Target(_) | FailureCause::Sources => return,
         };
         if !repair.avoided.contains(&culprit) {
             repair.avoided.push(culprit);

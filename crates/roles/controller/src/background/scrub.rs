@@ -15,10 +15,10 @@ use weir_wire::control::Extent;
 use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
 use weir_wire::status::{NodeState, ScrubReport};
 
-use crate::cell::{Cell, Chore};
 use crate::extents::is_open;
-use crate::membership::Flaw;
+use crate::membership::PieceFault;
 use crate::records::{self, Key};
+use crate::state::{ControllerState, NodeCommand};
 
 const BACKGROUND_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
 const BACKGROUND_STEP_BYTES: u64 = 4 * MIB;
@@ -80,7 +80,7 @@ impl Scrubbing {
     }
 }
 
-impl Cell {
+impl ControllerState {
     /// A pass that is under way starts again, since what it has passed may have rotted since.
     pub fn start_scrub(&mut self) -> u64 {
         let scrubbing = &mut self.scrubbing;
@@ -114,7 +114,7 @@ impl Cell {
             let node = &self.nodes[id];
             if node.is_up() {
                 let step = cursor.step(self.now, PASS_STEP_BYTES);
-                self.chores.extend(step.map(|call| (id, Chore::Scrub { pass: number, call })));
+                self.commands.extend(step.map(|call| (id, NodeCommand::Scrub { pass: number, call })));
             }
             node.is_up() || (node.state == NodeState::Suspect && self.now - node.absent_since < MAX_ABSENCE)
         });
@@ -131,8 +131,8 @@ impl Cell {
             pass.parity_after = next.map(|(&id, _)| Some(id));
             let old =
                 next.filter(|(_, extent)| extent.layout.pieces().iter().any(|piece| piece.id < pass.horizon));
-            if let Some(chore) = old.and_then(|(&id, extent)| self.parity_check(id, extent, number)) {
-                self.chores.push(chore);
+            if let Some(command) = old.and_then(|(&id, extent)| self.parity_check(id, extent, number)) {
+                self.commands.push(command);
                 pass.parity_checks += 1;
             }
         }
@@ -143,13 +143,18 @@ impl Cell {
         None
     }
 
-    fn parity_check(&self, id: ExtentId, extent: &Extent, pass: Option<u64>) -> Option<(NodeId, Chore)> {
+    fn parity_check(
+        &self,
+        id: ExtentId,
+        extent: &Extent,
+        pass: Option<u64>,
+    ) -> Option<(NodeId, NodeCommand)> {
         let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
         let is_whole = !is_open(extent) && !self.repairs.pending.contains_key(&id);
         let worker = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
         Some((
             worker,
-            Chore::CheckParity { pass, extent: id, call: CheckParity { source: self.source(extent) } },
+            NodeCommand::CheckParity { pass, extent: id, call: CheckParity { source: self.source(extent) } },
         ))
     }
 
@@ -166,7 +171,7 @@ impl Cell {
                 ..Cursor::default()
             });
             let step = cursor.step(self.now, BACKGROUND_STEP_BYTES);
-            self.chores.extend(step.map(|call| (id, Chore::Scrub { pass: None, call })));
+            self.commands.extend(step.map(|call| (id, NodeCommand::Scrub { pass: None, call })));
         }
     }
 
@@ -186,7 +191,7 @@ impl Cell {
             .min(MAX_BACKGROUND_STEPS.into()) as u32
         {
             let next = self.extents.after(self.scrubbing.parity_after).next();
-            self.chores.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
+            self.commands.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
             self.scrubbing.parity_after = next.map(|(&id, _)| id);
             self.scrubbing.parity_not_before =
                 Some(if step == MAX_BACKGROUND_STEPS { self.now } else { not_before + pause * step });
@@ -196,7 +201,7 @@ impl Cell {
     /// `outcome` is the node's answer, if there was one.
     pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, outcome: Option<Scrubbed>) {
         for &piece in outcome.iter().flat_map(|scrubbed| &scrubbed.damaged) {
-            self.found_damage(id, piece, Flaw::Damaged);
+            self.found_damage(id, piece, PieceFault::Damaged);
         }
         let scrubbing = &mut self.scrubbing;
         if pass.is_none() {
@@ -245,7 +250,7 @@ impl Cell {
         }
         for piece in outcome.and_then(Result::ok).unwrap_or_default() {
             if let Some(id) = self.nodes.ids().find(|&id| self.nodes[id].pieces.contains_key(&piece)) {
-                self.found_damage(id, piece, Flaw::Wrong);
+                self.found_damage(id, piece, PieceFault::Wrong);
             }
         }
         if let Some(current) = self.scrubbing.pass.as_mut().filter(|current| Some(current.number) == pass) {
@@ -262,9 +267,9 @@ impl Cell {
         }
     }
 
-    fn found_damage(&mut self, id: NodeId, piece: PieceId, flaw: Flaw) {
+    fn found_damage(&mut self, id: NodeId, piece: PieceId, fault: PieceFault) {
         self.scrubbing.report.damaged_pieces += 1;
-        self.mark_flawed(id, piece, flaw);
+        self.mark_faulty(id, piece, fault);
     }
 }
 

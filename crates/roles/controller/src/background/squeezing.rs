@@ -16,8 +16,8 @@ use weir_wire::node::Selection;
 use weir_wire::versions::{Squeeze, Squeezed};
 
 use super::jobs::Kind;
-use crate::cell::Cell;
 use crate::extents::{is_open, raw_bytes, slots};
+use crate::state::ControllerState;
 
 /// The bitmaps of this many of the largest extents take 35 MiB.
 const MAX_QUEUED: usize = 1024;
@@ -32,7 +32,7 @@ pub struct Squeezing {
     not_before: Instant,
 }
 
-impl Cell {
+impl ControllerState {
     pub fn squeeze(
         &mut self,
         Squeeze { volume, epoch, extent: id, live }: Squeeze,
@@ -125,7 +125,7 @@ impl Cell {
         let layout = self.new_layout(scheme, &nodes);
         self.charge_optional_rewrite(id, &layout);
         self.start_job(Kind::Squeeze, id, layout, worker, Some(Selection { live, is_source_squeezed }));
-        self.judge_room();
+        self.update_admission();
         Ok(())
     }
 

@@ -4,14 +4,14 @@ use weir_core::{ExtentId, ExtentNumber, VolumeId, slot};
 use weir_wire::control::{Commit, ExtentState, Origin, Refusal, Seal};
 
 use super::{is_open, piece_bytes, raw_bytes, slots};
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
 
-impl Cell {
+impl ControllerState {
     pub fn seal(&mut self, Seal { volume, epoch, lengths, garbage }: Seal) -> Result<(), Refusal> {
         self.check_owner(volume, epoch)?;
-        let capacity_of = |cell: &Cell, number| {
+        let capacity_of = |cell: &ControllerState, number| {
             cell.extents.all.get(&ExtentId { volume, number }).filter(|extent| is_open(extent)).map(slots)
         };
         let is_too_long =
@@ -78,7 +78,7 @@ impl Cell {
         record.stored_bytes = commit.stored_bytes;
         self.note_holding(volume, commit.holding);
         self.set_garbage(volume, commit.garbage);
-        self.end_loan(volume);
+        self.end_reserve_grant(volume);
         self.save_volume(volume);
         self.dispatch();
         Ok(())

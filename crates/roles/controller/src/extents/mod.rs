@@ -1,6 +1,6 @@
 //! The table of extents, and the accounts that follow from it.
 //!
-//! An extent enters and leaves only through [`Cell::add_extent`] and [`Cell::take_extent`], and a change is one
+//! An extent enters and leaves only through [`ControllerState::add_extent`] and [`ControllerState::take_extent`], and a change is one
 //! of each. That keeps the space map, the indexes and the queues in step with the table.
 
 mod garbage;
@@ -21,8 +21,8 @@ use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId, slot};
 use weir_wire::admin::{ExtentReport, ListExtents};
 use weir_wire::control::{Extent, ExtentState};
 
-use crate::cell::Cell;
 use crate::records::{self, Key};
+use crate::state::ControllerState;
 
 #[derive(Default)]
 pub struct Extents {
@@ -34,7 +34,7 @@ pub struct Extents {
 
 /// The sum of the extents that one version keeps.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Tally {
+pub struct ExtentTotals {
     pub extents: u64,
     pub open_extents: u64,
     pub striped_extents: u64,
@@ -42,7 +42,7 @@ pub struct Tally {
     pub raw_bytes: u64,
 }
 
-impl Tally {
+impl ExtentTotals {
     fn of(extent: &Extent) -> Self {
         let scheme = extent.layout.scheme();
         Self {
@@ -103,7 +103,7 @@ pub fn share_of(bytes: u64, part: u64, whole: u64) -> u64 {
     (u128::from(bytes) * u128::from(part) / u128::from(whole.max(1))) as u64
 }
 
-impl Cell {
+impl ControllerState {
     /// Begins a term. The space map and the nodes know of these already, and most need no second look.
     pub fn inherit_extents(&mut self, all: BTreeMap<ExtentId, Extent>) {
         let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
@@ -111,7 +111,7 @@ impl Cell {
         let keepers: Vec<VolumeId> =
             keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
         for ((&id, extent), keeper) in all.iter().zip(keepers) {
-            self.tally_in(id, keeper, extent);
+            self.count_in(id, keeper, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
             let policy = self.policy_of_keeper(keeper);
             if !policy.allows(extent.layout.scheme()) {
@@ -129,8 +129,8 @@ impl Cell {
         unsound.into_iter().for_each(|id| self.update_health(id));
     }
 
-    fn tally_in(&mut self, id: ExtentId, keeper: VolumeId, extent: &Extent) {
-        self.tally(keeper, extent, |total, amount| *total += amount);
+    fn count_in(&mut self, id: ExtentId, keeper: VolumeId, extent: &Extent) {
+        self.totals(keeper, extent, |total, amount| *total += amount);
         if keeper == id.volume {
             let next = &mut self.volumes[keeper].record.next_extent;
             next.0 = next.0.max(id.number.0 + 1);
@@ -143,7 +143,7 @@ impl Cell {
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.insert(piece.id, id);
         }
-        self.tally_in(id, self.keeper_of(id), &extent);
+        self.count_in(id, self.keeper_of(id), &extent);
         assert!(self.extents.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
         self.consider_for_encoding(id, self.now);
         self.consider_for_conversion(id);
@@ -166,7 +166,7 @@ impl Cell {
         for piece in extent.layout.pieces() {
             self.nodes[piece.node].pieces.remove(&piece.id);
         }
-        self.tally(self.keeper_of(id), &extent, |total, amount| *total -= amount);
+        self.totals(self.keeper_of(id), &extent, |total, amount| *total -= amount);
         extent
     }
 
@@ -176,16 +176,16 @@ impl Cell {
         self.changes.push(records::delete(Key::Extent(id)));
         self.forget_inconsistency(id);
         for &piece in extent.layout.pieces() {
-            self.doom(piece, piece_bytes(&extent));
+            self.add_pending_delete(piece, piece_bytes(&extent));
             self.nodes[piece.node].unsettled.delete(piece.id);
         }
     }
 
     /// Moves the extents in `spans` from one keeper's accounts to another's.
     pub fn pass_extents(&mut self, spans: &[ExtentSpan], from: VolumeId, to: VolumeId) {
-        let (mut passed, mut replicated) = (Tally::default(), Vec::new());
+        let (mut passed, mut replicated) = (ExtentTotals::default(), Vec::new());
         for (&id, extent) in spans.iter().flat_map(|&span| self.extents.within(span)) {
-            passed.combine(Tally::of(extent), |total, amount| *total += amount);
+            passed.combine(ExtentTotals::of(extent), |total, amount| *total += amount);
             replicated.extend(matches!(extent.layout.scheme(), Scheme::Copies(_)).then_some(id));
         }
         self.volumes[from].kept.combine(passed, |total, amount| *total -= amount);
@@ -203,19 +203,19 @@ impl Cell {
         self.extents.after(after).take(ListExtents::PER_PAGE).map(report).collect()
     }
 
-    fn tally(&mut self, keeper: VolumeId, extent: &Extent, change: impl Fn(&mut u64, u64)) {
-        let tally = Tally::of(extent);
-        self.volumes[keeper].kept.combine(tally, &change);
-        change(&mut self.extents.raw_bytes, tally.raw_bytes);
+    fn totals(&mut self, keeper: VolumeId, extent: &Extent, change: impl Fn(&mut u64, u64)) {
+        let totals = ExtentTotals::of(extent);
+        self.volumes[keeper].kept.combine(totals, &change);
+        change(&mut self.extents.raw_bytes, totals.raw_bytes);
         if is_open(extent) {
             change(&mut self.extents.open, 1);
-            change(&mut self.extents.open_raw_bytes, tally.raw_bytes);
+            change(&mut self.extents.open_raw_bytes, totals.raw_bytes);
         }
         if let Scheme::Stripe(_) = extent.layout.scheme() {
             for node in extent.layout.nodes() {
                 change(&mut self.nodes[node].striped_bytes, piece_bytes(extent));
             }
         }
-        self.room.drift(tally.raw_bytes);
+        self.room.note_change(totals.raw_bytes);
     }
 }

@@ -9,8 +9,8 @@ use weir_wire::control::{
 };
 
 use super::reserve::Limits;
-use crate::cell::Cell;
 use crate::records::MAX_NUMBER;
+use crate::state::ControllerState;
 
 /// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
 const MIN_SLOTS: u32 = 16;
@@ -19,13 +19,13 @@ const SMALL_WISH_SLOTS: u32 = 64;
 
 const QUIET_WAITING_SLOTS: u32 = 8;
 
-struct Homes {
+struct Placement {
     scheme: Scheme,
     slots: u32,
     nodes: Nodes,
 }
 
-impl Homes {
+impl Placement {
     fn piece_bytes(&self) -> u64 {
         slot::piece_bytes(self.scheme.piece_slots(self.slots))
     }
@@ -40,7 +40,7 @@ fn least_grade(purpose: Purpose) -> Grade {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
         self.check_writer(open.volume, open.epoch)?;
         let id = ExtentId { volume: open.volume, number: open.number };
@@ -65,19 +65,21 @@ impl Cell {
         }
         // Even if the answer is to wait: a late repeat of this call must not open an extent that nobody wants.
         record.next_extent.0 = next;
-        self.volumes[id.volume].is_mending_log |= !open.avoid.is_empty();
+        self.volumes[id.volume].is_recovering_log |= !open.avoid.is_empty();
         self.set_garbage(id.volume, open.garbage);
-        self.judge_room();
+        self.update_admission();
 
         if open.purpose == Purpose::Growth && self.refuses_growth(policy) {
             return Ok(Opened::Full { space: self.room.space });
         }
         let grade = self.grade(policy, &open);
         let allowed = self.allowed_slots(policy, grade, &open).filter(|_| self.stale_store().is_none());
-        let homes =
-            allowed.and_then(|slots| self.find_homes(policy, slots, &open)).map(|homes| (homes, grade));
-        let homes = homes.or_else(|| Some((self.borrow_homes(policy, allowed?, &open)?, Grade::Gc)));
-        let Some((Homes { scheme, slots, nodes }, grade)) = homes else {
+        let placement = allowed
+            .and_then(|slots| self.find_placement(policy, slots, &open))
+            .map(|placement| (placement, grade));
+        let placement =
+            placement.or_else(|| Some((self.place_in_last_reserve(policy, allowed?, &open)?, Grade::Gc)));
+        let Some((Placement { scheme, slots, nodes }, grade)) = placement else {
             tracing::debug!(?open, level = ?self.room.level(policy.copies()), "no room for an extent");
             self.note_waiting(policy);
             return Ok(Opened::Wait { space: self.room.space });
@@ -97,7 +99,7 @@ impl Cell {
         };
         self.put_extent(id, extent.clone());
         self.counters.extents_opened += 1;
-        self.judge_room();
+        self.update_admission();
         tracing::debug!(%id, purpose = ?open.purpose, slots, waiting = open.waiting_slots, ?grade, "opened an extent");
         Ok(Opened::Extent {
             extent,
@@ -151,27 +153,33 @@ impl Cell {
     }
 
     /// Gives way on the nodes to avoid, then on the stripe, then on the size.
-    fn find_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<Homes> {
+    fn find_placement(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<Placement> {
         let limits = self.common_limits(policy, open.purpose);
         let smaller = (most_slots > MIN_SLOTS).then_some(MIN_SLOTS);
         [most_slots]
             .into_iter()
             .chain(smaller)
-            .find_map(|slots| self.best_homes(policy, slots, open, &limits))
+            .find_map(|slots| self.best_placement(policy, slots, open, &limits))
     }
 
     /// In the last reserve, any size is better than none.
-    fn borrow_homes(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<Homes> {
+    fn place_in_last_reserve(&mut self, policy: Policy, most_slots: u32, open: &Open) -> Option<Placement> {
         let sizes = std::iter::successors(Some(most_slots), |&slots| (slots > 1).then_some(slots / 2));
-        let homes = self.borrowers_limits(policy, open).iter().find_map(|limits| {
-            sizes.clone().find_map(|slots| self.best_homes(policy, slots, open, limits))
+        let placement = self.last_reserve_limits(policy, open).iter().find_map(|limits| {
+            sizes.clone().find_map(|slots| self.best_placement(policy, slots, open, limits))
         })?;
-        self.lend(open.volume);
-        Some(homes)
+        self.grant_reserve(open.volume);
+        Some(placement)
     }
 
     /// Cold data goes into a stripe, unless room is tight and copies would leave more of it.
-    fn best_homes(&mut self, policy: Policy, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
+    fn best_placement(
+        &mut self,
+        policy: Policy,
+        slots: u32,
+        open: &Open,
+        limits: &Limits,
+    ) -> Option<Placement> {
         let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.room.is_tight())
             || open.purpose == Purpose::CopyingOut;
         let stripe = self.stripe_for(policy, slots).filter(|_| is_cold);
@@ -180,17 +188,18 @@ impl Cell {
             return striped;
         }
         let mut copied = self.place(Scheme::Copies(policy.copies()), slots, open, limits);
-        copied.iter_mut().for_each(|homes| self.choose_first_copy(&mut homes.nodes));
+        copied.iter_mut().for_each(|placement| self.choose_first_copy(&mut placement.nodes));
         let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).collect();
-        let room_after =
-            |homes: &Homes| self.space_map.room_after(&homes.nodes, homes.piece_bytes(), &in_use);
+        let room_after = |placement: &Placement| {
+            self.space_map.room_after(&placement.nodes, placement.piece_bytes(), &in_use)
+        };
         match (striped, copied) {
             (Some(striped), Some(copied)) if room_after(&copied) > room_after(&striped) => Some(copied),
             (striped, copied) => striped.or(copied),
         }
     }
 
-    fn place(&mut self, scheme: Scheme, slots: u32, open: &Open, limits: &Limits) -> Option<Homes> {
+    fn place(&mut self, scheme: Scheme, slots: u32, open: &Open, limits: &Limits) -> Option<Placement> {
         let (piece_bytes, Limits { mode, guarded }) = (slot::piece_bytes(scheme.piece_slots(slots)), limits);
         let mut place = |avoid: &[NodeId]| {
             self.space_map
@@ -202,7 +211,7 @@ impl Cell {
             placed => placed?,
         };
         if !nodes.iter().any(|node| open.lagging.contains(node)) {
-            return Some(Homes { scheme, slots, nodes });
+            return Some(Placement { scheme, slots, nodes });
         }
         // Where a few nodes are much larger than the rest, they must take a piece of every extent, and so they are
         // the ones that lag. Going around them would use up the small nodes, and with them space that was offered.
@@ -210,7 +219,7 @@ impl Cell {
         let in_use: Vec<Scheme> = self.volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
         let room_after = |nodes: &Nodes| self.space_map.room_after(nodes, piece_bytes, &in_use);
         let elsewhere = elsewhere.filter(|elsewhere| room_after(elsewhere) >= room_after(&nodes));
-        Some(Homes { scheme, slots, nodes: elsewhere.unwrap_or(nodes) })
+        Some(Placement { scheme, slots, nodes: elsewhere.unwrap_or(nodes) })
     }
 
     /// Equally near readers use the first copy, so hot data should fall on nodes in proportion to their flash,

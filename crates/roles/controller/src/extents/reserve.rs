@@ -16,13 +16,13 @@ use weir_placement::{Guarded, Mode};
 use weir_wire::control::{Open, Purpose};
 
 use super::room::Level;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// A borrower that has had nothing open for this long is taken to have died, or to have nothing to commit.
-const IDLE_LOAN: Duration = Duration::from_secs(1);
+const IDLE_GRANT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
-pub struct Loan {
+pub struct ReserveGrant {
     to: VolumeId,
     drawn_at: Instant,
 }
@@ -33,7 +33,7 @@ pub struct Limits {
     pub guarded: Vec<Guarded>,
 }
 
-impl Cell {
+impl ControllerState {
     /// For whoever has not borrowed the last reserve.
     pub(super) fn common_limits(&self, policy: Policy, purpose: Purpose) -> Limits {
         let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
@@ -45,10 +45,12 @@ impl Cell {
     }
 
     /// What to try in turn, for an extent that the common limits keep out. Empty if it must wait.
-    pub(super) fn borrowers_limits(&self, policy: Policy, open: &Open) -> SmallVec<[Limits; 2]> {
+    pub(super) fn last_reserve_limits(&self, policy: Policy, open: &Open) -> SmallVec<[Limits; 2]> {
         let level = self.room.level(policy.copies());
         let floor: fn(&Level) -> u64 = match open.purpose {
-            _ if !self.room.is_tight() || self.is_lent_to_another(open.volume) => return SmallVec::new(),
+            _ if !self.room.is_tight() || self.is_reserve_granted_to_another(open.volume) => {
+                return SmallVec::new();
+            }
             Purpose::Gc => |_| 0,
             Purpose::Cleaning { .. } => Level::checkpoint_bytes,
             // Otherwise they can wait, as overwrites do, for the room that is on its way.
@@ -77,26 +79,29 @@ impl Cell {
         Limits { mode, guarded: self.floors(|level| level.growth_bytes) }
     }
 
-    pub(super) fn lend(&mut self, to: VolumeId) {
-        self.room.loan = Some(Loan { to, drawn_at: self.now });
+    pub(super) fn grant_reserve(&mut self, to: VolumeId) {
+        self.room.reserve_grant = Some(ReserveGrant { to, drawn_at: self.now });
         // No reserve is sized for what a log must write again.
-        if self.volumes[to].is_mending_log {
-            self.room.shake(self.now);
+        if self.volumes[to].is_recovering_log {
+            self.room.note_fault(self.now);
         }
     }
 
-    pub(super) fn end_loan(&mut self, volume: VolumeId) {
-        self.room.loan.take_if(|loan| loan.to == volume);
-        self.volumes[volume].is_mending_log = false;
+    pub(super) fn end_reserve_grant(&mut self, volume: VolumeId) {
+        self.room.reserve_grant.take_if(|reserve_grant| reserve_grant.to == volume);
+        self.volumes[volume].is_recovering_log = false;
     }
 
-    fn is_lent_to_another(&self, asker: VolumeId) -> bool {
-        let is_in_use = |loan: Loan| {
-            let borrower = self.volumes.all.get(&loan.to);
-            borrower
-                .is_some_and(|volume| volume.kept.open_extents > 0 || self.now - loan.drawn_at < IDLE_LOAN)
+    fn is_reserve_granted_to_another(&self, asker: VolumeId) -> bool {
+        let is_in_use = |reserve_grant: ReserveGrant| {
+            let holder = self.volumes.all.get(&reserve_grant.to);
+            holder.is_some_and(|volume| {
+                volume.kept.open_extents > 0 || self.now - reserve_grant.drawn_at < IDLE_GRANT
+            })
         };
-        self.room.loan.is_some_and(|loan| loan.to != asker && is_in_use(loan))
+        self.room
+            .reserve_grant
+            .is_some_and(|reserve_grant| reserve_grant.to != asker && is_in_use(reserve_grant))
     }
 
     /// Once headroom is broken, refusing upkeep would only keep it broken.
@@ -123,7 +128,8 @@ impl Cell {
             scheme: Scheme::Copies(copies),
             floor_bytes: floor(self.room.level(copies)),
         });
-        let encoded = self.volumes.policies().filter(|policy| !self.encoding.pointless.contains_key(policy));
+        let encoded =
+            self.volumes.policies().filter(|policy| !self.encoding.useless_stripes.contains_key(policy));
         let stripes = encoded.filter_map(|policy| policy.stripe()).map(Scheme::Stripe);
         copies.chain(stripes.map(|scheme| Guarded { scheme, floor_bytes: 0 })).collect()
     }

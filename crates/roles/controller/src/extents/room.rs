@@ -21,13 +21,13 @@ use weir_placement::{less_block_maps, less_copied_leaves};
 use weir_wire::control::{Settings, Space, WriteAdmission};
 
 use super::garbage::GarbagePlan;
-use super::reserve::Loan;
-use crate::cell::Cell;
+use super::reserve::ReserveGrant;
+use crate::state::ControllerState;
 
 /// Writes wait this long before they are refused, in case the shortage is only the moment's.
-const PATIENCE: Duration = Duration::from_secs(3);
+const TIMEOUT: Duration = Duration::from_secs(3);
 /// And this long after the last progress, if cleaning or encoding could make it up.
-const PATIENCE_WHILE_MENDING: Duration = Duration::from_secs(60);
+const TIMEOUT_WHILE_RECOVERING: Duration = Duration::from_secs(60);
 /// Longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A writer that was told to wait is taken to be waiting for this long.
@@ -37,7 +37,7 @@ const SEEK_BOUND_SLOTS: u32 = 4096;
 /// A controller holds this many extents in under 2 GiB, and a standby loads them in seconds.
 const AMPLE_EXTENTS: usize = 2 << 20;
 /// What a volume may come to hold in garbage that is too little to clean, or to report.
-const LITTER_SLOTS: u32 = 16;
+const GC_FLOOR_SLOTS: u32 = 16;
 
 /// The state of the cell for one number of copies. Bytes are those of one copy.
 #[derive(Clone, Copy, Debug)]
@@ -53,7 +53,7 @@ pub struct Level {
     /// Since when only encoding could make room for overwrites, and it has got nowhere.
     stalled_at: Option<Instant>,
     /// When there was a fault, if the last reserve has not been whole since.
-    shaken_at: Option<Instant>,
+    fault_at: Option<Instant>,
     /// New blocks would be taken if all the room in open extents turned out to be unwritten.
     could_grow: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
@@ -74,7 +74,7 @@ impl Level {
 
     /// A fault has taken the last reserve, and what was under way has not brought it back.
     pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
-        self.shaken_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+        self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
     }
 
     fn has_stalled_for(&self, time: Duration, now: Instant) -> bool {
@@ -87,9 +87,9 @@ impl Level {
     }
 
     fn writable_bytes(&self, volumes: usize, extent_slots: u32) -> u64 {
-        let litter_bytes = (volumes as u64 * slot::bytes_of(LITTER_SLOTS)).min(self.growth_bytes / 8);
+        let gc_floor_bytes = (volumes as u64 * slot::bytes_of(GC_FLOOR_SLOTS)).min(self.growth_bytes / 8);
         let slots =
-            slot::slots_in(self.free_bytes.saturating_sub(self.growth_bytes + litter_bytes), extent_slots);
+            slot::slots_in(self.free_bytes.saturating_sub(self.growth_bytes + gc_floor_bytes), extent_slots);
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
     }
 
@@ -114,11 +114,11 @@ pub struct Room {
     pub domains: usize,
     pub deficit_bytes: u64,
     /// Raw bytes that are free as soon as nodes confirm it.
-    pub unsettled_bytes: u64,
+    pub pending_free_bytes: u64,
     levels: [Level; 2],
-    pub(super) loan: Option<Loan>,
+    pub(super) reserve_grant: Option<ReserveGrant>,
     /// Raw bytes that have entered or left the space map since the levels were read from it.
-    drift_bytes: u64,
+    changed_bytes: u64,
     is_tight: bool,
     waiting_until: Instant,
     pub(super) garbage: GarbagePlan,
@@ -135,7 +135,7 @@ impl Default for Room {
             write_admission,
             shortage: None,
             stalled_at: None,
-            shaken_at: None,
+            fault_at: None,
             could_grow: false,
             growth_wanted_since: None,
             growth_was_in_sight: false,
@@ -155,10 +155,10 @@ impl Default for Room {
             },
             domains: 0,
             deficit_bytes: 0,
-            unsettled_bytes: 0,
+            pending_free_bytes: 0,
             levels: [level; 2],
-            loan: None,
-            drift_bytes: 0,
+            reserve_grant: None,
+            changed_bytes: 0,
             is_tight: false,
             waiting_until: Instant::default(),
             garbage: GarbagePlan::default(),
@@ -181,16 +181,16 @@ impl Room {
     }
 
     /// There has been a fault, or a change of members. It is forgotten as soon as the last reserve is seen whole.
-    pub fn shake(&mut self, now: Instant) {
-        self.levels.iter_mut().for_each(|level| _ = level.shaken_at.get_or_insert(now));
+    pub fn note_fault(&mut self, now: Instant) {
+        self.levels.iter_mut().for_each(|level| _ = level.fault_at.get_or_insert(now));
     }
 
-    pub fn drift(&mut self, bytes: u64) {
-        self.drift_bytes = self.drift_bytes.saturating_add(bytes);
+    pub fn note_change(&mut self, bytes: u64) {
+        self.changed_bytes = self.changed_bytes.saturating_add(bytes);
     }
 }
 
-impl Cell {
+impl ControllerState {
     /// Works out what follows from the members' sizes alone.
     pub fn measure_members(&mut self) {
         let reserves = self.space_map.reserves();
@@ -205,8 +205,8 @@ impl Cell {
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
-        self.room.drift(u64::MAX);
-        self.weigh_stripes();
+        self.room.note_change(u64::MAX);
+        self.evaluate_stripes();
     }
 
     pub fn watch_room(&mut self) {
@@ -217,7 +217,7 @@ impl Cell {
     /// Asks the space map, which searches.
     pub fn read_levels(&mut self) {
         let room = &mut self.room;
-        if std::mem::take(&mut room.drift_bytes) > 0 {
+        if std::mem::take(&mut room.changed_bytes) > 0 {
             room.deficit_bytes = self.space_map.deficit_bytes();
             for (level, copies) in room.levels.iter_mut().zip(Policy::COPIES) {
                 level.free_bytes = self.space_map.free_bytes(Scheme::Copies(copies));
@@ -226,14 +226,14 @@ impl Cell {
     }
 
     /// Decides what is taken in. Far from the reserves, levels that are a tick old will do.
-    pub fn judge_room(&mut self) {
+    pub fn update_admission(&mut self) {
         let in_use = self.volumes.copies_in_use().map(|copies| self.room.level(copies));
         let margin_bytes = in_use.map(|level| level.free_bytes.saturating_sub(level.growth_bytes)).min();
-        if self.room.drift_bytes > margin_bytes.unwrap_or(0) / 4 {
+        if self.room.changed_bytes > margin_bytes.unwrap_or(0) / 4 {
             self.read_levels();
         }
         for (index, copies) in Policy::COPIES.into_iter().enumerate() {
-            self.room.levels[index] = self.judge_level(copies);
+            self.room.levels[index] = self.updated_level(copies);
         }
 
         if let Some(&wider) = self.wider_level(Policy::COPIES[0]) {
@@ -266,11 +266,11 @@ impl Cell {
 
         let room = &mut self.room;
         let write_admission = room.levels.map(|level| level.write_admission);
-        self.stirred |=
+        self.wake |=
             (write_admission, under_pressure) != (room.space.write_admission, room.space.under_pressure);
         room.space = Space { write_admission, garbage_allowance, small_extent_slots, under_pressure };
         room.is_tight = is_tight;
-        room.loan = room.loan.filter(|_| is_tight);
+        room.reserve_grant = room.reserve_grant.filter(|_| is_tight);
     }
 
     /// Merging extents moves data that may never be written again, so it is done only where it saves seeks, or as
@@ -327,7 +327,7 @@ impl Cell {
 
     /// Raw bytes that are in use, and will be free without any data being given up or encoded.
     pub(super) fn returning_bytes(&self) -> u64 {
-        self.volumes.garbage_bytes + self.room.unsettled_bytes + self.encoding.building_bytes
+        self.volumes.garbage_bytes + self.room.pending_free_bytes + self.encoding.building_bytes
     }
 
     /// What encoding might gain does not count: its stripes may never find a place.
@@ -336,7 +336,7 @@ impl Cell {
     }
 
     /// Room that is about to return to nodes that have plenty. It is the other nodes that set the level.
-    fn unsettled_where_ample(&self) -> u64 {
+    fn pending_frees_on_roomy_nodes(&self) -> u64 {
         let free_bytes =
             |id| self.nodes[id].record.profile.usable_bytes.saturating_sub(self.space_map.used_bytes(id));
         let mut frees: Vec<u64> = self.nodes.ids().map(free_bytes).collect();
@@ -349,12 +349,12 @@ impl Cell {
             .sum()
     }
 
-    fn judge_level(&self, copies: u8) -> Level {
+    fn updated_level(&self, copies: u8) -> Level {
         let mut level = *self.room.level(copies);
         let (now, deficit_bytes) = (self.now, self.room.deficit_bytes);
         let is_harmed = deficit_bytes > 0 || self.repairs.degraded_bytes > 0;
-        let shaken_at = level.shaken_at.or(is_harmed.then_some(now));
-        level.shaken_at = shaken_at.filter(|_| level.free_bytes < level.last_bytes());
+        let fault_at = level.fault_at.or(is_harmed.then_some(now));
+        level.fault_at = fault_at.filter(|_| level.free_bytes < level.last_bytes());
 
         let returning_bytes = self.returning_bytes();
         let likely_bytes = returning_bytes + self.extents.open_raw_bytes;
@@ -364,11 +364,11 @@ impl Cell {
         let has_headroom = has_domains && deficit_bytes == 0;
         let is_stalled = has_headroom && with(likely_bytes) <= level.gc_bytes && !self.is_encoding_likely();
         level.stalled_at = is_stalled.then(|| level.stalled_at.unwrap_or(now));
-        let has_given_up = level.has_stalled_for(PATIENCE_WHILE_MENDING, now);
+        let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
             let may_grow = level.free_bytes > level.growth_bytes
-                || with(returning_bytes - self.unsettled_where_ample()) > level.growth_bytes;
+                || with(returning_bytes - self.pending_frees_on_roomy_nodes()) > level.growth_bytes;
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
             level.could_grow = with(likely_bytes) > level.growth_bytes;
@@ -384,9 +384,9 @@ impl Cell {
             }
             shortage => shortage.unwrap_or((now, deficit_bytes)),
         };
-        let is_mendable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
-        let is_patient = now - since < if is_mendable { PATIENCE_WHILE_MENDING } else { PATIENCE };
-        let must_wait = is_patient || self.repairs_await_nodes() || self.stale_store().is_some();
+        let is_recoverable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
+        let may_wait = now - since < if is_recoverable { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
+        let must_wait = may_wait || self.repairs_await_nodes() || self.stale_store().is_some();
         level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
         level.shortage = Some((since, least_bytes));
         level.could_grow = false;
@@ -403,11 +403,11 @@ impl Cell {
             WriteAdmission::Overwrites => {
                 let since = *level.growth_wanted_since.get_or_insert(self.now);
                 level.growth_was_in_sight |= level.could_grow;
-                let is_patient = level.growth_was_in_sight && self.now - since < PATIENCE;
-                if is_patient {
+                let may_wait = level.growth_was_in_sight && self.now - since < TIMEOUT;
+                if may_wait {
                     self.press();
                 }
-                !is_patient
+                !may_wait
             }
         }
     }
@@ -429,7 +429,7 @@ impl Cell {
     pub fn is_stuck(&self) -> bool {
         let is_stuck = |level: &Level| {
             level.write_admission == WriteAdmission::Nothing
-                || level.has_stalled_for(PATIENCE, self.now)
+                || level.has_stalled_for(TIMEOUT, self.now)
                 || level.has_lost_its_reserve(self.now)
         };
         self.volumes.copies_in_use().map(|copies| self.room.level(copies)).any(is_stuck)

@@ -15,8 +15,8 @@ use weir_wire::admin::CommandDisk;
 use weir_wire::control::NodeProfile;
 use weir_wire::disk::{DiskAction, DiskReport, DiskState, Disks, ErrorCounts, Tier};
 
-use super::{Flaw, Node};
-use crate::cell::Cell;
+use super::{Node, PieceFault};
+use crate::state::ControllerState;
 
 /// A disk that fails every request must not cause a write to the metadata store for each.
 const ERRORS_SAVED_EVERY: Duration = Duration::from_secs(10);
@@ -75,8 +75,8 @@ impl Node {
     }
 }
 
-impl Cell {
-    pub(super) fn hear_of_disks(&mut self, id: NodeId, disks: Disks) {
+impl ControllerState {
+    pub(super) fn update_disks(&mut self, id: NodeId, disks: Disks) {
         let node = &mut self.nodes[id];
         let errors: Vec<_> = disks
             .each
@@ -136,7 +136,7 @@ impl Cell {
     /// The pieces of a dead spindle are then written by the whole cell, and not by its few neighbours.
     pub fn prefers_another_node(&self, piece: Piece) -> bool {
         let node = &self.nodes[piece.node];
-        let is_missing = node.flaws.get(&piece.id) == Some(&Flaw::Missing);
+        let is_missing = node.faults.get(&piece.id) == Some(&PieceFault::Missing);
         node.disks.evacuating.contains(&piece.id)
             || is_missing && node.has_lost_a_disk()
             || self.is_overfull(piece.node)

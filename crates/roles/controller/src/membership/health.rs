@@ -7,16 +7,16 @@ use weir_host::Instant;
 use weir_wire::status::NodeState;
 
 use super::{FAILOVER_GRACE, Node, Nodes, SUSPECT_AFTER};
-use crate::cell::{Cell, OWN_PAUSE, TICK};
+use crate::state::{ControllerState, OWN_PAUSE, TICK};
 
 /// A node must be up for this many seconds to work off one of downtime.
 const UPTIME_PER_DOWNTIME: u32 = 4;
 /// How long a process that was turned away stays in status.
-const TURNED_AWAY_SHOWN: Duration = Duration::from_secs(10);
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
 
 impl Nodes {
     /// Stops every node's clock for a `pause` of the controller's own.
-    pub fn excuse(&mut self, pause: Duration) {
+    pub fn discount_pause(&mut self, pause: Duration) {
         self.all.iter_mut().for_each(|node| node.last_heard += pause);
         self.last_watched = self.last_watched.map(|at| at + pause);
     }
@@ -35,18 +35,18 @@ impl Nodes {
     }
 
     /// Its heartbeat went unanswered, so it will be trying the other controllers for a while.
-    pub fn expect_detour(&mut self, name: &str, now: Instant) {
+    pub fn expect_failover(&mut self, name: &str, now: Instant) {
         if let Ok(id) = self.named(name) {
             self[id].last_heard = self[id].last_heard.max(now + FAILOVER_GRACE);
         }
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn watch_nodes(&mut self) {
         let now = self.now;
         let elapsed = self.nodes.begin_watch(now);
-        self.nodes.turned_away.retain(|_, (at, _)| now - *at < TURNED_AWAY_SHOWN);
+        self.nodes.refused.retain(|_, (at, _)| now - *at < REFUSAL_SHOWN_FOR);
         // Nodes that refuse this store have not failed, and nothing may be rebuilt from it.
         let may_give_up = self.stale_store().is_none();
         for id in self.nodes.ids() {
@@ -86,7 +86,7 @@ impl Cell {
     }
 
     /// The node may have lost pieces, or can store none. It is not up again before its next inventory.
-    pub(super) fn doubt_node(&mut self, id: NodeId) {
+    pub(super) fn mark_suspect(&mut self, id: NodeId) {
         self.nodes[id].inventory.outdate();
         if self.nodes[id].is_up() {
             self.set_state(id, NodeState::Suspect);

@@ -5,9 +5,9 @@ use weir_core::size::TIB;
 use weir_wire::control::{Heartbeat, HeartbeatReply, Refusal};
 use weir_wire::status::{Counters, NodeState};
 
-use super::Flaw;
-use crate::cell::Cell;
+use super::PieceFault;
 use crate::records::NodeRecord;
+use crate::state::ControllerState;
 
 /// Far more than a cell should have. It bounds what a stream of made-up names can cost.
 pub const MAX_NODES: usize = 2048;
@@ -15,17 +15,17 @@ const MAX_NODE_BYTES: u64 = 4096 * TIB;
 const MAX_SPINDLES: u32 = 4096;
 const MAX_TEXT_BYTES: usize = 255;
 const REMEMBERED_INCARNATIONS: usize = 8;
-const MAX_TURNED_AWAY: usize = 32;
+const MAX_REFUSED: usize = 32;
 
-impl Cell {
+impl ControllerState {
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         let known = self.nodes.named(&beat.profile.name).ok();
         for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
-            self.vouch_for_store(&beat.profile.name, Some(metadata_version))?;
+            self.validate_store(&beat.profile.name, Some(metadata_version))?;
         }
         if let Err(why) = self.check_identity(known, &beat) {
-            if self.nodes.turned_away.len() < MAX_TURNED_AWAY {
-                self.nodes.turned_away.insert(beat.profile.name, (self.now, why.clone()));
+            if self.nodes.refused.len() < MAX_REFUSED {
+                self.nodes.refused.insert(beat.profile.name, (self.now, why.clone()));
             }
             return Err(Refusal::Invalid(why));
         }
@@ -40,17 +40,17 @@ impl Cell {
             });
         }
 
-        let id = known.unwrap_or_else(|| self.enrol(&beat));
+        let id = known.unwrap_or_else(|| self.register(&beat));
         let record = &self.nodes[id].record;
         let (known, told) = (&record.profile, &beat.profile);
         if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
             || (&known.address, &known.labels) != (&told.address, &told.labels)
         {
-            self.reincarnate(id, &beat);
+            self.reregister(id, &beat);
         } else if known != told {
             self.resize_node(id, told);
         }
-        self.hear_testimony(id, &beat);
+        self.note_ack(id, &beat);
         let node = &mut self.nodes[id];
         node.heard = true;
         node.last_heard = self.now;
@@ -58,11 +58,11 @@ impl Cell {
         Self::add_counters(&mut self.counters, &mut node.counters, beat.counters);
         let had_trouble = std::mem::replace(&mut node.trouble, beat.trouble).is_some();
         if had_trouble != node.trouble.is_some() {
-            self.doubt_node(id);
+            self.mark_suspect(id);
         }
-        self.hear_of_disks(id, beat.disks);
+        self.update_disks(id, beat.disks);
         for piece in beat.damaged {
-            self.mark_flawed(id, piece, Flaw::Damaged);
+            self.mark_faulty(id, piece, PieceFault::Damaged);
         }
         self.start_inventory(id);
         let reconciled = self.nodes[id].inventory.compared == Some(beat.incarnation);
@@ -101,8 +101,8 @@ impl Cell {
         };
 
         let (disk, address) = (node.record.disk, &node.record.profile.address);
-        let is_stranger = beat.disk != disk && profile.address != *address;
-        if node.answers(self.now) && (is_stranger || node.predecessors.contains(&beat.incarnation)) {
+        let is_other_node = beat.disk != disk && profile.address != *address;
+        if node.answers(self.now) && (is_other_node || node.predecessors.contains(&beat.incarnation)) {
             Err(format!("the node at {address} is running under the same name: stop one of them"))
         } else if node.record.forgotten && beat.disk == disk {
             Err("it has been forgotten: erase its disks for it to join again".into())
@@ -113,7 +113,7 @@ impl Cell {
         }
     }
 
-    fn enrol(&mut self, beat: &Heartbeat) -> NodeId {
+    fn register(&mut self, beat: &Heartbeat) -> NodeId {
         let record = NodeRecord {
             profile: beat.profile.clone(),
             disk: beat.disk,
@@ -127,11 +127,11 @@ impl Cell {
         let id = self.add_node(record, NodeState::Suspect);
         self.save_node(id);
         self.measure_members();
-        self.watch_jury();
+        self.watch_quorum();
         id
     }
 
-    fn reincarnate(&mut self, id: NodeId, beat: &Heartbeat) {
+    fn reregister(&mut self, id: NodeId, beat: &Heartbeat) {
         let node = &mut self.nodes[id];
         if node.record.incarnation != beat.incarnation {
             node.predecessors.retain(|&earlier| earlier != beat.incarnation);
@@ -151,7 +151,7 @@ impl Cell {
         node.record.disk = beat.disk;
         node.record.incarnation = beat.incarnation;
         self.save_node(id);
-        self.doubt_node(id);
+        self.mark_suspect(id);
         self.describe_node(id);
         self.measure_members();
     }

@@ -14,8 +14,8 @@ use weir_wire::control::ExtentState;
 use weir_wire::node::{Holding, PieceList};
 use weir_wire::status::NodeState;
 
-use super::Flaw;
-use crate::cell::{Cell, Chore, TICK};
+use super::PieceFault;
+use crate::state::{ControllerState, NodeCommand, TICK};
 
 const RETRY: Duration = Duration::from_millis(200);
 const FIRST_REPEAT: Duration = Duration::from_secs(10);
@@ -72,7 +72,7 @@ impl Progress {
     }
 }
 
-impl Cell {
+impl ControllerState {
     /// The pace counts ticks and not time. A controller that falls behind ticks less often, and so asks for less.
     pub fn pace_inventories(&mut self) {
         self.nodes.left_to_compare = self.nodes.left_to_compare.saturating_sub(TICK);
@@ -92,7 +92,7 @@ impl Cell {
             let progress = &mut self.nodes[id].inventory;
             progress.serial += 1;
             progress.too_new = Some(FxHashSet::default());
-            self.chores.push((id, Chore::Inventory { serial: progress.serial }));
+            self.commands.push((id, NodeCommand::Inventory { serial: progress.serial }));
         }
     }
 
@@ -126,7 +126,7 @@ impl Cell {
 
         let held: FxHashMap<PieceId, Holding> =
             piece_list.pieces.iter().map(|held| (held.piece, *held)).collect();
-        self.judge_pieces(id, &held, &too_new);
+        self.compare_pieces(id, &held, &too_new);
         if self.nodes[id].trouble.is_none() {
             self.set_state(id, NodeState::Up);
         }
@@ -134,7 +134,12 @@ impl Cell {
         self.dispatch();
     }
 
-    fn judge_pieces(&mut self, id: NodeId, held: &FxHashMap<PieceId, Holding>, too_new: &FxHashSet<PieceId>) {
+    fn compare_pieces(
+        &mut self,
+        id: NodeId,
+        held: &FxHashMap<PieceId, Holding>,
+        too_new: &FxHashSet<PieceId>,
+    ) {
         let mut named: Vec<_> =
             self.nodes[id].pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
         // In the order of the table, most of each search is in the cache.
@@ -144,7 +149,7 @@ impl Cell {
             let ExtentState::Sealed { slots } = extent.state else { continue };
             let slots = extent.layout.scheme().piece_slots(slots);
             match held.get(&piece) {
-                Some(holding) if holding.damaged => self.mark_flawed(id, piece, Flaw::Damaged),
+                Some(holding) if holding.damaged => self.mark_faulty(id, piece, PieceFault::Damaged),
                 Some(holding) if holding.slots >= slots => {
                     // The seal was still waiting to be sent when an earlier term ended.
                     let spare_slots = slots_taken(holding) - slots;
@@ -156,12 +161,12 @@ impl Cell {
                             slot::piece_bytes(slots + spare_slots) - slot::piece_bytes(slots),
                         );
                     }
-                    if self.nodes[id].flaws.get(&piece) == Some(&Flaw::Missing) {
-                        self.nodes[id].flaws.remove(&piece);
+                    if self.nodes[id].faults.get(&piece) == Some(&PieceFault::Missing) {
+                        self.nodes[id].faults.remove(&piece);
                         self.update_health(extent_id);
                     }
                 }
-                _ => self.mark_flawed(id, piece, Flaw::Missing),
+                _ => self.mark_faulty(id, piece, PieceFault::Missing),
             }
         }
     }
@@ -173,13 +178,13 @@ impl Cell {
             let (node, piece) = (&self.nodes[id], holding.piece);
             if node.pieces.contains_key(&piece)
                 || node.building.contains(&piece)
-                || node.unsettled.is_doomed(piece)
+                || node.unsettled.is_pending_delete(piece)
             {
                 continue;
             }
             let bytes = slot::piece_bytes(slots_taken(holding));
             if self.piece_ids.was_issued(piece) {
-                self.doom_on(id, piece, bytes);
+                self.add_orphan(id, piece, bytes);
                 self.nodes[id].unsettled.delete(piece);
             } else {
                 foreign_bytes += bytes;
@@ -188,7 +193,7 @@ impl Cell {
         let before = replace(&mut self.nodes[id].inventory.foreign_bytes, foreign_bytes);
         self.space_map.remove_loose(id, before);
         self.space_map.add_loose(id, foreign_bytes);
-        self.room.drift(before.abs_diff(foreign_bytes));
+        self.room.note_change(before.abs_diff(foreign_bytes));
     }
 }
 

@@ -10,13 +10,13 @@ use weir_core::{NodeId, Piece};
 use weir_wire::admin::MaintainNode;
 use weir_wire::status::NodeState;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 const LONGEST: Duration = Duration::from_secs(24 * 3600);
 /// Controllers share no clock, so the time left is recorded this often. A failover adds at most this much.
 const RECORDED_EVERY_SECONDS: u64 = 10;
 
-impl Cell {
+impl ControllerState {
     /// A repeat starts the time afresh.
     pub fn maintain_node(&mut self, MaintainNode { name, period }: MaintainNode) -> Result<(), String> {
         let id = self.nodes.named(&name)?;

@@ -4,12 +4,12 @@ mod disks;
 mod health;
 mod heartbeat;
 mod inventory;
-mod jury;
 mod maintenance;
+mod pending_frees;
 mod retire;
+mod rollback_quorum;
 mod settings;
-mod settle;
-mod trust;
+mod validation;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Index, IndexMut};
@@ -17,18 +17,18 @@ use std::time::Duration;
 
 pub use disks::DiskErrors;
 pub use heartbeat::MAX_NODES;
-pub use jury::Jury;
+pub use pending_frees::SealDeleteBatch;
+pub use rollback_quorum::RollbackQuorum;
 use rustc_hash::{FxHashMap, FxHashSet};
-pub use settle::Settlement;
-pub use trust::{History, Trust};
+pub use validation::{History, Trust};
 use weir_core::{ExtentId, Incarnation, NodeId, PieceId};
 use weir_host::Instant;
 use weir_placement::{NodeSpec, Standing};
 use weir_wire::control::NodeView;
 use weir_wire::status::{Counters, NodeLoad, NodeState};
 
-use crate::cell::Cell;
 use crate::records::{self, Key, NodeRecord};
+use crate::state::ControllerState;
 
 /// A node that has been silent for this long is suspect.
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
@@ -37,7 +37,7 @@ const FAILOVER_GRACE: Duration = Duration::from_millis(2500);
 
 /// Why a piece on a node that answers must be rebuilt all the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Flaw {
+pub enum PieceFault {
     /// Absent or short. A later inventory may find it whole.
     Missing,
     /// Some slots fail their checksums. The others are still worth reading.
@@ -52,7 +52,7 @@ pub struct Node {
     pub state: NodeState,
     /// Whether it has been welcomed in this term.
     pub heard: bool,
-    testimony: jury::Testimony,
+    ack: rollback_quorum::RevisionAck,
     /// It may have been given a new extent that the store has forgotten, and so has been waited for since then.
     awaited_since: Option<Instant>,
     last_heard: Instant,
@@ -72,14 +72,14 @@ pub struct Node {
 
     /// The pieces that layouts name.
     pub pieces: FxHashMap<PieceId, ExtentId>,
-    pub flaws: FxHashMap<PieceId, Flaw>,
+    pub faults: FxHashMap<PieceId, PieceFault>,
     pub striped_bytes: u64,
     /// The extents for which it has been chosen as a new home.
     pub incoming: BTreeSet<ExtentId>,
     /// The pieces that jobs are writing.
     pub building: FxHashSet<PieceId>,
     pub inventory: inventory::Progress,
-    pub unsettled: settle::Unsettled,
+    pub unsettled: pending_frees::PendingFrees,
 }
 
 impl Node {
@@ -144,7 +144,7 @@ pub struct Nodes {
     pub version: u64,
     last_watched: Option<Instant>,
     /// Processes that were turned away, by name: when, and why.
-    pub turned_away: BTreeMap<String, (Instant, String)>,
+    pub refused: BTreeMap<String, (Instant, String)>,
 }
 
 impl Nodes {
@@ -190,7 +190,7 @@ impl IndexMut<NodeId> for Nodes {
     }
 }
 
-impl Cell {
+impl ControllerState {
     /// A node of an earlier term is taken to be as it was, so that a failover disturbs no write.
     pub fn inherit_node(&mut self, record: NodeRecord, pieces: FxHashMap<PieceId, ExtentId>) {
         let state = if record.lost { NodeState::Lost } else { NodeState::Up };
@@ -209,7 +209,7 @@ impl Cell {
             domain: String::new(),
             state,
             heard: false,
-            testimony: jury::Testimony::default(),
+            ack: rollback_quorum::RevisionAck::default(),
             awaited_since: None,
             last_heard: self.now,
             relayed_since: None,
@@ -222,12 +222,12 @@ impl Cell {
             disks: disks::NodeDisks::default(),
             counters: Counters::default(),
             pieces: FxHashMap::default(),
-            flaws: FxHashMap::default(),
+            faults: FxHashMap::default(),
             striped_bytes: 0,
             incoming: BTreeSet::new(),
             building: FxHashSet::default(),
             inventory: inventory::Progress::default(),
-            unsettled: settle::Unsettled::default(),
+            unsettled: pending_frees::PendingFrees::default(),
         });
         self.describe_node(id);
         id
@@ -246,7 +246,7 @@ impl Cell {
         };
         self.space_map.set_node(id, spec);
         self.nodes.version += 1;
-        self.stirred = true;
+        self.wake = true;
     }
 
     fn save_node(&mut self, id: NodeId) {
@@ -257,7 +257,7 @@ impl Cell {
     fn node_has_changed(&mut self, id: NodeId) {
         self.describe_node(id);
         self.measure_members();
-        self.room.shake(self.now);
+        self.room.note_fault(self.now);
         if !self.nodes[id].is_up() {
             self.abandon_jobs_of(id);
         }
@@ -266,15 +266,15 @@ impl Cell {
         self.update_health_and_retry(concerned);
     }
 
-    /// Notes a flaw in a piece, unless no layout names the piece any more.
-    pub fn mark_flawed(&mut self, id: NodeId, piece: PieceId, flaw: Flaw) {
+    /// Notes a fault in a piece, unless no layout names the piece any more.
+    pub fn mark_faulty(&mut self, id: NodeId, piece: PieceId, fault: PieceFault) {
         let node = &mut self.nodes[id];
         let Some(&extent) = node.pieces.get(&piece) else { return };
-        let known = node.flaws.get(&piece).copied();
-        if known < Some(flaw) {
-            node.flaws.insert(piece, flaw);
-            if flaw != Flaw::Missing {
-                tracing::warn!(node = node.name(), %extent, %piece, ?flaw, "a piece is bad");
+        let known = node.faults.get(&piece).copied();
+        if known < Some(fault) {
+            node.faults.insert(piece, fault);
+            if fault != PieceFault::Missing {
+                tracing::warn!(node = node.name(), %extent, %piece, ?fault, "a piece is bad");
             }
             self.update_health_and_retry(vec![extent]);
         }

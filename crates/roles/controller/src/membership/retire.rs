@@ -4,9 +4,9 @@ use std::collections::BTreeSet;
 
 use weir_wire::status::NodeState;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     /// Its pieces are rebuilt elsewhere while they are still good, so redundancy never dips.
     pub fn drain_node(&mut self, name: &str) -> Result<(), String> {
         let id = self.nodes.named(name)?;

@@ -4,13 +4,13 @@ use std::time::Duration;
 
 use weir_wire::control::Settings;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// Heat halves in the time that it takes to fill a node's flash at this rate.
 const HEAT_TURNOVER_BYTES_PER_SECOND: u64 = 2_000_000;
 const HEAT_HALF_LIFE_SECONDS: (u64, u64) = (60, 24 * 3600);
 
-impl Cell {
+impl ControllerState {
     pub fn derive_settings(&self, max_extent_slots: u32) -> Settings {
         let flash_bytes: u64 = self.nodes.iter().map(|(_, node)| node.record.profile.flash_bytes).sum();
         let seconds = flash_bytes / self.nodes.all.len().max(1) as u64 / HEAT_TURNOVER_BYTES_PER_SECOND;

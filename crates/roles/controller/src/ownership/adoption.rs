@@ -9,7 +9,7 @@ use weir_host::Instant;
 use weir_wire::control::Notification;
 
 use super::Volumes;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// A client that is about to come back through some gateway gets the first chance.
 const FIRST_OFFER_AFTER: Duration = Duration::from_secs(1);
@@ -34,7 +34,7 @@ impl Volumes {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn wants_gateway(&self, besides: Option<SessionId>) -> bool {
         let others =
             || self.sessions.iter().filter(|(id, _)| Some(**id) != besides).map(|(_, session)| session);
@@ -68,17 +68,17 @@ impl Cell {
                 volume.last_offered = Some(now);
                 // One gateway for a while, so that a slow claim does not race another's. Then the next.
                 let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
-                let notifications = Notification::Adopt(volume.record.info.clone());
+                let notification = Notification::Adopt(volume.record.info.clone());
                 let adopter = adopters[turn as usize % adopters.len()];
                 volume.adopter = Some(adopter);
-                self.tell(adopter, notifications);
+                self.tell(adopter, notification);
                 offered += 1;
             }
         }
     }
 
     /// Sends news that asks for a claim. Without a live owner it goes to another gateway for each `turn`.
-    pub fn tell_owner_or_adopter(&mut self, id: VolumeId, turn: u64, notifications: Notification) {
+    pub fn tell_owner_or_adopter(&mut self, id: VolumeId, turn: u64, notification: Notification) {
         let steady = || self.sessions.iter().filter(|(_, session)| session.steady_for(self.now).is_some());
         let adopter = || {
             let place = (u64::from(id.serial) + turn).checked_rem(steady().count() as u64)?;
@@ -86,7 +86,7 @@ impl Cell {
         };
         if let Some(session) = self.live_owner_of(id).or_else(adopter) {
             self.volumes[id].adopter = Some(session);
-            self.tell(session, notifications);
+            self.tell(session, notification);
         }
     }
 
@@ -98,8 +98,8 @@ impl Cell {
         }
         self.volumes.next_reminder = self.now + GARBAGE_OFFER_AGAIN_AFTER;
         let records = self.volumes.all.values().map(|volume| &volume.record);
-        let littered = records.filter(|record| record.garbage.0 > 0).map(|record| record.info.clone());
-        for info in littered.collect::<Vec<_>>() {
+        let with_garbage = records.filter(|record| record.garbage.0 > 0).map(|record| record.info.clone());
+        for info in with_garbage.collect::<Vec<_>>() {
             self.tell_owner(info.id, Notification::Adopt(info));
         }
     }

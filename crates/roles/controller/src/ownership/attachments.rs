@@ -7,9 +7,9 @@
 use weir_core::VolumeId;
 use weir_wire::admin::ChangeAttachments;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), String> {
         self.stale_store().map_or(Ok(()), Err)?;
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token());

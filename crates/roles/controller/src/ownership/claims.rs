@@ -8,14 +8,14 @@ use weir_wire::control::{
 };
 
 use super::Writers;
-use crate::cell::Cell;
 use crate::records::VolumeRecord;
+use crate::state::ControllerState;
 
 /// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
 const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-impl Cell {
+impl ControllerState {
     /// The term must be confirmed before the fencing token goes out, or a later one may have given higher fencing tokens.
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
         let record = self.volumes.named(&call.name).map(|volume| &volume.record);
@@ -53,7 +53,7 @@ impl Cell {
 
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
         let Claim { session, volume: id, held, .. } = claim;
-        self.vouch_for_session(session, claim.seen)?;
+        self.validate_store_for(session, claim.seen)?;
         if !self.sessions.contains_key(&session) {
             return Err(Refusal::SessionEnded);
         }
@@ -101,7 +101,7 @@ impl Cell {
             None => {}
         }
         let copies = self.volumes[id].record.info.policy.copies();
-        if self.wait_for_probation() || !self.has_heard_enough_nodes(copies) {
+        if self.wait_for_grace_period() || !self.has_heard_enough_nodes(copies) {
             return Ok(Claimed::Wait);
         }
         Ok(Claimed::Granted(self.grant(id, session, new_writers)))
@@ -114,7 +114,7 @@ impl Cell {
         self.volumes[volume].record.must_release = None;
         self.save_volume(volume);
         self.volumes.put_up_for_adoption(volume, self.now);
-        self.stirred = true;
+        self.wake = true;
     }
 
     pub(super) fn ask_for_hand_over(&mut self, id: VolumeId, owner: SessionId) {
@@ -141,7 +141,7 @@ impl Cell {
         self.sessions.entry(session).and_modify(|session| _ = session.volumes.insert(id));
         let volume = &mut self.volumes[id];
         volume.wanted = None;
-        volume.is_mending_log |= volume.kept.open_extents > 0;
+        volume.is_recovering_log |= volume.kept.open_extents > 0;
         volume.ask_again = self.now;
         let record = &mut volume.record;
         record.epoch.0 += 1;

@@ -10,7 +10,7 @@ use weir_wire::control::{Notification, PollId, ReportClients};
 use weir_wire::writers::{ClientList, Whom};
 
 use super::Session;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// Enough to tell an operator who uses a volume, and small enough for one message.
 const MAX_CLIENTS_LISTED: usize = 10_000;
@@ -24,7 +24,7 @@ pub struct ClientPoll {
     opened_meanwhile: BTreeSet<VolumeId>,
 }
 
-impl Cell {
+impl ControllerState {
     /// The poll is kept until [`Self::end_client_poll`] is called.
     pub fn begin_client_poll(&mut self, volumes: Vec<VolumeId>) -> PollId {
         self.begin_poll(volumes, None)
@@ -69,7 +69,7 @@ impl Cell {
             poll.list.clients.extend(asked_for.map(|client| (gateway.clone(), client)));
             poll.list.clients.truncate(MAX_CLIENTS_LISTED);
             poll.answered.insert(session);
-            self.stirred = true;
+            self.wake = true;
         }
     }
 

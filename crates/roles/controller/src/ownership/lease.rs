@@ -8,7 +8,7 @@
 //! down, and that is withdrawn before a renewal is answered.
 //!
 //! A rollback could bring the record back. So a lease is limited to what it had left until the
-//! [jury](crate::membership::Jury) has witnessed the withdrawal. A new term knows nothing of what other histories of its store
+//! [rollback quorum](crate::membership::Jury) has witnessed the withdrawal. A new term knows nothing of what other histories of its store
 //! may have on record, so its limit is zero.
 
 use std::time::Duration;
@@ -72,7 +72,7 @@ impl Lease {
         }
     }
 
-    pub fn awaits_witnesses_of(&self) -> Option<u64> {
+    pub fn awaited_revision(&self) -> Option<u64> {
         self.limit?.revision
     }
 

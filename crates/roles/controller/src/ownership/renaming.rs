@@ -6,9 +6,9 @@ use weir_core::VolumeId;
 use weir_wire::names::RenameVolume;
 use weir_wire::writers::AttachmentId;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     pub fn rename_volume(&mut self, call: &RenameVolume) -> Result<(), String> {
         call.check()?;
         let RenameVolume { request, from, to } = call;
@@ -17,7 +17,7 @@ impl Cell {
         }
         self.stale_store().map_or(Ok(()), Err)?;
         let id = self.volumes.find(from)?;
-        self.call_off_snapshots_of(id);
+        self.cancel_snapshots_of(id);
         self.volumes[id].record.request = *request;
 
         // Hidden snapshots and clones' origins are renamed too, since they say which volume a version came from.

@@ -13,10 +13,10 @@ use weir_wire::status::Counters;
 use weir_wire::writers::ShutOuts;
 
 use super::Lease;
-use super::notifications::Mailbox;
-use crate::cell::Cell;
+use super::notifications::NotificationQueue;
 use crate::membership::SUSPECT_AFTER;
 use crate::records::{self, Key, SessionRecord};
+use crate::state::ControllerState;
 use crate::status::Traffic;
 
 /// A session whose lease ran out this long ago is ended even though nobody has asked.
@@ -35,11 +35,11 @@ pub struct Session {
     /// Since when its renewals have come through a standby.
     pub relayed_since: Option<Instant>,
     /// Whether its volumes have been put up for adoption since it last renewed.
-    bereft: bool,
+    has_expired: bool,
     /// When a [successor](super::succession) said that its process had ended.
     pub(super) reported_dead_at: Option<Instant>,
     pub volumes: BTreeSet<VolumeId>,
-    pub mailbox: Mailbox,
+    pub notifications: NotificationQueue,
     counters: Counters,
     pub traffic: Traffic,
     pub waits: Vec<String>,
@@ -54,10 +54,10 @@ impl Session {
             renewed: now,
             steady_since: None,
             relayed_since: None,
-            bereft: false,
+            has_expired: false,
             reported_dead_at: None,
             volumes: BTreeSet::new(),
-            mailbox: Mailbox::default(),
+            notifications: NotificationQueue::default(),
             counters: Counters::default(),
             traffic: Traffic::default(),
             waits: Vec::new(),
@@ -80,15 +80,15 @@ impl Session {
         now - self.renewed
     }
 
-    pub fn excuse(&mut self, pause: Duration) {
+    pub fn discount_pause(&mut self, pause: Duration) {
         self.renewed += pause;
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
         self.admit_software(&join.software).map_err(Refusal::Invalid)?;
-        self.vouch_for_store(&join.name, join.seen)?;
+        self.validate_store(&join.name, join.seen)?;
         if [&join.name, &join.address, &join.client_address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
             return Err(Refusal::Invalid(format!("a name or address has at most {MAX_TEXT_BYTES} bytes")));
         }
@@ -120,26 +120,26 @@ impl Cell {
     /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
     pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseGrant, Refusal> {
         let id = renew.session;
-        self.vouch_for_session(id, renew.seen)?;
-        let is_witnessed = self.may_lift_limit(id);
+        self.validate_store_for(id, renew.seen)?;
+        let is_recorded_by_quorum = self.may_lift_limit(id);
         let revives = Policy::COPIES.map(|copies| self.is_surely_not_replaced(id, copies));
         let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
         if session.steady_for(self.now).is_none() {
             session.steady_since = Some(self.now);
         }
         session.renewed = session.renewed.max(self.now);
-        if is_witnessed {
+        if is_recorded_by_quorum {
             session.lease.lift_limit();
         }
         if session.lease.renew(self.now) {
             self.changes.push(records::delete(Key::Lease(id)));
         }
-        let terms = LeaseGrant { lasts: session.lease.lasts(), revives };
-        session.mailbox.note_terms(terms);
-        session.bereft = false;
-        session.doubt_report_of_death(self.now);
+        let lease = LeaseGrant { lasts: session.lease.lasts(), revives };
+        session.notifications.note_lease(lease);
+        session.has_expired = false;
+        session.withdraw_report_of_death(self.now);
         if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
-            session.mailbox.confirm(cursor.notifications);
+            session.notifications.confirm(cursor.notifications);
         }
         Self::add_counters(&mut self.counters, &mut session.counters, renew.counters);
         let timed = session.traffic.hear(self.now, &renew.latencies, session.counters);
@@ -164,33 +164,33 @@ impl Cell {
                 self.withdraw_from_encoding(extent);
             }
         }
-        Ok(terms)
+        Ok(lease)
     }
 
     /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
-    pub(super) fn vouch_for_session(
+    pub(super) fn validate_store_for(
         &mut self,
         id: SessionId,
         seen: Option<MetadataVersion>,
     ) -> Result<(), Refusal> {
         let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
-        self.vouch_for_store(&name, seen)
+        self.validate_store(&name, seen)
     }
 
-    /// Returns the `terms` that it was given on arrival, unless the confirmation has cast doubt on them.
-    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, terms: LeaseGrant) -> LeaseGrant {
-        let Some(session) = self.sessions.get_mut(&id) else { return terms };
+    /// Returns the `lease` that it was given on arrival, unless the confirmation has cast doubt on them.
+    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, lease: LeaseGrant) -> LeaseGrant {
+        let Some(session) = self.sessions.get_mut(&id) else { return lease };
         session.lease.note_confirmed(arrived, self.metadata_version.revision);
-        let lasts = terms.lasts.min(session.lease.lasts());
-        if session.lease.awaits_witnesses_of().is_some() {
-            self.call_witnesses();
+        let lasts = lease.lasts.min(session.lease.lasts());
+        if session.lease.awaited_revision().is_some() {
+            self.ask_quorum_to_record();
         }
-        LeaseGrant { lasts, ..terms }
+        LeaseGrant { lasts, ..lease }
     }
 
     pub(super) fn may_lift_limit(&self, id: SessionId) -> bool {
-        let awaited = self.sessions.get(&id).and_then(|session| session.lease.awaits_witnesses_of());
-        awaited.is_some_and(|revision| self.is_witnessed(revision))
+        let awaited = self.sessions.get(&id).and_then(|session| session.lease.awaited_revision());
+        awaited.is_some_and(|revision| self.is_recorded_by_quorum(revision))
     }
 
     /// A rollback may have forgotten a successor, and what it wrote. So this takes all that a grant does.
@@ -216,7 +216,7 @@ impl Cell {
             if !session.lease.has_run_out(self.now) {
                 continue;
             }
-            if !std::mem::replace(&mut session.bereft, true) {
+            if !std::mem::replace(&mut session.has_expired, true) {
                 session.volumes.iter().for_each(|&volume| self.volumes.put_up_for_adoption(volume, self.now));
             }
             if session.volumes.is_empty() || self.now - session.lease.end() > ABANDONED_AFTER {
@@ -234,6 +234,6 @@ impl Cell {
         tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");
         self.changes.extend([Key::Session(id), Key::Lease(id)].map(records::delete));
         session.volumes.into_iter().for_each(|volume| self.volumes.put_up_for_adoption(volume, self.now));
-        self.stirred = true;
+        self.wake = true;
     }
 }

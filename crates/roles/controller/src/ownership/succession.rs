@@ -12,7 +12,7 @@ use weir_host::Instant;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
 
 use super::Session;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one pulse at most.
 const SILENT_AFTER: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(150));
@@ -25,7 +25,7 @@ impl Session {
     }
 
     /// It has just renewed.
-    pub(super) fn doubt_report_of_death(&mut self, now: Instant) {
+    pub(super) fn withdraw_report_of_death(&mut self, now: Instant) {
         if self.reported_dead_at.take_if(|at| now - *at > STRAGGLERS_WITHIN).is_some() {
             let gateway = &self.record.name;
             tracing::warn!(
@@ -36,7 +36,7 @@ impl Session {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub(super) fn note_dead_runs(&mut self, join: &Join) {
         for session in self.sessions.values_mut().filter(|session| session.record.name == join.name) {
             if session.record.run.is_some_and(|run| join.succession.dead_runs.contains(&run)) {

@@ -3,8 +3,8 @@
 use weir_core::VolumeId;
 use weir_wire::tenants::{Allocation, Allocations, Quotas, SetQuota, SetTenant};
 
-use crate::cell::Cell;
 use crate::records::{self, Key};
+use crate::state::ControllerState;
 
 pub struct Tenants {
     quotas: Quotas,
@@ -20,7 +20,7 @@ impl Tenants {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn set_quota(&mut self, call: SetQuota) -> Result<(), String> {
         call.check()?;
         self.stale_store().map_or(Ok(()), Err)?;
@@ -63,7 +63,7 @@ impl Cell {
         }
         self.check_quota(call.tenant.as_deref(), Allocation::of(1, info.size_bytes))?;
         // A snapshot that has been taken and is not listed yet would keep the old tenant.
-        self.call_off_snapshots_of(id);
+        self.cancel_snapshots_of(id);
         let versions: Vec<VolumeId> = self.volumes.snapshots_of(&call.name).chain([id]).collect();
         versions.into_iter().for_each(|id| self.revise(id, |info| info.tenant = call.tenant.clone()));
         Ok(())

@@ -14,8 +14,8 @@ use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::status::DeletedReport;
 use weir_wire::tenants::Allocation;
 
-use crate::cell::Cell;
 use crate::records::{self, Key, VolumeRecord};
+use crate::state::ControllerState;
 
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(10);
 
@@ -42,13 +42,13 @@ impl Trash {
     }
 }
 
-impl Cell {
+impl ControllerState {
     /// Deletes a volume that has no snapshots, and keeps its data if the cell is set to.
     pub fn discard_volume(&mut self, id: VolumeId) {
         if self.config.keep_deleted.is_zero() {
             return self.delete_version(id);
         }
-        self.call_off_snapshots_of(id);
+        self.cancel_snapshots_of(id);
         self.volumes.set_listed(id, false);
         self.trash.advance(self.now);
         // The time is fixed now, so that a controller with another setting cannot shorten it.

@@ -5,9 +5,9 @@
 use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::directory::{ChangeVolumes, Declined, GetRoom, Marking, Permit, Room, VolumeList};
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     /// Names are unique only if nobody goes round the directory.
     pub fn check_stands_alone(&self) -> Result<(), String> {
         match self.config.has_directory {
@@ -27,7 +27,7 @@ impl Cell {
         self.check_answers_as(cell)?;
         self.check_has_domains_for(Policy::new(copies, None).map_err(|error| error.to_string())?)?;
         self.read_levels();
-        self.judge_room();
+        self.update_admission();
         let unwritten = self.volumes.listed_heads().map(|volume| &volume.record).map(|record| {
             let own_bytes = record.stored_bytes.saturating_sub(record.holding.inherited_bytes);
             record.info.size_bytes.saturating_sub(own_bytes)
@@ -98,7 +98,7 @@ impl Cell {
         }
         self.check_have_no_snapshots(volumes)?;
         self.void_permit()?;
-        volumes.iter().for_each(|&id| self.call_off_snapshots_of(id));
+        volumes.iter().for_each(|&id| self.cancel_snapshots_of(id));
         volumes.iter().for_each(|&id| self.set_marked(id, true));
         Ok(Marking::Done)
     }

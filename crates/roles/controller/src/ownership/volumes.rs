@@ -12,18 +12,18 @@ use weir_wire::usage::{Caps, Usage};
 use weir_wire::versions::Keeping;
 
 use super::client_polls::ClientPoll;
-use crate::cell::Cell;
-use crate::extents::{Tally, WriteHistory, share_of};
+use crate::extents::{ExtentTotals, WriteHistory, share_of};
 use crate::records::{self, Key, VolumeRecord};
+use crate::state::ControllerState;
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
     pub record: VolumeRecord,
-    pub kept: Tally,
+    pub kept: ExtentTotals,
     /// The raw bytes of its sealed log extents, halved now and then by [`Volumes::age_write_histories`].
     pub recently_written_bytes: u64,
     /// Since its last checkpoint, an owner or a node has failed its log, whose tail may have to be written again.
-    pub is_mending_log: bool,
+    pub is_recovering_log: bool,
     /// The writer that is waiting for a hand-over, and until when it is believed to be.
     pub(super) wanted: Option<(SessionId, Instant)>,
     pub(super) ask_again: Instant,
@@ -198,7 +198,7 @@ impl IndexMut<VolumeId> for Volumes {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
         call.check()?;
         let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
@@ -279,7 +279,10 @@ impl Cell {
         self.set_garbage(id, Garbage(0));
         self.take_from_owner(id);
         let Volume { record, kept, .. } = self.volumes.all.remove(&id).expect("the volume exists");
-        assert!(!record.is_listed && kept == Tally::default(), "volume {id} is removed while it is needed");
+        assert!(
+            !record.is_listed && kept == ExtentTotals::default(),
+            "volume {id} is removed while it is needed"
+        );
         self.volumes.uncount_policy(record.info.policy);
         self.changes.push(records::delete(Key::Volume(id)));
     }
@@ -321,9 +324,9 @@ impl Cell {
         volumes.fencing.extend(record.must_release.map(|_| id));
         let volume = Volume {
             // If it has had an owner, that was under an earlier controller.
-            is_mending_log: owner.is_some(),
+            is_recovering_log: owner.is_some(),
             record,
-            kept: Tally::default(),
+            kept: ExtentTotals::default(),
             recently_written_bytes: 0,
             wanted: None,
             ask_again: self.now,

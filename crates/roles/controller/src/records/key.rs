@@ -13,7 +13,7 @@ pub enum Key {
     Issued(PieceId),
     Node(NodeId),
     /// How many of the nodes can witness.
-    Jury,
+    RollbackQuorum,
     /// How many nodes reach the leader.
     Reach,
     /// Those of all tenants.
@@ -48,7 +48,7 @@ impl Key {
         };
         Some(match text.split_once('/').unwrap_or((text, "")) {
             ("cell", "") => Key::Cell,
-            ("jury", "") => Key::Jury,
+            ("jury", "") => Key::RollbackQuorum,
             ("reach", "") => Key::Reach,
             ("quotas", "") => Key::Quotas,
             ("trash", "") => Key::TrashClock,
@@ -69,7 +69,7 @@ impl fmt::Display for Key {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         match self {
             Key::Cell => f.write_str("cell"),
-            Key::Jury => f.write_str("jury"),
+            Key::RollbackQuorum => f.write_str("jury"),
             Key::Reach => f.write_str("reach"),
             Key::Quotas => f.write_str("quotas"),
             Key::TrashClock => f.write_str("trash"),

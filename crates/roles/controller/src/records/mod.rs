@@ -176,7 +176,7 @@ pub struct Records {
     /// The first and one past the last piece identifier that each term issued.
     pub issued: BTreeMap<PieceId, PieceId>,
     pub nodes: BTreeMap<NodeId, NodeRecord>,
-    pub jury: Option<u32>,
+    pub rollback_quorum: Option<u32>,
     pub reach: Option<(Term, Reach)>,
     pub quotas: Quotas,
     pub trash_clock: Duration,
@@ -205,7 +205,7 @@ impl Records {
             Key::Cell => self.cell = decode(key, value)?,
             Key::Issued(first) => set(&mut self.issued, first, decode(key, value)?),
             Key::Node(id) => set(&mut self.nodes, id, decode(key, value)?),
-            Key::Jury => self.jury = decode(key, value)?,
+            Key::RollbackQuorum => self.rollback_quorum = decode(key, value)?,
             Key::Reach => self.reach = decode(key, value)?,
             Key::Quotas => self.quotas = decode(key, value)?.unwrap_or_default(),
             Key::TrashClock => self.trash_clock = decode(key, value)?.unwrap_or_default(),

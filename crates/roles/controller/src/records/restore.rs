@@ -34,7 +34,7 @@ pub fn restore(backup: &mut BTreeMap<Vec<u8>, Vec<u8>>) -> Result<(), RecordErro
     cell.rolled_back = None;
 
     // No node will object to this store, so their word cannot end the wait for the leases that it forgets.
-    let mut changes = vec![put(Key::Cell, &cell), delete(Key::Jury)];
+    let mut changes = vec![put(Key::Cell, &cell), delete(Key::RollbackQuorum)];
     changes.extend(records.sessions.keys().map(|&session| delete(Key::Session(session))));
     changes.extend(records.leases.keys().map(|&session| delete(Key::Lease(session))));
     for (id, mut volume) in records.volumes {

@@ -26,7 +26,7 @@ fn formats_match_their_samples() {
             cell,
             issued,
             nodes,
-            jury,
+            rollback_quorum,
             reach,
             quotas,
             trash_clock,
@@ -38,7 +38,7 @@ fn formats_match_their_samples() {
             inconsistent: _,
         } = Records::default();
         one(samples, "cell", cell);
-        one(samples, "jury", jury);
+        one(samples, "jury", rollback_quorum);
         one(samples, "reach", reach);
         one(samples, "quotas", Some(quotas));
         one(samples, "trash", Some(trash_clock));

@@ -6,12 +6,12 @@ use weir_core::SessionId;
 use weir_host::Instant;
 
 use super::warnings::list;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// A caller that took a relay during a hiccup is back on its direct path by then.
 const WARN_AFTER: Duration = Duration::from_secs(2);
 
-impl Cell {
+impl ControllerState {
     pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {
         if let Ok(id) = self.nodes.named(name) {
             note_path(&mut self.nodes[id].relayed_since, is_relayed, self.now);

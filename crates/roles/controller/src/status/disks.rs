@@ -2,25 +2,25 @@
 
 use weir_wire::disk::{DiskReport, DiskState, Tier};
 
-use crate::cell::Cell;
 use crate::membership::Node;
+use crate::state::ControllerState;
 
 /// Beyond this many, the rest are only counted.
 const MAX_DISKS_NAMED: usize = 8;
 /// Every disk has a bad sector now and then, and the count is never reset. Fewer errors than this are only listed.
 const WORRYING_ERRORS: u64 = 10;
 
-impl Cell {
+impl ControllerState {
     pub(super) fn disk_warnings(&self) -> Vec<String> {
         let members = self.nodes.iter().filter(|(_, node)| !node.record.forgotten);
-        let mut ailing: Vec<_> = members
+        let mut unhealthy: Vec<_> = members
             .flat_map(|(_, node)| node.disk_reports().into_iter().map(move |disk| (node, disk)))
             .filter_map(|(node, disk)| Some((!disk.state.is_lost(), warning(node, &disk)?)))
             .collect();
-        ailing.sort_by_key(|(is_working, _)| *is_working);
-        let more = ailing.len().checked_sub(MAX_DISKS_NAMED).filter(|&more| more > 0);
+        unhealthy.sort_by_key(|(is_working, _)| *is_working);
+        let more = unhealthy.len().checked_sub(MAX_DISKS_NAMED).filter(|&more| more > 0);
         let more = more.map(|more| format!("{more} more disks need attention. `weir disk list` shows them."));
-        ailing.into_iter().map(|(_, warning)| warning).take(MAX_DISKS_NAMED).chain(more).collect()
+        unhealthy.into_iter().map(|(_, warning)| warning).take(MAX_DISKS_NAMED).chain(more).collect()
     }
 }
 

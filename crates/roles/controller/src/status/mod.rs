@@ -17,14 +17,14 @@ use weir_wire::status::{
     ClientLoad, NO_BOUND_SECONDS, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
 };
 
-use crate::cell::Cell;
 use crate::extents::share_of;
 use crate::membership::Node;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     pub fn status(&mut self) -> Status {
         self.read_levels();
-        self.judge_room();
+        self.update_admission();
         let forecast = self.repair_forecast();
         let live = self.sessions.values().filter(|session| session.steady_for(self.now).is_some());
         let load = live.clone().fold(ClientLoad::default(), |sum, session| sum.plus(&session.traffic.load));
@@ -87,19 +87,19 @@ impl Cell {
     }
 
     fn space_report(&self, copies: u8) -> SpaceReport {
-        let (mut used_bytes, mut unsettled_bytes, mut metadata_bytes) = (0, 0, 0);
+        let (mut used_bytes, mut pending_free_bytes, mut metadata_bytes) = (0, 0, 0);
         for (id, node) in self.nodes.iter().filter(|(_, node)| !node.is_leaving()) {
             let profile = &node.record.profile;
             used_bytes += self.space_map.used_bytes(id).min(profile.usable_bytes);
-            unsettled_bytes += node.unsettled.bytes;
+            pending_free_bytes += node.unsettled.bytes;
             metadata_bytes += profile.capacity_bytes - profile.usable_bytes;
         }
         let free = self.space_map.breakdown(Scheme::Copies(copies));
         let writable_bytes = self.writable_bytes(copies).min(free.usable_bytes);
         // Owners count garbage on all of an extent's pieces, and some of those may be on nodes that have left.
-        let held_bytes = used_bytes.saturating_sub(unsettled_bytes).min(self.extents.raw_bytes);
+        let held_bytes = used_bytes.saturating_sub(pending_free_bytes).min(self.extents.raw_bytes);
         let dead_bytes = share_of(self.volumes.garbage_bytes, held_bytes, self.extents.raw_bytes);
-        let garbage_bytes = (dead_bytes + unsettled_bytes).min(used_bytes);
+        let garbage_bytes = (dead_bytes + pending_free_bytes).min(used_bytes);
         SpaceReport {
             stored_bytes: used_bytes - garbage_bytes,
             garbage_bytes,

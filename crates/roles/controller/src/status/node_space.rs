@@ -6,10 +6,10 @@ use weir_core::{NodeId, Scheme};
 use weir_placement::{Breakdown, Share};
 use weir_wire::status::{NodeSpace, SpaceReport};
 
-use crate::cell::Cell;
 use crate::membership::Node;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     /// For every node, such that the members' figures add up to `whole`.
     pub(super) fn node_spaces(&self, copies: u8, whole: &SpaceReport) -> BTreeMap<NodeId, NodeSpace> {
         let members = self.nodes.iter().filter(|(_, node)| !node.is_leaving());

@@ -6,13 +6,13 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_wire::writers::ShutOuts;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// One client that is shut out has been stopped for good, so it is mentioned only for a while.
 const SINGLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 const MAX_VOLUMES_SHOWN: usize = 16;
 
-impl Cell {
+impl ControllerState {
     pub(super) fn shut_out_warnings(&self) -> Vec<String> {
         let mut by_volume = BTreeMap::<VolumeId, Vec<(&str, &ShutOuts)>>::new();
         for session in self.sessions.values().filter(|session| session.steady_for(self.now).is_some()) {

@@ -8,14 +8,14 @@ use weir_wire::control::HEARTBEAT_INTERVAL;
 use weir_wire::control::WriteAdmission;
 
 use super::disks::has_lost_every_slow_disk;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 const MAX_NAMES: usize = 5;
 /// Of the extents that a warning is about, this many are searched for names.
 const MAX_EXAMPLES: usize = 256;
 const MAX_GATEWAY_WAITS: usize = 32;
 
-impl Cell {
+impl ControllerState {
     pub(super) fn warnings(&self) -> Vec<String> {
         let mut warnings: Vec<String> = self.stale_store().into_iter().collect();
         self.warn_of_data(&mut warnings);
@@ -90,7 +90,7 @@ impl Cell {
     }
 
     fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
-        let missed = list(self.missed_jurors().map(|node| node.name()));
+        let missed = list(self.missing_quorum_members().map(|node| node.name()));
         if !missed.is_empty() {
             warnings.push(format!(
                 "No volume can be attached, since too few nodes reach the controller to witness it. \
@@ -103,7 +103,7 @@ impl Cell {
                 warnings.push(format!("The lease of {unleased} cannot be renewed, for the same reason."));
             }
         }
-        if let Some(left) = self.probation_left() {
+        if let Some(left) = self.grace_period_left() {
             warnings.push(format!(
                 "This controller has just taken over, and too few nodes have vouched for its store. \
                  No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
@@ -112,8 +112,9 @@ impl Cell {
         }
         let unconfirmed = self.volumes.copies_in_use().filter(|&copies| !self.has_heard_enough_nodes(copies));
         if let Some(copies) = either(unconfirmed) {
-            let silent = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && !node.record.forgotten);
-            let advice = match self.wait_for_witnesses().as_secs() {
+            let silent =
+                self.nodes.iter().filter(|(_, node)| !node.has_acknowledged_term() && !node.record.forgotten);
+            let advice = match self.longest_wait_for_nodes().as_secs() {
                 seconds @ 1.. if self.nodes.iter().any(|(_, node)| node.heard) => {
                     format!(" Otherwise the wait ends within {seconds} s.")
                 }
@@ -189,14 +190,14 @@ impl Cell {
 
     fn striping_warning(&self) -> Option<String> {
         let is_used = |policy| self.volumes.policies().any(|used| used == policy);
-        let unstriped = || self.encoding.pointless.iter().filter(|&(&policy, _)| is_used(policy));
+        let unstriped = || self.encoding.useless_stripes.iter().filter(|&(&policy, _)| is_used(policy));
         let copies = either(unstriped().map(|(policy, _)| policy.copies()))?;
         let reasons: Vec<_> = unstriped().map(|(_, why)| why.to_string()).collect();
         Some(format!("Data stays as {copies} copies: {}. More nodes would help.", reasons.join("; ")))
     }
 
     fn warn_of_nodes(&self, warnings: &mut Vec<String>) {
-        for (name, (_, why)) in &self.nodes.turned_away {
+        for (name, (_, why)) in &self.nodes.refused {
             warnings.push(format!("A node named {name:?} is turned away: {why}."));
         }
         for (node, left) in self.nodes.iter().filter_map(|(_, node)| Some((node, node.record.maintenance?))) {

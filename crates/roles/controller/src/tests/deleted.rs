@@ -74,7 +74,7 @@ fn its_owner_must_let_go_its_clients_are_shut_out_and_a_gateway_seals_what_was_l
     });
     rig.open(owned, Purpose::Writes).unwrap();
     delete(&mut rig);
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     rig.run(0.5);
     assert!(
         rig.gateways[&gateway]

@@ -87,12 +87,14 @@ fn a_stripe_that_is_being_built_as_a_drain_begins_leaves_no_piece_on_the_drained
     let written = rig.write(owned, 1).remove(0);
     rig.hold_builds = true;
     rig.run(14.0);
-    let (runner, job, build) = rig.builds.remove(0);
-    let mut homes = build.targets.iter().map(|target| NodeId(target.address.parse().unwrap()));
-    let empty = homes.find(|&home| written.layout.pieces().iter().all(|copy| copy.node != home)).unwrap();
+    let (worker, job, build) = rig.builds.remove(0);
+    let mut placement = build.targets.iter().map(|target| NodeId(target.address.parse().unwrap()));
+    let empty = placement
+        .find(|&planned_node| written.layout.pieces().iter().all(|copy| copy.node != planned_node))
+        .unwrap();
 
     rig.cell.drain_node(&format!("n{}", empty.0)).unwrap();
-    let outcome = rig.build(runner, &build);
+    let outcome = rig.build(worker, &build);
     rig.cell.job_ended(job, outcome);
     assert!(rig.cell.nodes[empty].pieces.is_empty());
 

@@ -63,7 +63,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (49..64, _) => rig.restart(node),
                 (64..66, _) => rig.wipe(fragile[node % 2]),
                 (66..68, _) => {
-                    rig.fail_over_without_probation();
+                    rig.fail_over_without_grace_period();
                     took_pieces =
                         rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].takes_pieces()).collect();
                 }
@@ -93,7 +93,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
         rig.run(1.0);
         rig.assert_at_rest();
         assert_eq!(
-            (rig.pieces_on_disks(), rig.cell.room.unsettled_bytes, rig.cell.encoding.gain_bytes()),
+            (rig.pieces_on_disks(), rig.cell.room.pending_free_bytes, rig.cell.encoding.gain_bytes()),
             (0, 0, 0)
         );
     }

@@ -8,8 +8,8 @@ use weir_wire::status::NodeState::{self, Lost, Suspect, Up};
 
 use super::rig::*;
 use crate::FailureDomain;
-use crate::cell::Chore;
 use crate::records::Records;
+use crate::state::NodeCommand;
 
 fn state(rig: &mut Rig, node: usize) -> NodeState {
     rig.cell.status().nodes[node].state
@@ -80,7 +80,9 @@ fn an_inventory_does_not_judge_pieces_sealed_after_it_was_asked_for() {
     let (_, owned) = rig.attach(copies(2));
     rig.fail_over();
     rig.cell.heartbeat(rig.nodes[0].beat.clone()).unwrap();
-    let [(_, Chore::Inventory { serial })] = take(&mut rig.cell.chores)[..] else { panic!("no inventory") };
+    let [(_, NodeCommand::Inventory { serial })] = take(&mut rig.cell.commands)[..] else {
+        panic!("no inventory")
+    };
     let piece_list = rig.piece_list(0);
     rig.write(owned, 10);
     rig.cell.inventory_taken(NodeId(0), serial, Some(piece_list));
@@ -97,7 +99,11 @@ fn a_controller_that_is_too_busy_to_tick_asks_for_no_more_inventories() {
         rig.cell.nodes[id].pieces.extend((0..120_000).map(|piece| (PieceId(piece), extent)));
     }
     let asked = |rig: &Rig| {
-        rig.cell.chores.iter().filter(|(_, chore)| matches!(chore, Chore::Inventory { .. })).count()
+        rig.cell
+            .commands
+            .iter()
+            .filter(|(_, command)| matches!(command, NodeCommand::Inventory { .. }))
+            .count()
     };
     for _ in 0..10 {
         rig.cell.advance(rig.cell.now + Duration::from_millis(300), rig.store.metadata_version);
@@ -153,7 +159,7 @@ fn a_rolled_back_store_deletes_nothing_even_on_nodes_that_do_not_notice() {
 
     // The only witness is the last to call, after a grant has already dropped the cleaner's extent.
     rig.store = backup;
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     rig.nodes[..3].iter_mut().for_each(|node| node.beat.seen = None);
     rig.kill(3);
     rig.run(0.5);
@@ -164,7 +170,7 @@ fn a_rolled_back_store_deletes_nothing_even_on_nodes_that_do_not_notice() {
     rig.run(1.0);
 
     rig.kill(3);
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     rig.run(60.0);
     assert_eq!(rig.pieces_on_disks(), pieces);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));

@@ -118,10 +118,10 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
 }
 
 #[test]
-fn after_probation_a_volume_is_granted_as_soon_as_most_nodes_have_spoken_and_no_sooner() {
+fn after_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_spoken_and_no_sooner() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     for node in 0..3 {
         assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait), "{node} of 4 have spoken");
         rig.hear(node);
@@ -148,17 +148,21 @@ fn no_volume_is_granted_while_the_silent_nodes_could_hold_every_copy_of_its_last
     let mut rig = Rig::new(&[64; 6]);
     let (session, narrow) = rig.attach(copies(2));
     let wide = rig.create("wide", copies(3)).unwrap();
-    let homes: Vec<_> = rig.write(narrow, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
-    homes.iter().for_each(|&node| rig.kill(node));
+    let placement: Vec<_> = rig.write(narrow, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
+    placement.iter().for_each(|&node| rig.kill(node));
     rig.fail_over();
     rig.run(60.0);
     assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
     assert!(rig.warns("No volume with 2 copies can be attached"));
     assert!(matches!(rig.claim(session, wide, None), Claimed::Granted(_)));
-    assert!(rig.warns(&format!("Start n{}, n{}, or", homes[0].min(homes[1]), homes[0].max(homes[1]))));
+    assert!(rig.warns(&format!(
+        "Start n{}, n{}, or",
+        placement[0].min(placement[1]),
+        placement[0].max(placement[1])
+    )));
     assert!(rig.warns("the wait ends within 242 s"));
 
-    rig.restart(homes[0]);
+    rig.restart(placement[0]);
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Granted(_)));
 }
@@ -168,7 +172,7 @@ fn once_the_silent_nodes_are_suspect_a_grant_needs_no_majority() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(3));
     (0..2).for_each(|node| rig.kill(node));
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     rig.run(3.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
     rig.run(2.0);
@@ -188,7 +192,7 @@ fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_for_five_minutes_and
 }
 
 #[test]
-fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_probation() {
+fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_grace_period() {
     let mut rig = Rig::new(&[64; 7]);
     let (session, owned) = rig.attach(copies(2));
     for node in 0..2 {
@@ -196,7 +200,7 @@ fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_probation() 
         rig.run(1.0);
     }
     (0..2).for_each(|node| rig.kill(node));
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
@@ -223,7 +227,7 @@ fn once_a_newer_connection_has_written_older_ones_never_write_again() {
     let second = rig.join("g1");
     let [oldest, older, middle, newer] = [(); 4].map(|()| connect(&mut rig));
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Refused(_)));
 
     release(&mut rig, owned);
@@ -248,10 +252,10 @@ fn a_successor_gets_the_checkpoint_and_the_log_but_not_the_cleaners_unfinished_w
     let (early, late) = (rig.commit_call(owned, vec![]), rig.commit_call(owned, vec![log.number]));
     rig.cell.commit(late.clone()).unwrap();
     rig.flush();
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
     rig.cell.commit(early).unwrap();
     rig.take_over(session, owned.volume, None);
-    rig.fail_over_without_probation();
+    rig.fail_over_without_grace_period();
 
     rig.hear_nodes();
     let Claimed::Granted(attachment) = rig.claim(session, owned.volume, None) else { panic!("not granted") };

@@ -24,8 +24,8 @@ fn lose_a_piece_while_draining(drained_copies: u8) {
     let piece = *rig.nodes[7].pieces.keys().max().unwrap();
     let step = |rig: &mut Rig| {
         rig.cell.counters.client_reads += 1;
-        for (runner, job, build) in std::mem::take(&mut rig.builds) {
-            let outcome = rig.build(runner, &build);
+        for (worker, job, build) in std::mem::take(&mut rig.builds) {
+            let outcome = rig.build(worker, &build);
             rig.cell.job_ended(job, outcome);
         }
         rig.run(0.1);
@@ -55,7 +55,7 @@ fn apart_from_the_drain(extents: &[Extent]) -> &Extent {
 
 fn damage(rig: &mut Rig, extent: &Extent, index: usize) -> PieceId {
     let piece = extent.layout.pieces()[index];
-    rig.cell.mark_flawed(piece.node, piece.id, crate::membership::Flaw::Damaged);
+    rig.cell.mark_faulty(piece.node, piece.id, crate::membership::PieceFault::Damaged);
     piece.id
 }
 
@@ -132,8 +132,8 @@ fn a_lost_piece_takes_the_last_home_from_one_that_is_only_being_drained() {
     rig.run(1.0);
     // Only `n3` is left to take anything.
     for extent in extents.iter().filter(|extent| extent.layout.nodes().any(|node| node == NodeId(0))) {
-        let homes: Vec<_> = rig.extent(owned, extent.number).layout.nodes().collect();
-        assert!(homes.iter().all(|node| [0, 3].contains(&node.0)), "{extent:?} is now on {homes:?}");
+        let placement: Vec<_> = rig.extent(owned, extent.number).layout.nodes().collect();
+        assert!(placement.iter().all(|node| [0, 3].contains(&node.0)), "{extent:?} is now on {placement:?}");
     }
 }
 

@@ -52,9 +52,9 @@ fn a_piece_built_on_a_node_that_has_since_been_wiped_is_not_switched_to() {
     rig.hold_builds = true;
     rig.kill(extent.layout.pieces()[0].node.0 as usize);
     rig.run(6.0);
-    let (runner, job, build) = rig.builds.remove(0);
-    let outcome = rig.build(runner, &build);
-    rig.wipe(runner.0 as usize);
+    let (worker, job, build) = rig.builds.remove(0);
+    let outcome = rig.build(worker, &build);
+    rig.wipe(worker.0 as usize);
     rig.run(0.2);
     rig.cell.job_ended(job, outcome);
     assert_eq!(rig.extent(owned, extent.number).version, 0);
@@ -72,7 +72,7 @@ fn the_most_endangered_extents_are_repaired_first_on_all_survivors_at_once() {
     rig.kill(0);
     rig.kill(1);
     rig.run(6.0);
-    assert!((2..6).all(|node| rig.builds.iter().any(|(runner, ..)| *runner == NodeId(node))));
+    assert!((2..6).all(|node| rig.builds.iter().any(|(worker, ..)| *worker == NodeId(node))));
     assert!(rig.builds.len() <= 16 && rig.builds.iter().all(|(.., build)| sources(build) == 1));
 }
 
@@ -130,11 +130,11 @@ fn a_copy_that_turns_out_short_when_it_is_sealed_is_rebuilt() {
 fn an_extent_with_too_few_pieces_left_waits_for_them_and_status_says_so() {
     let mut rig = Rig::new(&[64; 6]);
     let (_, owned) = rig.attach(copies(2));
-    let homes: Vec<_> = rig.write(owned, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
-    homes.iter().for_each(|&node| rig.kill(node));
+    let placement: Vec<_> = rig.write(owned, 1)[0].layout.nodes().map(|node| node.0 as usize).collect();
+    placement.iter().for_each(|&node| rig.kill(node));
     rig.run(60.0);
     assert!(rig.warns("extents of v have too few good pieces"));
-    rig.restart(homes[0]);
+    rig.restart(placement[0]);
     rig.run(1.0);
     rig.assert_at_rest();
 }

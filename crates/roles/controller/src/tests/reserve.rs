@@ -65,13 +65,13 @@ fn a_borrower_that_never_commits_does_not_keep_the_last_reserve() {
 
 #[test]
 fn while_writes_wait_for_garbage_its_owner_is_reminded_that_it_has_the_volume() {
-    let (mut rig, [littered, _]) = overwritten();
+    let (mut rig, [with_garbage, _]) = overwritten();
     rig.run(1.0);
     let notifications = rig.gateways.values().flat_map(|(_, notifications)| notifications);
     let adopted = notifications.filter_map(|notifications| {
         if let Notification::Adopt(info) = notifications { Some(info.id) } else { None }
     });
-    assert_eq!(adopted.collect::<Vec<_>>(), [littered.volume]);
+    assert_eq!(adopted.collect::<Vec<_>>(), [with_garbage.volume]);
 }
 
 #[test]

@@ -18,10 +18,10 @@ use weir_wire::writers::ConnectionId;
 
 use crate::Config;
 use crate::background::JobId;
-use crate::cell::{Cell, Chore, TICK, TermStart};
 use crate::extents::{is_open, piece_bytes, slots};
-use crate::membership::Jury;
+use crate::membership::RollbackQuorum;
 use crate::records::Records;
+use crate::state::{ControllerState, NodeCommand, TICK, TermStart};
 
 pub const SLOTS: u32 = 256;
 
@@ -47,7 +47,7 @@ pub struct Owned {
 }
 
 pub struct Rig {
-    pub cell: Cell,
+    pub cell: ControllerState,
     pub store: Store,
     pub nodes: Vec<FakeNode>,
     /// The sessions that keep renewing, and what each has been told.
@@ -67,7 +67,7 @@ pub fn striped(count: u8) -> Policy {
     Policy::with_usual_stripe(count).unwrap()
 }
 
-fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Cell {
+fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> ControllerState {
     let mut records = Records::default();
     store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
     records.check().unwrap();
@@ -77,10 +77,10 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Cell {
     let history = Box::new(move |seen: MetadataVersion| {
         seen.term_nonce == metadata_version.term_nonce || before.follows(seen)
     });
-    let estate = crate::estate::Estate::of(records, config.failure_domain);
-    Cell::new(
+    let standby_state = crate::standby_state::StandbyState::of(records, config.failure_domain);
+    ControllerState::new(
         config,
-        estate,
+        standby_state,
         TermStart { term, metadata_version, history, leaderless_interval: Duration::ZERO },
         now,
         SmallRng::seed_from_u64(term.0),
@@ -162,8 +162,8 @@ impl Rig {
 
     /// Jobs of the old term still finish on their nodes, but nobody hears of it.
     pub fn fail_over(&mut self) {
-        for (runner, _, build) in take(&mut self.builds) {
-            self.build(runner, &build);
+        for (worker, _, build) in take(&mut self.builds) {
+            self.build(worker, &build);
         }
         let term = Term(self.cell.term.0 + 1);
         self.cell = begin_term(self.cell.config.clone(), &self.store, term, self.cell.now);
@@ -171,9 +171,9 @@ impl Rig {
     }
 
     /// For tests of what else a new term must wait for.
-    pub fn fail_over_without_probation(&mut self) {
+    pub fn fail_over_without_grace_period(&mut self) {
         self.fail_over();
-        self.cell.jury = Jury::new(self.nodes.len() as u32, false, self.cell.now);
+        self.cell.rollback_quorum = RollbackQuorum::new(self.nodes.len() as u32, false, self.cell.now);
     }
 
     pub fn run(&mut self, seconds: f64) {
@@ -210,7 +210,7 @@ impl Rig {
         }
     }
 
-    /// Commits the changes and does the chores, until there are none.
+    /// Commits the changes and does the node commands, until there are none.
     pub fn flush(&mut self) {
         loop {
             for (key, value) in self.cell.take_changes() {
@@ -220,16 +220,16 @@ impl Rig {
                     None => self.store.records.remove(key.as_bytes()),
                 };
             }
-            let chores = take(&mut self.cell.chores);
+            let commands = take(&mut self.cell.commands);
             let builds = if self.hold_builds { Vec::new() } else { take(&mut self.builds) };
-            if chores.is_empty() && builds.is_empty() {
+            if commands.is_empty() && builds.is_empty() {
                 return;
             }
-            for (runner, job, build) in builds {
-                let outcome = self.build(runner, &build);
+            for (worker, job, build) in builds {
+                let outcome = self.build(worker, &build);
                 self.cell.job_ended(job, outcome);
             }
-            chores.into_iter().for_each(|(node, chore)| self.do_chore(node, chore));
+            commands.into_iter().for_each(|(node, command)| self.do_command(node, command));
         }
     }
 
@@ -242,39 +242,39 @@ impl Rig {
         }
     }
 
-    fn do_chore(&mut self, id: NodeId, chore: Chore) {
+    fn do_command(&mut self, id: NodeId, command: NodeCommand) {
         let node = &mut self.nodes[id.0 as usize];
         let is_alive = node.is_alive;
-        match chore {
-            Chore::RecordMetadataVersion if is_alive => {
-                self.cell.note_witness(id, self.store.metadata_version.revision)
+        match command {
+            NodeCommand::RecordMetadataVersion if is_alive => {
+                self.cell.note_recorded(id, self.store.metadata_version.revision)
             }
-            Chore::RecordMetadataVersion => {}
-            Chore::Inventory { serial } => {
+            NodeCommand::RecordMetadataVersion => {}
+            NodeCommand::Inventory { serial } => {
                 let piece_list = self.piece_list(id.0 as usize);
                 self.cell.inventory_taken(id, serial, is_alive.then_some(piece_list));
             }
-            Chore::SealAndDelete(settlement) if !is_alive || node.beat.trouble.is_some() => {
-                self.cell.settled(id, settlement, None)
+            NodeCommand::SealAndDelete(batch) if !is_alive || node.beat.trouble.is_some() => {
+                self.cell.batch_finished(id, batch, None)
             }
-            Chore::SealAndDelete(settlement) => {
-                let mut flawed = Vec::new();
-                for &(piece, slots) in &settlement.seal {
+            NodeCommand::SealAndDelete(batch) => {
+                let mut faulty = Vec::new();
+                for &(piece, slots) in &batch.seal {
                     match node.pieces.get_mut(&piece).filter(|held| held.slots >= slots) {
                         Some(held) => (held.slots, held.reserved_slots) = (slots, slots),
-                        None => flawed.push(piece),
+                        None => faulty.push(piece),
                     }
                 }
-                settlement.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
-                self.cell.settled(id, settlement, Some(flawed));
+                batch.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
+                self.cell.batch_finished(id, batch, Some(faulty));
             }
-            Chore::Build(job, build) => self.builds.push((id, job, build)),
-            Chore::Scrub { pass, .. } => {
+            NodeCommand::Build(job, build) => self.builds.push((id, job, build)),
+            NodeCommand::Scrub { pass, .. } => {
                 let damaged = node.rotten.iter().copied().collect();
                 let scrubbed = Scrubbed { resume_after: None, read_bytes: 0, damaged };
                 self.cell.scrubbed(id, pass, is_alive.then_some(scrubbed));
             }
-            Chore::CheckParity { pass, extent, call } => {
+            NodeCommand::CheckParity { pass, extent, call } => {
                 let pieces = call.source.pieces.iter().map(|(piece, _)| *piece);
                 let wrong: Vec<_> = pieces.filter(|piece| self.wrong_parity.contains(piece)).collect();
                 let outcome = if wrong.len() > 1 { Err(JobError::Inconsistent) } else { Ok(wrong) };
@@ -283,8 +283,8 @@ impl Rig {
         }
     }
 
-    pub fn build(&mut self, runner: NodeId, build: &Build) -> Option<Result<(), JobError>> {
-        if !self.nodes[runner.0 as usize].is_alive {
+    pub fn build(&mut self, worker: NodeId, build: &Build) -> Option<Result<(), JobError>> {
+        if !self.nodes[worker.0 as usize].is_alive {
             return None;
         }
         let supplies = |(piece, address): &&(PieceId, Option<String>)| {

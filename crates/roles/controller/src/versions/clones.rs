@@ -10,10 +10,10 @@ use weir_wire::tenants::Allocation;
 use weir_wire::usage::Caps;
 use weir_wire::versions::FinishFlatten;
 
-use crate::cell::Cell;
 use crate::records::VolumeRecord;
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     /// Describes the snapshot, if it could be cloned now.
     pub fn check_clone(&self, name: &str) -> Result<VolumeInfo, String> {
         self.stale_store().map_or(Ok(()), Err)?;

@@ -11,10 +11,10 @@ use weir_wire::control::{Garbage, Notification, Refusal, VolumeInfo};
 use weir_wire::snapshots::{CreateSnapshots, Creation, volume_name_of};
 use weir_wire::versions::{CommitCut, CutCommitted, CutId, CutOrder, Meet, Met};
 
-use super::requests::{Order, PATIENCE, Request};
-use crate::cell::Cell;
+use super::requests::{Order, Request, TIMEOUT};
 use crate::extents::is_open;
 use crate::records::{MAX_NUMBER, VolumeRecord};
+use crate::state::ControllerState;
 
 /// Writes to all of a group wait for its slowest owner, so a large group would seldom succeed.
 const MAX_TOGETHER: usize = 64;
@@ -22,7 +22,7 @@ const MAX_REQUESTS: usize = 4096;
 /// If a volume has no owner after this many orders, they go to another gateway.
 const ORDERS_PER_ADOPTER: u32 = 10;
 
-impl Cell {
+impl ControllerState {
     /// Begins a request, or says what has become of it.
     pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, String> {
         if self.is_taking_snapshots(call.request) {
@@ -71,30 +71,30 @@ impl Cell {
     pub(super) fn watch_snapshot_requests(&mut self) {
         for request in self.versions.requests.remove_overdue(self.now) {
             let head = request.first_untaken().expect("a complete request is not pending");
-            let (name, seconds) = (&self.volumes[head].record.info.name, PATIENCE.as_secs());
+            let (name, seconds) = (&self.volumes[head].record.info.name, TIMEOUT.as_secs());
             let reason = format!(
                 "no gateway took a snapshot of '{name}' within {seconds} s, so none was made: see `weir status`"
             );
             self.fail_request(request, reason);
         }
-        let spoilt = self.versions.requests.spoilt_cuts(|id, epoch| self.check_owner(id, epoch).is_ok());
-        spoilt.into_iter().for_each(|cut| self.begin_cut_again(cut));
+        let broken = self.versions.requests.broken_cuts(|id, epoch| self.check_owner(id, epoch).is_ok());
+        broken.into_iter().for_each(|cut| self.begin_cut_again(cut));
         self.send_cut_orders();
     }
 
     fn fail_request(&mut self, request: Request, reason: String) {
         self.versions.requests.note_failure(request.number(), reason);
-        self.call_off(request);
+        self.cancel(request);
     }
 
     /// Each request that involves the volume is checked afresh when its caller repeats it.
-    pub fn call_off_snapshots_of(&mut self, head: VolumeId) {
-        self.versions.requests.remove_those_of(head).into_iter().for_each(|request| self.call_off(request));
+    pub fn cancel_snapshots_of(&mut self, head: VolumeId) {
+        self.versions.requests.remove_those_of(head).into_iter().for_each(|request| self.cancel(request));
     }
 
-    fn call_off(&mut self, request: Request) {
+    fn cancel(&mut self, request: Request) {
         self.versions.unwanted.extend(request.taken());
-        self.stirred = true;
+        self.wake = true;
     }
 
     fn send_cut_orders(&mut self) {
@@ -117,7 +117,7 @@ impl Cell {
         if self.versions.requests.of_cut(call.cut).is_some_and(|request| !request.note_stage(call)) {
             self.begin_cut_again(call.cut);
         }
-        self.stirred = true;
+        self.wake = true;
         Ok(())
     }
 
@@ -140,7 +140,7 @@ impl Cell {
                 failed.into_iter().for_each(|request| self.fail_request(request, reason.clone()));
             }
         }
-        self.stirred = true;
+        self.wake = true;
     }
 
     pub fn commit_cut(&mut self, call: CommitCut) -> Result<CutCommitted, Refusal> {
@@ -224,7 +224,7 @@ impl Cell {
                 self.volumes.set_listed(id, true);
                 self.save_volume(id);
             }
-            self.stirred = true;
+            self.wake = true;
             self.send_cut_orders();
         }
     }

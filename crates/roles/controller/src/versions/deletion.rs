@@ -4,10 +4,10 @@ use weir_core::{ExtentId, VolumeId};
 use weir_wire::control::Garbage;
 
 use super::Inheritance;
-use crate::cell::Cell;
 use crate::records::{self, Key};
+use crate::state::ControllerState;
 
-impl Cell {
+impl ControllerState {
     /// Deletes those of the volumes that have not been deleted already.
     pub fn delete_remaining(&mut self, volumes: &[VolumeId]) -> Result<(), String> {
         self.stale_store().map_or(Ok(()), Err)?;
@@ -59,7 +59,7 @@ impl Cell {
     }
 
     pub fn delete_version(&mut self, id: VolumeId) {
-        self.call_off_snapshots_of(id);
+        self.cancel_snapshots_of(id);
         // An extent must still have its keeper when it leaves the accounts.
         let freed = self.versions.tree.freed_by_deleting(id);
         let extents: Vec<ExtentId> =
@@ -83,8 +83,8 @@ impl Cell {
     pub(super) fn follow_departure(&mut self, parent: Option<VolumeId>, inheritance: Option<Inheritance>) {
         if let Some(Inheritance { from, heir }) = inheritance {
             let garbage = Garbage(self.volumes[from].record.garbage.0 + self.volumes[heir].record.garbage.0);
-            let tally = std::mem::take(&mut self.volumes[from].kept);
-            self.volumes[heir].kept.combine(tally, |total, amount| *total += amount);
+            let totals = std::mem::take(&mut self.volumes[from].kept);
+            self.volumes[heir].kept.combine(totals, |total, amount| *total += amount);
             self.set_garbage(heir, garbage);
             let has_other_policy = self.policy_of_keeper(from) != self.policy_of_keeper(heir);
             self.remove_version(from);

@@ -27,8 +27,8 @@ use weir_core::{ExtentId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::WriteAdmission;
 
-use crate::cell::Cell;
 use crate::records::{self, Key, VolumeRecord};
+use crate::state::ControllerState;
 
 /// Only the tree is durable.
 pub struct Versions {
@@ -70,7 +70,7 @@ impl Versions {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn watch_versions(&mut self) {
         self.watch_snapshot_requests();
         self.delete_unwanted_snapshots();

@@ -11,7 +11,7 @@ use weir_wire::admin::ChangePolicy;
 use weir_wire::control::Notification;
 
 use super::{VersionKind, VersionTree};
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// The policy for the extents that each version keeps, where that is not its own.
 #[derive(Default)]
@@ -46,7 +46,7 @@ impl SharedPolicies {
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn policy_of(&self, extent: ExtentId) -> Policy {
         self.policy_of_keeper(self.keeper_of(extent))
     }
@@ -136,7 +136,7 @@ impl Cell {
         let has_changed =
             |id: &&VolumeId| before.get(id) != after.get(id) && self.volumes.all.contains_key(id);
         let changed = Vec::from_iter(before.keys().chain(after.keys()).filter(has_changed).copied());
-        self.weigh_stripes();
+        self.evaluate_stripes();
         changed.into_iter().for_each(|keeper| self.apply_policy_of(keeper));
     }
 

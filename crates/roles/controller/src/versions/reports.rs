@@ -9,8 +9,8 @@ use weir_wire::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
 use weir_wire::status::SnapshotsReport;
 
 use super::VersionKind;
-use crate::cell::Cell;
 use crate::extents::share_of;
+use crate::state::ControllerState;
 
 #[derive(Clone, Copy, Default)]
 struct Freed {
@@ -19,7 +19,7 @@ struct Freed {
     is_being_measured: bool,
 }
 
-impl Cell {
+impl ControllerState {
     pub fn list_snapshots(&self, volumes: &[String]) -> Result<Vec<SnapshotReport>, String> {
         volumes.iter().try_for_each(|name| self.volumes.find(name).map(drop))?;
         let all = if volumes.is_empty() { self.volumes.names() } else { Vec::new() };

@@ -11,7 +11,7 @@ use weir_wire::versions::{CutId, CutStage, Meet, Met};
 
 const REPEAT_ORDER_AFTER: Duration = Duration::from_millis(500);
 /// A request fails when none of its snapshots has been taken for this long. That outlasts the takeover of a volume.
-pub const PATIENCE: Duration = Duration::from_secs(30);
+pub const TIMEOUT: Duration = Duration::from_secs(30);
 /// A request that has not been repeated for this long has lost its caller.
 const ABANDONED_AFTER: Duration = Duration::from_secs(10);
 const MAX_FAILURES_KEPT: usize = 1024;
@@ -196,7 +196,7 @@ impl Requests {
 
     pub fn remove_overdue(&mut self, now: Instant) -> Vec<Request> {
         self.remove_if(|request| {
-            now - request.asked_at > ABANDONED_AFTER || now - request.progressed_at > PATIENCE
+            now - request.asked_at > ABANDONED_AFTER || now - request.progressed_at > TIMEOUT
         })
     }
 
@@ -212,15 +212,15 @@ impl Requests {
     }
 
     /// Returns the attempts in which an owner that has met the others no longer owns its volume.
-    pub fn spoilt_cuts(&self, is_owner: impl Fn(VolumeId, Epoch) -> bool) -> Vec<CutId> {
+    pub fn broken_cuts(&self, is_owner: impl Fn(VolumeId, Epoch) -> bool) -> Vec<CutId> {
         let has_lost_owner = |(&id, member): (&VolumeId, &Member)| {
             !member.is_taken && member.reached.is_some_and(|(epoch, _)| !is_owner(id, epoch))
         };
-        let spoilt = self
+        let broken = self
             .pending
             .iter()
             .filter(|request| request.together && request.members.iter().any(has_lost_owner));
-        spoilt.map(|request| request.cut).collect()
+        broken.map(|request| request.cut).collect()
     }
 
     /// A volume serves its requests from oldest to newest, so two groups of volumes never wait for each other.

@@ -11,15 +11,15 @@ use weir_host::Instant;
 use weir_wire::control::{Notification, Refusal};
 use weir_wire::versions::{Holding, Review};
 
-use crate::cell::Cell;
 use crate::records::VolumeRecord;
+use crate::state::ControllerState;
 
 const ASK_AGAIN_AFTER: Duration = Duration::from_secs(2);
 /// Each gateway in turn is asked to adopt a version for this long.
 const ADOPTER_TURN: Duration = Duration::from_secs(30);
 const MAX_ASKED_AT_ONCE: usize = 64;
 
-impl Cell {
+impl ControllerState {
     pub fn review(
         &mut self,
         Review { volume, epoch, delete, garbage, holding }: Review,
@@ -37,7 +37,7 @@ impl Cell {
     pub fn note_holding(&mut self, id: VolumeId, holding: Holding) {
         let record = &mut self.volumes[id].record;
         if holding.keeping.from == record.info.keeping.from {
-            self.stirred |= std::mem::replace(&mut record.holding, holding).keeping != holding.keeping;
+            self.wake |= std::mem::replace(&mut record.holding, holding).keeping != holding.keeping;
             self.consider_for_review(id);
         }
     }
@@ -97,8 +97,8 @@ impl Cell {
         due.sort_by_key(|(_, at)| **at);
         for (&id, at) in due.into_iter().take(MAX_ASKED_AT_ONCE) {
             *at = now + ASK_AGAIN_AFTER;
-            let notifications = Notification::Review(self.volumes[id].record.info.clone());
-            self.tell_owner_or_adopter(id, now.0 / ADOPTER_TURN.as_nanos() as u64, notifications);
+            let notification = Notification::Review(self.volumes[id].record.info.clone());
+            self.tell_owner_or_adopter(id, now.0 / ADOPTER_TURN.as_nanos() as u64, notification);
         }
         self.versions.reviews = reviews;
     }

@@ -313,12 +313,12 @@ mod tests {
                     tree.snapshot(head, new, ExtentNumber(tree.lowest_cut(head).0 + rng.random_range(0..2)));
                 }
                 (Some((snapshot, _)), ..12) => tree.branch(snapshot, new, |_| true),
-                (Some((doomed, _)), _) => {
+                (Some((deletes, _)), _) => {
                     let foretold = (
-                        Vec::from_iter(tree.freed_by_deleting(doomed)),
-                        tree.inheritance_on_deleting(doomed),
+                        Vec::from_iter(tree.freed_by_deleting(deletes)),
+                        tree.inheritance_on_deleting(deletes),
                     );
-                    let Outcome { freed, inheritance } = tree.delete(doomed);
+                    let Outcome { freed, inheritance } = tree.delete(deletes);
                     assert_eq!((freed.unwrap_or_default().1, inheritance), foretold);
                 }
             }

@@ -19,8 +19,8 @@ use weir_core::VolumeId;
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use crate::cell::Cell;
 use crate::ownership::Volume;
+use crate::state::ControllerState;
 
 /// How often the allowance is divided among the volumes anew.
 const DIVIDE_EVERY: Duration = Duration::from_secs(1);
@@ -32,7 +32,7 @@ pub struct GarbagePlan {
     divide_at: Instant,
 }
 
-impl Cell {
+impl ControllerState {
     pub(super) fn watch_garbage(&mut self, writers_are_waiting: bool) {
         let plan = &mut self.room.garbage;
         plan.allowance.tick(writers_are_waiting);

@@ -13,7 +13,7 @@ use crate::extents::piece_bytes;
 use crate::membership::MAX_NODES;
 use crate::records::{Key, RecordError, Records};
 
-pub struct Estate {
+pub struct StandbyState {
     pub records: Records,
     /// It has every extent, and of each node only the failure domain.
     pub space_map: SpaceMap,
@@ -22,7 +22,7 @@ pub struct Estate {
     failure_domain: FailureDomain,
 }
 
-impl Estate {
+impl StandbyState {
     pub fn new(failure_domain: FailureDomain) -> Self {
         let pieces = vec![FxHashMap::default(); MAX_NODES];
         Self { records: Records::default(), space_map: SpaceMap::new(0), pieces, failure_domain }
@@ -30,10 +30,10 @@ impl Estate {
 
     #[cfg(test)]
     pub fn of(records: Records, failure_domain: FailureDomain) -> Self {
-        let mut estate = Self { records: records.clone(), ..Self::new(failure_domain) };
-        records.nodes.keys().for_each(|&node| estate.locate(node));
-        records.extents.keys().for_each(|&id| estate.count_in(id));
-        estate
+        let mut standby_state = Self { records: records.clone(), ..Self::new(failure_domain) };
+        records.nodes.keys().for_each(|&node| standby_state.locate(node));
+        records.extents.keys().for_each(|&id| standby_state.count_in(id));
+        standby_state
     }
 
     pub fn emptied(&self) -> Self {

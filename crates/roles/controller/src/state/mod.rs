@@ -1,7 +1,7 @@
 //! The active controller's whole state, and its clock. No I/O.
 //!
-//! The shell sets the time, makes one call, and then takes what came of it: [`Change`]s for the store and
-//! [`Chore`]s for nodes. It lets no reply or chore out before the changes so far are durable. So the state here
+//! The server sets the time, makes one call, and then takes what came of it: [`Change`]s for the store and
+//! [`NodeCommand`]s for nodes. It lets no reply or node command out before the changes so far are durable. So the state here
 //! may run ahead of the store, and is thrown away if the term ends.
 
 use std::collections::BTreeMap;
@@ -21,25 +21,25 @@ use crate::Config;
 use crate::background::{
     Conversions, Encoding, JobId, Jobs, OptionalPace, Rebalancing, Repairs, Scrubbing, Squeezing,
 };
-use crate::estate::Estate;
 use crate::extents::{Extents, PieceIds, Room};
-use crate::membership::{History, Jury, Nodes, Settlement, Trust};
+use crate::membership::{History, Nodes, RollbackQuorum, SealDeleteBatch, Trust};
 use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
 use crate::records::{self, CellRecord, Change, Key};
+use crate::standby_state::StandbyState;
 use crate::status::Expiries;
 use crate::versions::Versions;
 
-/// How often the shell calls [`Cell::tick`].
+/// How often the server calls [`ControllerState::tick`].
 pub const TICK: Duration = Duration::from_millis(100);
 /// A longer gap between two events means that this process was not running, and heard nobody.
 pub const OWN_PAUSE: Duration = Duration::from_millis(400);
 
-/// A call to make to a node. The shell adds the metadata version, and reports the outcome.
+/// A call to make to a node. The server adds the metadata version, and reports the outcome.
 #[derive(Clone, Debug)]
-pub enum Chore {
+pub enum NodeCommand {
     RecordMetadataVersion,
     Inventory { serial: u64 },
-    SealAndDelete(Settlement),
+    SealAndDelete(SealDeleteBatch),
     Build(JobId, Build),
     Scrub { pass: Option<u64>, call: Scrub },
     CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
@@ -54,7 +54,7 @@ pub struct TermStart {
     pub leaderless_interval: Duration,
 }
 
-pub struct Cell {
+pub struct ControllerState {
     pub config: Config,
     pub term: Term,
     pub now: Instant,
@@ -64,7 +64,7 @@ pub struct Cell {
     pub record: CellRecord,
 
     pub trust: Trust,
-    pub jury: Jury,
+    pub rollback_quorum: RollbackQuorum,
     pub nodes: Nodes,
     pub sessions: BTreeMap<SessionId, Session>,
     pub volumes: Volumes,
@@ -89,22 +89,22 @@ pub struct Cell {
     pub expiries: Expiries,
 
     pub changes: Vec<Change>,
-    pub chores: Vec<(NodeId, Chore)>,
+    pub commands: Vec<(NodeId, NodeCommand)>,
     /// A renewal or a claim that is being held may now have its answer.
-    pub stirred: bool,
+    pub wake: bool,
 }
 
-impl Cell {
+impl ControllerState {
     /// Begins a term. The records must have passed [`records::Records::check`].
     pub fn new(
         config: Config,
-        estate: Estate,
-        term_nonce: TermStart,
+        standby_state: StandbyState,
+        start: TermStart,
         now: Instant,
         mut rng: SmallRng,
     ) -> Self {
-        let Estate { records, space_map, pieces, .. } = estate;
-        let TermStart { term, metadata_version, history, leaderless_interval } = term_nonce;
+        let StandbyState { records, space_map, pieces, .. } = standby_state;
+        let TermStart { term, metadata_version, history, leaderless_interval } = start;
         let is_new = records.cell.is_none();
         let mut record = records.cell.unwrap_or(CellRecord {
             id: config.cell,
@@ -120,7 +120,11 @@ impl Cell {
         let mut cell = Self {
             piece_ids: PieceIds::new(records.issued, record.piece_floor, &mut rng),
             trust: Trust::new(history),
-            jury: Jury::new(records.jury.unwrap_or(0), !records.volumes.is_empty(), now),
+            rollback_quorum: RollbackQuorum::new(
+                records.rollback_quorum.unwrap_or(0),
+                !records.volumes.is_empty(),
+                now,
+            ),
             sessions: sessions.collect(),
             config,
             term,
@@ -148,8 +152,8 @@ impl Cell {
             latencies: Latencies::default(),
             expiries: Expiries::default(),
             changes: Vec::new(),
-            chores: Vec::new(),
-            stirred: false,
+            commands: Vec::new(),
+            wake: false,
         };
         if is_new {
             cell.save_cell();
@@ -157,10 +161,10 @@ impl Cell {
         records.nodes.into_values().zip(pieces).for_each(|(node, pieces)| cell.inherit_node(node, pieces));
         records.volumes.into_values().for_each(|volume| cell.add_volume(volume));
         cell.work_out_shared_policies();
-        cell.weigh_stripes();
+        cell.evaluate_stripes();
         cell.inherit_extents(records.extents);
         cell.measure_members();
-        cell.room.shake(now);
+        cell.room.note_fault(now);
         cell.dispatch();
         cell
     }
@@ -169,9 +173,9 @@ impl Cell {
     pub fn advance(&mut self, now: Instant, metadata_version: MetadataVersion) {
         let gap = now - self.now;
         if gap > OWN_PAUSE {
-            self.nodes.excuse(gap);
+            self.nodes.discount_pause(gap);
             // Not all of it, or a controller that only ever runs in bursts would never find a gateway silent.
-            self.sessions.values_mut().for_each(|session| session.excuse(gap - OWN_PAUSE));
+            self.sessions.values_mut().for_each(|session| session.discount_pause(gap - OWN_PAUSE));
         }
         self.now = now;
         self.metadata_version = metadata_version;
@@ -179,7 +183,7 @@ impl Cell {
 
     pub fn tick(&mut self) {
         self.watch_nodes();
-        self.watch_jury();
+        self.watch_quorum();
         self.pace_inventories();
         self.watch_sessions();
         self.enforce_fences();
@@ -197,10 +201,10 @@ impl Cell {
     /// Starts whatever has become possible. Costs a glance at each node when nothing has.
     pub fn dispatch(&mut self) {
         self.plan_repairs();
-        self.judge_room();
+        self.update_admission();
         self.start_inventories();
         if self.may_change_disks() {
-            self.start_settlements();
+            self.send_batches();
             self.start_repairs();
             self.start_squeezes();
             self.start_encodings();

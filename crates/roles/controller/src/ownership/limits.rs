@@ -9,12 +9,12 @@ use weir_wire::control::{Activity, Notification, VolumeInfo};
 use weir_wire::tenants::Allocation;
 use weir_wire::usage::Usage;
 
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// Owners say nothing of idle volumes, so a figure this old means idle.
 const USAGE_SHOWN_FOR: Duration = Duration::from_millis(2500);
 
-impl Cell {
+impl ControllerState {
     /// Volumes are thin, so this takes no space. Clients hear of it when they next connect.
     pub fn grow_volume(&mut self, GrowVolume { name, size_bytes }: GrowVolume) -> Result<(), String> {
         check_size(size_bytes)?;
@@ -54,9 +54,9 @@ impl Cell {
         let info = &mut self.volumes[id].record.info;
         change(info);
         info.revision += 1;
-        let notifications = Notification::Altered(info.clone());
+        let notification = Notification::Altered(info.clone());
         self.save_volume(id);
-        self.tell_owner(id, notifications);
+        self.tell_owner(id, notification);
     }
 
     /// From the volume's owner. If that has missed a change, as it may in a failover, it is told again.

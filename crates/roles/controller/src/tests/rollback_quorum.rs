@@ -21,7 +21,7 @@ fn seconds_until_granted(rig: &mut Rig, session: SessionId, volume: VolumeId) ->
 }
 
 #[test]
-fn probation_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
+fn grace_period_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
     for (nodes, quorum) in [(3, 1), (4, 2), (6, 2), (7, 3), (20, 3)] {
         for silent in 0..=quorum.min(2) {
             let (mut rig, session, volume) = mature(nodes);
@@ -34,7 +34,7 @@ fn probation_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
 }
 
 #[test]
-fn nodes_that_have_just_restarted_cannot_end_probation_however_often_the_controller_changes() {
+fn nodes_that_have_just_restarted_cannot_end_grace_period_however_often_the_controller_changes() {
     let (mut rig, session, volume) = mature(4);
     (0..2).for_each(|node| rig.restart(node));
     for _ in 0..6 {
@@ -76,15 +76,15 @@ fn a_newcomer_witnesses_nothing_until_older_nodes_know_that_it_has_joined() {
     rig.nodes[3..].iter_mut().for_each(|node| node.beat.seen = Some(rig.store.metadata_version));
     rig.run(1.0);
     let revision = rig.store.metadata_version.revision + 1;
-    (3..6).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
-    assert!(!rig.cell.is_witnessed(revision));
+    (3..6).for_each(|node| rig.cell.note_recorded(NodeId(node), revision));
+    assert!(!rig.cell.is_recorded_by_quorum(revision));
 
     rig.restart(0);
     rig.run(1.0);
     rig.kill(0);
     let revision = rig.store.metadata_version.revision + 1;
-    (3..5).for_each(|node| rig.cell.note_witness(NodeId(node), revision));
-    assert!(rig.cell.is_witnessed(revision));
+    (3..5).for_each(|node| rig.cell.note_recorded(NodeId(node), revision));
+    assert!(rig.cell.is_recorded_by_quorum(revision));
 }
 
 #[test]

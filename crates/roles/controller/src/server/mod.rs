@@ -1,10 +1,10 @@
 //! The I/O around the state machine: standing by, serving calls, writing the store and calling nodes.
 
 mod admin;
-mod chores;
+mod authorization;
 mod control;
-mod impostors;
-mod office;
+mod leader;
+mod node_commands;
 mod reach;
 
 use std::cell::RefCell;
@@ -22,12 +22,12 @@ use weir_wire::directory::CellCall;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc::{self, Call, Responder, Role};
 
-use self::office::Office;
+use self::leader::Leader;
 use self::reach::Callers;
 use crate::Config;
-use crate::cell::Cell;
-use crate::estate::Estate;
 use crate::records::RecordError;
+use crate::standby_state::StandbyState;
+use crate::state::ControllerState;
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.
 const MAX_CALLS_HELD: usize = 65_536;
@@ -56,13 +56,13 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
-    let desk = Rc::new(Desk {
+    let dispatcher = Rc::new(Dispatcher {
         host: host.clone(),
         name: config.name.clone(),
-        office: RefCell::new(None),
+        leader: RefCell::new(None),
         callers: Rc::default(),
     });
-    let serving = desk.clone();
+    let serving = dispatcher.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
         Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => control::serve(&serving, call),
         Either::Right(Either::Left(call)) => admin::serve(&serving, call),
@@ -70,25 +70,29 @@ pub async fn run_monitored(
     }));
 
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));
-    let monitored = (desk.clone(), replica.clone());
+    let monitored = (dispatcher.clone(), replica.clone());
     monitor.attach(move || health_report(&monitored.0, &monitored.1));
     loop {
-        let mut standby = Standby { desk: &desk, estate: Estate::new(config.failure_domain), trouble: None };
+        let mut standby = Standby {
+            dispatcher: &dispatcher,
+            standby_state: StandbyState::new(config.failure_domain),
+            trouble: None,
+        };
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
-        let estate = standby.into_estate(config.cell)?;
-        tracing::info!(term = %leadership.term(), extents = estate.records.extents.len(), "now the active controller");
-        let office = Office::take(&host, config.clone(), estate, leadership);
-        desk.office.replace(Some(office.clone()));
-        office.hold(desk.callers.clone()).await;
-        desk.office.replace(None);
+        let standby_state = standby.into_state(config.cell)?;
+        tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
+        let leader = Leader::take(&host, config.clone(), standby_state, leadership);
+        dispatcher.leader.replace(Some(leader.clone()));
+        leader.hold(dispatcher.callers.clone()).await;
+        dispatcher.leader.replace(None);
     }
 }
 
-fn health_report(desk: &Desk, replica: &Replica) -> HealthReport {
-    match &*desk.office.borrow() {
-        Some(office) => HealthReport {
+fn health_report(dispatcher: &Dispatcher, replica: &Replica) -> HealthReport {
+    match &*dispatcher.leader.borrow() {
+        Some(leader) => HealthReport {
             not_ready_reason: None,
-            figures: RoleMetrics::Active(Box::new(office.decide(Cell::status))),
+            figures: RoleMetrics::Active(Box::new(leader.decide(ControllerState::status))),
         },
         None => HealthReport {
             not_ready_reason: replica.not_ready_reason(),
@@ -99,25 +103,25 @@ fn health_report(desk: &Desk, replica: &Replica) -> HealthReport {
 
 /// Decodes changes as they are committed, so that taking over needs no reading.
 struct Standby<'a> {
-    desk: &'a Desk,
-    estate: Estate,
+    dispatcher: &'a Dispatcher,
+    standby_state: StandbyState,
     trouble: Option<RecordError>,
 }
 
 impl Follower for Standby<'_> {
     fn reset(&mut self) {
-        (self.estate, self.trouble) = (self.estate.emptied(), None);
+        (self.standby_state, self.trouble) = (self.standby_state.emptied(), None);
     }
 
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
-        if let Err(error) = self.estate.apply(key, value) {
+        if let Err(error) = self.standby_state.apply(key, value) {
             self.trouble.get_or_insert(error);
         }
     }
 
     fn fitness(&self, term: Term) -> Fitness {
-        let own = self.desk.callers.borrow_mut().reach(self.desk.host.now());
-        match self.estate.records.reach {
+        let own = self.dispatcher.callers.borrow_mut().reach(self.dispatcher.host.now());
+        match self.standby_state.records.reach {
             Some((recorded_in, leaders)) if recorded_in == term => reach::fitness(own.direct, leaders),
             _ => Fitness::Equal,
         }
@@ -127,46 +131,46 @@ impl Follower for Standby<'_> {
 impl Standby<'_> {
     /// A controller that cannot read every record would take the pieces of the others for rubbish.
     fn check_readable(&self) -> Result<(), RecordError> {
-        self.trouble.clone().map_or_else(|| self.estate.records.check_release(), Err)
+        self.trouble.clone().map_or_else(|| self.standby_state.records.check_release(), Err)
     }
 
-    fn into_estate(self, expected: CellId) -> Result<Estate, StartError> {
-        self.estate.records.check()?;
-        match &self.estate.records.cell {
+    fn into_state(self, expected: CellId) -> Result<StandbyState, StartError> {
+        self.standby_state.records.check()?;
+        match &self.standby_state.records.cell {
             Some(cell) if cell.id != expected => Err(StartError::WrongCell { found: cell.id, expected }),
-            _ => Ok(self.estate),
+            _ => Ok(self.standby_state),
         }
     }
 }
 
 /// Where calls arrive, whether or not this controller is active.
-struct Desk {
+struct Dispatcher {
     host: Host,
     name: String,
-    office: RefCell<Option<Rc<Office>>>,
+    leader: RefCell<Option<Rc<Leader>>>,
     callers: Rc<RefCell<Callers>>,
 }
 
-impl Desk {
+impl Dispatcher {
     /// `take` runs at once, so calls take effect in the order in which they came. What it returns may wait.
-    fn answer<C, T, F>(&self, responder: Responder<C>, take: impl FnOnce(Rc<Office>) -> F)
+    fn answer<C, T, F>(&self, responder: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
         // Every task that waits has one reference.
-        let office = self.office.borrow().clone().filter(|office| Rc::strong_count(office) < MAX_CALLS_HELD);
-        let Some(office) = office else { return responder.reply(Err(NotActive)) };
+        let leader = self.leader.borrow().clone().filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
+        let Some(leader) = leader else { return responder.reply(Err(NotActive)) };
         // Nodes and gateways are refused when they join, with an answer that they understand.
         let responder = match C::CALLERS.contains(&Role::Operator) {
-            true => responder.if_caller_fits(office.look(|cell| cell.record.cluster_version)),
+            true => responder.if_caller_fits(leader.look(|state| state.record.cluster_version)),
             false => Some(responder),
         };
         let Some(responder) = responder else { return };
-        let reply = take(office.clone());
+        let reply = take(leader.clone());
         self.host.spawn(async move {
             responder.reply(reply.await);
-            drop(office);
+            drop(leader);
         });
     }
 }

@@ -13,8 +13,8 @@ use weir_core::{NodeId, Piece, PieceId};
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use super::Flaw;
-use crate::cell::{Cell, Chore};
+use super::PieceFault;
+use crate::state::{ControllerState, NodeCommand};
 
 const MAX_BATCH_PIECES: usize = 4096;
 /// Each batch may cost its node a sync, so they are spaced out unless room is tight.
@@ -22,18 +22,18 @@ const PACE: Duration = Duration::from_millis(80);
 const RETRY: Duration = Duration::from_millis(200);
 
 #[derive(Clone, Debug)]
-pub struct Settlement {
+pub struct SealDeleteBatch {
     pub seal: Vec<(PieceId, u32)>,
     pub delete: Vec<PieceId>,
 }
 
 /// What one node has yet to confirm.
 #[derive(Default)]
-pub struct Unsettled {
+pub struct PendingFrees {
     /// Final lengths, and the bytes beyond them.
     seals: BTreeMap<PieceId, (u32, u64)>,
     /// Pieces that nothing refers to, and their bytes.
-    doomed: FxHashMap<PieceId, u64>,
+    deletes: FxHashMap<PieceId, u64>,
     /// Those of them that nobody is reading or writing any more.
     deletable: BTreeSet<PieceId>,
     /// The room that all of this will give back.
@@ -43,19 +43,19 @@ pub struct Unsettled {
     paced_until: Instant,
 }
 
-impl Unsettled {
-    pub fn is_doomed(&self, piece: PieceId) -> bool {
-        self.doomed.contains_key(&piece)
+impl PendingFrees {
+    pub fn is_pending_delete(&self, piece: PieceId) -> bool {
+        self.deletes.contains_key(&piece)
     }
 
     pub fn delete(&mut self, piece: PieceId) {
-        if self.is_doomed(piece) {
+        if self.is_pending_delete(piece) {
             self.deletable.insert(piece);
         }
     }
 }
 
-impl Cell {
+impl ControllerState {
     pub fn seal_piece(&mut self, id: NodeId, piece: PieceId, slots: u32, spare_bytes: u64) {
         if let Entry::Vacant(entry) = self.nodes[id].unsettled.seals.entry(piece) {
             entry.insert((slots, spare_bytes));
@@ -63,21 +63,21 @@ impl Cell {
         }
     }
 
-    /// Counts a piece that has just lost its last reference. It stays until [`Unsettled::delete`].
-    pub fn doom(&mut self, piece: Piece, bytes: u64) {
+    /// Counts a piece that has just lost its last reference. It stays until [`PendingFrees::delete`].
+    pub fn add_pending_delete(&mut self, piece: Piece, bytes: u64) {
         let node = &mut self.nodes[piece.node];
         let is_lost = node.state == NodeState::Lost;
-        node.flaws.remove(&piece.id);
+        node.faults.remove(&piece.id);
         let spare_bytes = node.unsettled.seals.remove(&piece.id).map_or(0, |(_, spare_bytes)| spare_bytes);
         self.give_back(piece.node, spare_bytes);
         // If a lost node returns, its inventory will show the piece.
         if !is_lost {
-            self.doom_on(piece.node, piece.id, bytes + spare_bytes);
+            self.add_orphan(piece.node, piece.id, bytes + spare_bytes);
         }
     }
 
-    pub(super) fn doom_on(&mut self, id: NodeId, piece: PieceId, bytes: u64) {
-        let earlier = self.nodes[id].unsettled.doomed.insert(piece, bytes);
+    pub(super) fn add_orphan(&mut self, id: NodeId, piece: PieceId, bytes: u64) {
+        let earlier = self.nodes[id].unsettled.deletes.insert(piece, bytes);
         assert!(earlier.is_none(), "a piece loses its last reference once");
         self.hold(id, bytes);
     }
@@ -85,11 +85,11 @@ impl Cell {
     pub(super) fn write_off_deletions(&mut self, id: NodeId) {
         let unsettled = &mut self.nodes[id].unsettled;
         unsettled.deletable.clear();
-        let bytes = take(&mut unsettled.doomed).values().sum();
+        let bytes = take(&mut unsettled.deletes).values().sum();
         self.give_back(id, bytes);
     }
 
-    pub fn start_settlements(&mut self) {
+    pub fn send_batches(&mut self) {
         self.release_replaced_pieces();
         let (now, is_tight) = (self.now, self.room.is_tight());
         for id in self.nodes.ids() {
@@ -110,30 +110,31 @@ impl Cell {
                 !delete.iter().any(is_referred_to),
                 "a piece is deleted only once no layout or job has it"
             );
-            self.chores.push((id, Chore::SealAndDelete(Settlement { seal: seal.collect(), delete })));
+            self.commands
+                .push((id, NodeCommand::SealAndDelete(SealDeleteBatch { seal: seal.collect(), delete })));
         }
     }
 
-    /// `flawed` is the node's answer, if there was one.
-    pub fn settled(&mut self, id: NodeId, settlement: Settlement, flawed: Option<Vec<PieceId>>) {
+    /// `faulty` is the node's answer, if there was one.
+    pub fn batch_finished(&mut self, id: NodeId, batch: SealDeleteBatch, faulty: Option<Vec<PieceId>>) {
         let work = &mut self.nodes[id].unsettled;
         work.under_way = false;
-        let Some(flawed) = flawed else {
+        let Some(faulty) = faulty else {
             work.not_before = self.now + RETRY;
             return;
         };
         let mut bytes = 0;
-        for (piece, _) in settlement.seal {
+        for (piece, _) in batch.seal {
             bytes += work.seals.remove(&piece).map_or(0, |(_, spare_bytes)| spare_bytes);
         }
-        for piece in settlement.delete {
+        for piece in batch.delete {
             work.deletable.remove(&piece);
             // It is not there if the node has been lost meanwhile, and its deletions written off.
-            bytes += work.doomed.remove(&piece).unwrap_or(0);
+            bytes += work.deletes.remove(&piece).unwrap_or(0);
         }
         self.give_back(id, bytes);
-        for piece in flawed {
-            self.mark_flawed(id, piece, Flaw::Missing);
+        for piece in faulty {
+            self.mark_faulty(id, piece, PieceFault::Missing);
         }
         self.dispatch();
     }
@@ -141,14 +142,14 @@ impl Cell {
     fn hold(&mut self, id: NodeId, bytes: u64) {
         self.space_map.add_loose(id, bytes);
         self.nodes[id].unsettled.bytes += bytes;
-        self.room.unsettled_bytes += bytes;
-        self.room.drift(bytes);
+        self.room.pending_free_bytes += bytes;
+        self.room.note_change(bytes);
     }
 
     fn give_back(&mut self, id: NodeId, bytes: u64) {
         self.space_map.remove_loose(id, bytes);
         self.nodes[id].unsettled.bytes -= bytes;
-        self.room.unsettled_bytes -= bytes;
-        self.room.drift(bytes);
+        self.room.pending_free_bytes -= bytes;
+        self.room.note_change(bytes);
     }
 }

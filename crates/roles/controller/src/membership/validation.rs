@@ -13,13 +13,13 @@ use weir_host::Instant;
 use weir_wire::control::Refusal;
 
 use super::Node;
-use crate::cell::Cell;
+use crate::state::ControllerState;
 
 /// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
-const FOREIGN_WITNESS_HEEDED: Duration = Duration::from_secs(10);
+const FOREIGN_CALLER_COUNTS_FOR: Duration = Duration::from_secs(10);
 /// Long enough for a machine to boot, and not as long as guests wait for their disks. After a power cut, a few dead
 /// machines must not keep down every volume of a large cell.
-const WITNESS_AWAITED: Duration = Duration::from_secs(300);
+const SILENT_NODE_AWAITED: Duration = Duration::from_secs(300);
 const MAX_NAME_CHARS: usize = 64;
 
 /// Says whether the store holds all that a metadata version stands for.
@@ -27,30 +27,30 @@ pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 
 pub struct Trust {
     history: History,
-    foreign_witness: Option<(Instant, String)>,
-    all_have_spoken: bool,
+    foreign_caller: Option<(Instant, String)>,
+    all_have_called: bool,
 }
 
 impl Trust {
     pub fn new(history: History) -> Self {
-        Self { history, foreign_witness: None, all_have_spoken: false }
+        Self { history, foreign_caller: None, all_have_called: false }
     }
 }
 
 impl Node {
-    pub fn has_spoken(&self) -> bool {
-        self.testimony.is_current
+    pub fn has_acknowledged_term(&self) -> bool {
+        self.ack.is_current
     }
 }
 
-impl Cell {
-    /// A controller that has been deposed is behind too. Its verdict is never committed, and the shell confirms
+impl ControllerState {
+    /// A controller that has been deposed is behind too. Its verdict is never committed, and the server confirms
     /// the term before the refusal goes out.
-    pub fn vouch_for_store(&mut self, caller: &str, seen: Option<MetadataVersion>) -> Result<(), Refusal> {
+    pub fn validate_store(&mut self, caller: &str, seen: Option<MetadataVersion>) -> Result<(), Refusal> {
         let Some(seen) = seen.filter(|&seen| !(self.trust.history)(seen)) else { return Ok(()) };
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
         if seen.store != self.metadata_version.store {
-            self.trust.foreign_witness = Some((self.now, caller));
+            self.trust.foreign_caller = Some((self.now, caller));
         } else if self.record.rolled_back.is_none() {
             // Recorded, because the witness may not live to tell the next controller.
             self.record.rolled_back = Some(caller);
@@ -62,17 +62,17 @@ impl Cell {
     /// Why the store is not believed, and what would help.
     pub fn stale_store(&self) -> Option<String> {
         const STOPPED: &str = "Nothing is granted, repaired or deleted.";
-        if let Some(witness) = &self.record.rolled_back {
+        if let Some(caller) = &self.record.rolled_back {
             return Some(format!(
-                "The metadata store is older than one that {witness} has seen. {STOPPED} \
+                "The metadata store is older than one that {caller} has seen. {STOPPED} \
                  Bring back the newer store, or accept the loss by restoring a backup."
             ));
         }
-        let (at, witness) = self.trust.foreign_witness.as_ref()?;
-        (self.now - *at < FOREIGN_WITNESS_HEEDED).then(|| {
+        let (at, caller) = self.trust.foreign_caller.as_ref()?;
+        (self.now - *at < FOREIGN_CALLER_COUNTS_FOR).then(|| {
             format!(
-                "The metadata store is empty, or not the one that {witness} knows. {STOPPED} \
-                 Bring back the right store or restore a backup, or stop {witness} if it belongs elsewhere."
+                "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
+                 Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere."
             )
         })
     }
@@ -83,31 +83,33 @@ impl Cell {
     /// Any node can expose a longer rollback, but may have been wiped. So it also takes a majority, until the
     /// silent are suspect, and never none.
     pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
-        let heard = self.nodes.iter().filter(|(_, node)| node.has_spoken()).count();
-        let awaited = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && node.is_up()).count();
-        let silent_domains: BTreeSet<_> = self.silent_witnesses().map(|(node, _)| &node.domain).collect();
+        let heard = self.nodes.iter().filter(|(_, node)| node.has_acknowledged_term()).count();
+        let awaited =
+            self.nodes.iter().filter(|(_, node)| !node.has_acknowledged_term() && node.is_up()).count();
+        let silent_domains: BTreeSet<_> = self.awaited_nodes().map(|(node, _)| &node.domain).collect();
         heard > awaited && silent_domains.len() < copies.into()
     }
 
     /// The nodes that may know more than the store, each with how much longer it is waited for. Rebuilding one recovers
     /// only what the store knew it to hold, so being lost does not end the wait.
-    fn silent_witnesses(&self) -> impl Iterator<Item = (&Node, Duration)> {
-        let silent = self.nodes.iter().filter(|(_, node)| !node.has_spoken() && !node.record.forgotten);
+    fn awaited_nodes(&self) -> impl Iterator<Item = (&Node, Duration)> {
+        let silent =
+            self.nodes.iter().filter(|(_, node)| !node.has_acknowledged_term() && !node.record.forgotten);
         let awaited = silent.filter_map(|(_, node)| {
-            Some((node, node.awaited_since?.max(node.last_heard) + WITNESS_AWAITED - self.now))
+            Some((node, node.awaited_since?.max(node.last_heard) + SILENT_NODE_AWAITED - self.now))
         });
         awaited.filter(|(_, left)| !left.is_zero())
     }
 
     /// At most, whatever the nodes do, provided that one of them has spoken.
-    pub fn wait_for_witnesses(&self) -> Duration {
-        self.silent_witnesses().map(|(_, left)| left).max().unwrap_or_default()
+    pub fn longest_wait_for_nodes(&self) -> Duration {
+        self.awaited_nodes().map(|(_, left)| left).max().unwrap_or_default()
     }
 
     pub fn may_change_disks(&mut self) -> bool {
         let trust = &mut self.trust;
-        trust.all_have_spoken =
-            trust.all_have_spoken || self.nodes.iter().all(|(_, node)| node.heard || !node.is_up());
-        trust.all_have_spoken && self.stale_store().is_none()
+        trust.all_have_called =
+            trust.all_have_called || self.nodes.iter().all(|(_, node)| node.heard || !node.is_up());
+        trust.all_have_called && self.stale_store().is_none()
     }
 }

@@ -1,0 +1,192 @@
+//! Why a new term need not always wait a whole lease before it grants a volume.
+//!
+//! Its store may have been rolled back, and so have forgotten a gateway that is cut off and still serves. Two rules
+//! rule that out, because the nodes that they involve must overlap:
+//!
+//! - Whatever lets a gateway serve for longer than the store says is **witnessed** first, by nodes in a quorum of failure domains.
+//! - A term is on **grace period**, and grants nothing, until fewer domains than that have yet to vouch for its store.
+//!
+//! If the nodes stay silent, grace period ends with the last lease that can have been granted before the term.
+//!
+//! The nodes that count are the rollback quorum. A store that is rolled back would not wait for a node that it has never heard
+//! of, so a newcomer is seated only once its own enrolment has been witnessed.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use weir_core::{MetadataVersion, NodeId};
+use weir_host::Instant;
+use weir_wire::control::Heartbeat;
+use weir_wire::status::NodeState;
+
+use super::Node;
+use crate::ownership::LONGEST_LEASE;
+use crate::records::{self, Key};
+use crate::state::{ControllerState, NodeCommand};
+
+/// So the two machines that a policy may lose do not prolong grace period.
+const LARGEST_QUORUM: usize = 3;
+/// Beyond a quorum, in case some have just died. The others hear with their next heartbeat.
+const SPARE_MEMBERS: usize = 3;
+
+pub struct RollbackQuorum {
+    /// The first so many nodes.
+    members: u32,
+    grace_period_ends: Option<Instant>,
+    /// A metadata version of this term from before this revision is also from before grace period began.
+    first_revision: u64,
+    /// Whether grace period has kept anyone waiting.
+    is_awaited: bool,
+}
+
+/// What one node has shown in this term.
+#[derive(Default)]
+pub struct RevisionAck {
+    /// It would expose a rollback to before this revision.
+    knows_revision: Option<u64>,
+    /// The last one that it was called to witness.
+    called_for: Option<u64>,
+    has_validated: bool,
+    /// It has sent back a metadata version from after grace period began. An earlier heartbeat may be from before the last writes.
+    pub(super) is_current: bool,
+}
+
+impl RollbackQuorum {
+    pub fn new(members: u32, has_volumes: bool, now: Instant) -> Self {
+        Self {
+            members,
+            grace_period_ends: has_volumes.then_some(now + LONGEST_LEASE),
+            first_revision: 0,
+            is_awaited: false,
+        }
+    }
+}
+
+fn count_domains<'a>(nodes: impl Iterator<Item = (NodeId, &'a Node)>) -> usize {
+    nodes.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len()
+}
+
+impl ControllerState {
+    fn quorum_members(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes
+            .iter()
+            .take(self.rollback_quorum.members as usize)
+            .filter(|(_, node)| !node.record.forgotten)
+    }
+
+    /// It is there for as long as one domain in three is.
+    fn quorum(&self) -> usize {
+        count_domains(self.quorum_members()).div_ceil(3).min(LARGEST_QUORUM)
+    }
+
+    /// Whether a rollback to before `revision` would be exposed before grace period ended early.
+    pub fn is_recorded_by_quorum(&self, revision: u64) -> bool {
+        let knows = |node: &Node| node.ack.knows_revision.is_some_and(|known| known >= revision);
+        count_domains(self.quorum_members().filter(|(_, node)| knows(node))) >= self.quorum()
+    }
+
+    /// The quorum members that are away, if the others are too few to witness anything.
+    pub fn missing_quorum_members(&self) -> impl Iterator<Item = &Node> {
+        let is_away = |node: &Node| !node.is_up() && !node.answers(self.now);
+        let lacks_quorum =
+            count_domains(self.quorum_members().filter(|(_, node)| !is_away(node))) < self.quorum();
+        self.quorum_members().map(|(_, node)| node).filter(move |node| lacks_quorum && is_away(node))
+    }
+
+    /// Tells a few quorum members how far the store has come, so that nobody waits for heartbeats. Returns that revision.
+    pub fn ask_quorum_to_record(&mut self) -> u64 {
+        let (revision, mut domains) = (self.metadata_version.revision, BTreeSet::new());
+        let at_hand =
+            self.quorum_members().filter(|(_, node)| node.answers(self.now) && domains.insert(&node.domain));
+        let called: Vec<_> = at_hand.map(|(id, _)| id).take(self.quorum() + SPARE_MEMBERS).collect();
+        for id in called {
+            if self.nodes[id].ack.called_for.replace(revision) != Some(revision) {
+                self.commands.push((id, NodeCommand::RecordMetadataVersion));
+            }
+        }
+        revision
+    }
+
+    pub fn note_recorded(&mut self, id: NodeId, revision: u64) {
+        let known = &mut self.nodes[id].ack.knows_revision;
+        *known = Some(revision).max(*known);
+    }
+
+    /// The store has been found to hold all that the node knows of.
+    pub(super) fn note_ack(&mut self, id: NodeId, beat: &Heartbeat) {
+        // Without a metadata version of ours, it may have been sent before the last term called its last witnesses.
+        let is_ours = |seen: &MetadataVersion| {
+            seen.term_nonce == self.metadata_version.term_nonce
+                && seen.revision >= self.rollback_quorum.first_revision
+        };
+        let Some(seen) = beat.seen.filter(is_ours) else { return };
+        self.nodes[id].ack.is_current = true;
+        self.note_recorded(id, seen.revision);
+        // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
+        if beat.answered_for >= LONGEST_LEASE {
+            self.nodes[id].ack.has_validated = true;
+            self.review_grace_period();
+        }
+    }
+
+    /// For a term that knows no more than a new one what has happened to its store.
+    pub fn restart_grace_period(&mut self) {
+        self.rollback_quorum = RollbackQuorum {
+            first_revision: self.metadata_version.revision + 1,
+            ..RollbackQuorum::new(self.rollback_quorum.members, true, self.now)
+        };
+        // So that there is such a revision.
+        self.save_cell();
+        for id in self.nodes.ids() {
+            let node = &mut self.nodes[id];
+            // A successor would have taken a suspect node to be up.
+            let may_have_taken = node.state != NodeState::Lost && !node.is_cordoned();
+            let still_awaited = node.awaited_since.filter(|_| !node.has_acknowledged_term());
+            node.awaited_since = may_have_taken.then_some(self.now).or(still_awaited);
+            node.ack = RevisionAck::default();
+        }
+        self.sessions.values_mut().for_each(|session| session.lease.withhold(self.now));
+    }
+
+    fn review_grace_period(&mut self) {
+        let Some(end) = self.rollback_quorum.grace_period_ends else { return };
+        // Not only quorum members: a seat may be just what has been rolled back.
+        let unvalidated =
+            self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.ack.has_validated);
+        if self.now > end || count_domains(unvalidated) < self.quorum() {
+            self.rollback_quorum.grace_period_ends = None;
+            self.wake = true;
+        }
+    }
+
+    /// Whether a grant must wait for the end of grace period.
+    pub fn wait_for_grace_period(&mut self) -> bool {
+        self.rollback_quorum.is_awaited = self.rollback_quorum.grace_period_ends.is_some();
+        self.rollback_quorum.is_awaited
+    }
+
+    /// For how much longer at most, if anyone is waiting.
+    pub fn grace_period_left(&self) -> Option<Duration> {
+        self.rollback_quorum
+            .grace_period_ends
+            .filter(|_| self.rollback_quorum.is_awaited)
+            .map(|end| end - self.now)
+    }
+
+    pub fn watch_quorum(&mut self) {
+        self.review_grace_period();
+        if self.rollback_quorum.grace_period_ends.is_some() {
+            return;
+        }
+        // A newcomer's metadata version is from after its enrolment, and after that of every node before it.
+        let may_join = |node: &Node| {
+            self.record.next_volume == 0
+                || node.ack.knows_revision.is_some_and(|known| self.is_recorded_by_quorum(known))
+        };
+        let newcomers = self.nodes.iter().skip(self.rollback_quorum.members as usize);
+        if let Some((last, _)) = newcomers.filter(|(_, node)| may_join(node)).last() {
+            self.rollback_quorum.members = last.0 + 1;
+            self.changes.push(records::put(Key::RollbackQuorum, &self.rollback_quorum.members));
+        }
+    }
+}

@@ -1,0 +1,310 @@
+//! The calls of operators and the directory. Each is confirmed, so that nobody is shown the past by a deposed controller.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::{NodeId, VolumeId};
+use weir_wire::admin::{
+    AdminCall, ChangeAttachments, CommandDisk, DeleteVolumes, EvictClients, Fence, ListClients, Outcome,
+    ThrottleNode,
+};
+use weir_wire::control::{Answer, PollId};
+use weir_wire::directory::{CellCall, MarkForDeletion, Marking};
+use weir_wire::node::InjectLatency;
+use weir_wire::rpc::{Call, Responder};
+use weir_wire::snapshots::{CreateSnapshots, Creation, DeleteSnapshots, RollBack};
+use weir_wire::tenants::SetTenant;
+use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn};
+use weir_wire::writers::ClientList;
+
+use super::Dispatcher;
+use super::leader::Leader;
+use crate::state::ControllerState;
+
+/// Outlasts a node's hiccup, and is well within a command's patience.
+const NODE_TIMEOUT: Duration = Duration::from_secs(10);
+/// A gateway that takes longer to say who its clients are is reported as silent, if it owns one of the volumes.
+const CLIENTS_LISTED_WITHIN: Duration = Duration::from_secs(1);
+/// A fence that takes longer is reported as pending, and the caller asks again.
+const HOLD_FOR_FENCE: Duration = Duration::from_secs(1);
+/// Snapshots that take longer are reported as pending, and the caller asks again.
+const HOLD_FOR_SNAPSHOTS: Duration = Duration::from_secs(1);
+/// The answer to a deletion waits this long for the heirs' reviews, so that the space is usually on its way back.
+const HOLD_FOR_REVIEWS: Duration = Duration::from_millis(500);
+const HOLD_FOR_QUORUM: Duration = Duration::from_millis(250);
+const OR_FORCE: &str = ", or give --force";
+
+pub fn serve(dispatcher: &Dispatcher, call: AdminCall) {
+    match call {
+        AdminCall::GetStatus(_, to) => answer(dispatcher, to, ControllerState::status),
+        AdminCall::GetSoftware(_, to) => {
+            to.reply(ProcessReport::of_this_process(ProcessRole::Controller, &dispatcher.name));
+        }
+        AdminCall::SwitchOn(call, to) => dispatcher.answer(to, |leader| switch_on(leader, call)),
+        AdminCall::ListExtents(call, to) => answer(dispatcher, to, |state| state.list_extents(call.after)),
+        AdminCall::ListCells(_, to) => to.reply(Ok(Vec::new())),
+        AdminCall::CreateVolumes(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.create_volumes(call))
+        }),
+        AdminCall::ListVolumes(_, to) => answer(dispatcher, to, |state| state.list_volumes()),
+        AdminCall::DeleteVolumes(call, to) => dispatcher.answer(to, |leader| delete_volumes(leader, call)),
+        AdminCall::DescribeVolume(call, to) => {
+            answer(dispatcher, to, |state| state.describe_volume(&call.name))
+        }
+        AdminCall::ListClients(call, to) => dispatcher.answer(to, |leader| list_clients(leader, call)),
+        AdminCall::EvictClients(call, to) => dispatcher.answer(to, |leader| evict_clients(leader, call)),
+        AdminCall::ChangeAttachments(call, to) => {
+            dispatcher.answer(to, |leader| change_attachments(leader, call))
+        }
+        AdminCall::FindGateway(call, to) => {
+            answer(dispatcher, to, |state| state.client_address_of(&call.name))
+        }
+        AdminCall::GrowVolume(call, to) => answer(dispatcher, to, |state| state.grow_volume(call)),
+        AdminCall::ChangePolicy(call, to) => answer(dispatcher, to, |state| state.change_policy(call)),
+        AdminCall::CapVolume(call, to) => answer(dispatcher, to, |state| state.cap_volume(call)),
+        AdminCall::ThrottleNode(call, to) => dispatcher.answer(to, |leader| throttle(leader, call)),
+        AdminCall::CommandDisk(call, to) => dispatcher.answer(to, |leader| command_disk(leader, call)),
+        AdminCall::DrainNode(call, to) => answer(dispatcher, to, |state| state.drain_node(&call.name)),
+        AdminCall::MaintainNode(call, to) => answer(dispatcher, to, |state| state.maintain_node(call)),
+        AdminCall::ResumeNode(call, to) => answer(dispatcher, to, |state| state.resume_node(&call.name)),
+        AdminCall::ForgetNode(call, to) => answer(dispatcher, to, |state| state.forget_node(&call.name)),
+        AdminCall::CreateSnapshots(call, to) => {
+            dispatcher.answer(to, |leader| create_snapshots(leader, call))
+        }
+        AdminCall::ListSnapshots(call, to) => {
+            answer(dispatcher, to, |state| state.list_snapshots(&call.volumes))
+        }
+        AdminCall::FindSnapshots(call, to) => {
+            answer(dispatcher, to, |state| state.find_snapshots(&call.names))
+        }
+        AdminCall::DeleteSnapshots(call, to) => {
+            dispatcher.answer(to, |leader| delete_snapshots(leader, call))
+        }
+        AdminCall::RollBack(call, to) => dispatcher.answer(to, |leader| roll_back(leader, call)),
+        AdminCall::CloneSnapshot(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.clone_snapshot(call))
+        }),
+        AdminCall::FlattenVolume(call, to) => answer(dispatcher, to, |state| match call.cancel {
+            true => state.stop_flattening(&call.name),
+            false => state.flatten_volume(&call.name),
+        }),
+        AdminCall::RenameVolume(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.rename_volume(&call))
+        }),
+        AdminCall::ListDeleted(_, to) => answer(dispatcher, to, |state| state.list_deleted()),
+        AdminCall::UndeleteVolume(call, to) => answer(dispatcher, to, |state| {
+            state.check_stands_alone().and_then(|()| state.undelete_volume(&call))
+        }),
+        AdminCall::PurgeVolumes(call, to) => {
+            answer(dispatcher, to, |state| state.purge_volumes(&call.volumes))
+        }
+        AdminCall::SetTenant(call, to) => dispatcher.answer(to, |leader| set_tenant(leader, call)),
+        AdminCall::SetQuota(call, to) => {
+            answer(dispatcher, to, |state| state.check_stands_alone().and_then(|()| state.set_quota(call)))
+        }
+        AdminCall::ListQuotas(_, to) => answer(dispatcher, to, |state| state.tenants.quotas().clone()),
+        AdminCall::ListAllocations(_, to) => answer(dispatcher, to, |state| state.allocations()),
+        AdminCall::StartScrub(_, to) => answer(dispatcher, to, ControllerState::start_scrub),
+    }
+}
+
+pub fn serve_directory(dispatcher: &Dispatcher, call: CellCall) {
+    match call {
+        CellCall::GetRoom(call, to) => answer(dispatcher, to, |state| state.room_for_volumes(call)),
+        CellCall::GetVolumeList(call, to) => answer(dispatcher, to, |state| state.get_volume_list(call.cell)),
+        CellCall::CheckClone(call, to) => answer(dispatcher, to, |state| state.check_clone(&call.snapshot)),
+        CellCall::CheckDeletion(call, to) => answer(dispatcher, to, |state| {
+            state.check_have_no_snapshots(&state.volumes.existing(&call.names))
+        }),
+        CellCall::ChangeVolumes(call, to) => answer(dispatcher, to, |state| state.change_volumes(call)),
+        CellCall::MarkForDeletion(call, to) => {
+            dispatcher.answer(to, |leader| mark_for_deletion(leader, call))
+        }
+    }
+}
+
+fn answer<C, T: 'static>(
+    dispatcher: &Dispatcher,
+    to: Responder<C>,
+    step: impl FnOnce(&mut ControllerState) -> T,
+) where
+    C: Call<Reply = Answer<T>>,
+{
+    dispatcher.answer(to, |leader| leader.confirmed(leader.decide(step)));
+}
+
+/// Asks the gateways who has the volumes open, and then takes a `step` that ends the poll.
+async fn after_client_poll<T>(
+    leader: &Rc<Leader>,
+    volumes: Vec<VolumeId>,
+    step: impl FnOnce(&mut ControllerState, PollId) -> T,
+) -> Answer<T> {
+    let poll = leader.decide(|state| state.begin_client_poll(volumes));
+    after_answers(leader, poll, step).await
+}
+
+async fn after_answers<T>(
+    leader: &Rc<Leader>,
+    poll: PollId,
+    step: impl FnOnce(&mut ControllerState, PollId) -> T,
+) -> Answer<T> {
+    let answered = leader.wake.until(|| leader.look(|state| state.is_client_poll_answered(poll)));
+    let _ = leader.host.timeout(CLIENTS_LISTED_WITHIN, answered).await;
+    leader.confirmed(leader.decide(|state| step(state, poll))).await
+}
+
+async fn list_clients(leader: Rc<Leader>, call: ListClients) -> Answer<ClientList> {
+    after_client_poll(&leader, call.volumes, ControllerState::end_client_poll).await
+}
+
+async fn evict_clients(
+    leader: Rc<Leader>,
+    EvictClients { volumes, whom }: EvictClients,
+) -> Answer<ClientList> {
+    let poll = leader.decide(|state| state.begin_eviction(volumes, whom));
+    after_answers(&leader, poll, ControllerState::end_client_poll).await
+}
+
+async fn delete_volumes(leader: Rc<Leader>, DeleteVolumes { names, force }: DeleteVolumes) -> Outcome<()> {
+    match leader.look(|state| state.check_stands_alone().and_then(|()| state.find_volumes(&names))) {
+        Ok(volumes) if force => {
+            leader.confirmed(leader.decide(|state| state.delete_remaining(&volumes))).await
+        }
+        Ok(volumes) => delete_unused(leader, volumes).await,
+        Err(refusal) => leader.confirmed(Err(refusal)).await,
+    }
+}
+
+/// The check and the deletion are one step, so no use can begin between them.
+async fn delete_unused(leader: Rc<Leader>, volumes: Vec<VolumeId>) -> Outcome<()> {
+    let delete = |state: &mut ControllerState, poll| {
+        state.check_unused(poll, OR_FORCE).and_then(|()| state.delete_remaining(&volumes))
+    };
+    after_client_poll(&leader, volumes.clone(), delete).await
+}
+
+async fn create_snapshots(leader: Rc<Leader>, call: CreateSnapshots) -> Outcome<Creation> {
+    let mut outcome = leader.decide(|state| state.create_snapshots(&call));
+    if outcome == Ok(Creation::Pending) {
+        let ended = leader.wake.until(|| !leader.look(|state| state.is_taking_snapshots(call.request)));
+        let _ = leader.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
+        outcome = leader.decide(|state| state.create_snapshots(&call));
+    }
+    if outcome == Ok(Creation::Done) {
+        tell_quorum(&leader).await?;
+    }
+    leader.confirmed(outcome).await
+}
+
+async fn delete_snapshots(
+    leader: Rc<Leader>,
+    DeleteSnapshots { snapshots, force }: DeleteSnapshots,
+) -> Outcome<()> {
+    let outcome = if force {
+        leader.confirmed(leader.decide(|state| state.delete_snapshots(&snapshots))).await?
+    } else {
+        let delete = |state: &mut ControllerState, poll| {
+            state.check_unused(poll, OR_FORCE).and_then(|()| state.delete_snapshots(&snapshots))
+        };
+        // A repeat must not be refused because of a hidden snapshot's owner.
+        let is_listed = |id: &VolumeId| leader.look(|state| state.volumes.listed_snapshot(*id).is_some());
+        after_client_poll(&leader, snapshots.iter().copied().filter(is_listed).collect(), delete).await?
+    };
+    if outcome.is_ok() {
+        let reviewed = leader.wake.until(|| leader.look(ControllerState::are_all_measured));
+        let _ = leader.host.timeout(HOLD_FOR_REVIEWS, reviewed).await;
+    }
+    Ok(outcome)
+}
+
+async fn roll_back(leader: Rc<Leader>, call: RollBack) -> Outcome<()> {
+    let volumes = call.targets.iter().map(|target| target.volume).collect();
+    let roll_back = |state: &mut ControllerState, poll| {
+        state.check_unused(poll, "").and_then(|()| state.roll_back(&call))
+    };
+    let outcome = after_client_poll(&leader, volumes, roll_back).await?;
+    if outcome.is_ok() {
+        tell_quorum(&leader).await?;
+    }
+    leader.confirmed(outcome).await
+}
+
+async fn set_tenant(leader: Rc<Leader>, call: SetTenant) -> Outcome<()> {
+    let outcome = leader.decide(|state| state.set_tenant(&call));
+    if outcome.is_ok() {
+        tell_quorum(&leader).await?;
+    }
+    leader.confirmed(outcome).await
+}
+
+async fn switch_on(leader: Rc<Leader>, call: SwitchOn) -> Outcome<()> {
+    let outcome = leader.decide(|state| state.switch_on(call));
+    if outcome.is_ok() {
+        tell_quorum(&leader).await?;
+    }
+    leader.confirmed(outcome).await
+}
+
+/// Lets nodes hear of the changes so far, so that a store which loses them is refused. If the nodes cannot be reached
+/// just now, their next heartbeats tell them.
+async fn tell_quorum(leader: &Rc<Leader>) -> Answer<()> {
+    leader.durable(()).await?;
+    let _ = leader.host.timeout(HOLD_FOR_QUORUM, leader.recorded_by_quorum()).await;
+    Ok(())
+}
+
+async fn mark_for_deletion(leader: Rc<Leader>, call: MarkForDeletion) -> Outcome<Marking> {
+    let MarkForDeletion { permit, names } = call;
+    let volumes = leader.look(|state| state.volumes.existing(&names));
+    let mark = |state: &mut ControllerState, poll| {
+        state.check_unused(poll, OR_FORCE).and_then(|()| state.mark_for_deletion(&volumes, permit))
+    };
+    after_client_poll(&leader, volumes.clone(), mark).await
+}
+
+/// As with a grant, nodes must know of the change, so that a rollback of the store cannot undo it unnoticed. And a new
+/// leader must wait for the owners that its store may have forgotten.
+async fn change_attachments(leader: Rc<Leader>, call: ChangeAttachments) -> Outcome<Fence> {
+    if let Err(refusal) = leader.confirmed(leader.decide(|state| state.change_attachments(&call))).await? {
+        return Ok(Err(refusal));
+    }
+    let fenced = async {
+        leader.wake.until(|| leader.look(|state| state.is_fenced(call.volume))).await;
+        leader.durable(()).await?;
+        leader.recorded_by_quorum().await;
+        leader.confirmed(()).await
+    };
+    let is_fenced = leader.host.timeout(HOLD_FOR_FENCE, fenced).await.ok().transpose()?.is_some();
+    Ok(Ok(if is_fenced && !leader.decide(ControllerState::wait_for_grace_period) {
+        Fence::Complete
+    } else {
+        Fence::Pending
+    }))
+}
+
+async fn throttle(leader: Rc<Leader>, ThrottleNode { name, added_latency }: ThrottleNode) -> Outcome<()> {
+    let node = match leader.confirmed(leader.look(|state| state.nodes.named(&name))).await? {
+        Ok(node) => node,
+        Err(unknown) => return Ok(Err(unknown)),
+    };
+    Ok(pass_on(&leader, node, &name, &InjectLatency { added_latency }).await)
+}
+
+async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> {
+    Ok(match leader.confirmed(leader.look(|state| state.admit_disk_command(&call))).await? {
+        Ok(node) => pass_on(&leader, node, &call.node, &call.command).await.flatten(),
+        Err(refusal) => Err(refusal),
+    })
+}
+
+async fn pass_on<C: Call>(
+    leader: &Rc<Leader>,
+    node: NodeId,
+    name: &str,
+    call: &C,
+) -> Result<C::Reply, String> {
+    match leader.host.timeout(NODE_TIMEOUT, leader.with_link(node, |link| link.call(call))).await {
+        Ok(answer) => answer.map_err(|error| format!("{name} cannot be reached: {error}")),
+        Err(_) => Err(format!("{name} does not answer")),
+    }
+}

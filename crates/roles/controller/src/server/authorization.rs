@@ -1,0 +1,102 @@
+//! A gateway acts only under its own name. Most of its calls give a session or an epoch instead of a name, and
+//! only the records say whose those are.
+//!
+//! To any other gateway they look as if they had ended. That is also the right answer to an honest gateway,
+//! whose numbers a store that was rolled back has given out again.
+
+use weir_core::{Epoch, SessionId, VolumeId};
+use weir_wire::control::{Answer, ControlCall, Refusal};
+use weir_wire::rpc::{Call, Responder};
+
+use super::Dispatcher;
+use crate::state::ControllerState;
+
+enum Authority {
+    Session(SessionId),
+    Owner(VolumeId, Epoch),
+}
+
+/// Answers a call that is made under another gateway's authority, and returns any other.
+pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCall> {
+    use Authority::{Owner, Session};
+    match call {
+        ControlCall::Renew(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+            refuse(dispatcher, to, Err(Refusal::SessionEnded));
+        }
+        ControlCall::Claim(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+            refuse(dispatcher, to, Err(Refusal::SessionEnded));
+        }
+        ControlCall::ReportClients(call, to)
+            if belongs_to_another(dispatcher, &to, Session(call.session)) =>
+        {
+            refuse(dispatcher, to, ());
+        }
+        ControlCall::Release(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, ());
+        }
+        ControlCall::Open(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Seal(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Commit(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Meet(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::CommitCut(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.commit.volume, call.commit.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Review(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::FinishFlatten(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        ControlCall::Squeeze(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
+        honest => return Some(honest),
+    }
+    None
+}
+
+fn belongs_to_another<C: Call>(dispatcher: &Dispatcher, to: &Responder<C>, authority: Authority) -> bool {
+    let (Some(caller), Some(leader)) = (to.caller(), &*dispatcher.leader.borrow()) else { return false };
+    leader.look(|state| holder(state, authority).is_some_and(|holder| holder != caller.name()))
+}
+
+fn holder(state: &ControllerState, authority: Authority) -> Option<&str> {
+    let session = match authority {
+        Authority::Session(session) => session,
+        Authority::Owner(volume, epoch) => state.check_owner(volume, epoch).ok()?,
+    };
+    Some(&state.sessions.get(&session)?.record.name)
+}
+
+/// Confirmed, since the records of a deposed controller may be wrong about whose a session is.
+fn refuse<C: Call<Reply = Answer<T>>, T: 'static>(dispatcher: &Dispatcher, to: Responder<C>, reply: T) {
+    let caller = to.caller().map(ToString::to_string);
+    tracing::warn!(caller, call = C::NAME, "refusing a call made under another gateway's name");
+    dispatcher.answer(to, |leader| leader.confirmed(reply));
+}

@@ -1,0 +1,264 @@
+//! The calls of nodes and gateways, and what each must wait for before it is answered.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::FutureExt;
+use futures::future::ready;
+use weir_wire::control::{
+    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LeaseGrant,
+    NotActive, Open, Opened, Refusal, Renew, Renewal,
+};
+use weir_wire::versions::{Meet, Met};
+
+use super::leader::Leader;
+use super::{Dispatcher, authorization};
+use crate::ownership::Priority;
+use crate::state::ControllerState;
+
+/// News gathers for this long, so a gateway renews 50 times a second at most.
+const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);
+/// A claim waits this long for a release, or for the owner's lease to run out.
+const HOLD_CLAIM: Duration = Duration::from_millis(250);
+/// Long enough for nodes that cannot be called to learn of a grant by their heartbeats.
+const HOLD_GRANT: Duration = Duration::from_secs(1);
+const HOLD_MEETING: Duration = Duration::from_millis(250);
+/// A node that is kept waiting for longer would miss its next heartbeat.
+const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
+
+pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
+    let Some(call) = authorization::authorize(dispatcher, call) else { return };
+    match call {
+        ControlCall::Ping(_, to) => dispatcher.answer(to, |_| ready(Ok(()))),
+        ControlCall::ReportExpiries(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.expiries.hear(state.now, call));
+            ready(Ok(()))
+        }),
+        ControlCall::Hello(call, to) => {
+            dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());
+            to.reply(());
+        }
+        ControlCall::Heartbeat(call, to) => {
+            let is_relayed = to.is_relayed();
+            if is_relayed {
+                dispatcher
+                    .callers
+                    .borrow_mut()
+                    .note_relayed_heartbeat(&call.profile.name, dispatcher.host.now());
+            }
+            dispatcher.answer(to, |leader| heartbeat(leader, call, is_relayed));
+        }
+        // After a pause of ours, these may be from a gateway that has long been dead. They would start its lease
+        // again, and give it volumes.
+        ControlCall::Join(_, to) if to.caller_has_hung_up() => {}
+        ControlCall::Renew(_, to) if to.caller_has_hung_up() => {}
+        ControlCall::Claim(_, to) if to.caller_has_hung_up() => {}
+        ControlCall::Join(call, to) => {
+            dispatcher.answer(to, |leader| fallible(&leader, |state| state.join(call)))
+        }
+        ControlCall::Renew(call, to) => {
+            let is_relayed = to.is_relayed();
+            dispatcher.answer(to, |leader| renew(leader, call, is_relayed));
+        }
+        ControlCall::Lookup(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.lookup(&call))));
+        }
+        ControlCall::ListNames(_, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.look(|state| state.volumes.names())));
+        }
+        ControlCall::ListNamesOf(call, to) => {
+            dispatcher.answer(to, |leader| {
+                leader.confirmed(leader.look(|state| state.volumes.names_of(&call.tenant)))
+            });
+        }
+        ControlCall::WantsGateway(call, to) => {
+            dispatcher.answer(to, |leader| ready(Ok(leader.look(|state| state.wants_gateway(call.besides)))))
+        }
+        ControlCall::ReportClients(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.note_clients(call));
+            ready(Ok(()))
+        }),
+        ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim(leader, call)),
+        ControlCall::Release(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.release(call));
+            leader.confirmed(())
+        }),
+        ControlCall::Open(call, to) => dispatcher.answer(to, |leader| open(leader, call)),
+        // These change nothing if they are repeats, and only a confirmation then shows that the epoch is current.
+        ControlCall::Seal(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.seal(call))));
+        }
+        ControlCall::Commit(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.commit(call))));
+        }
+        ControlCall::CommitCut(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.commit_cut(call))));
+        }
+        ControlCall::Review(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.review(call))));
+        }
+        ControlCall::FinishFlatten(call, to) => {
+            dispatcher
+                .answer(to, |leader| leader.confirmed(leader.decide(|state| state.finish_flatten(call))));
+        }
+        ControlCall::Meet(call, to) => dispatcher.answer(to, |leader| meet(leader, call)),
+        ControlCall::FindAttachment(call, to) => {
+            dispatcher.answer(to, |leader| {
+                leader.confirmed(leader.look(|state| state.name_of_attached(call.attachment)))
+            });
+        }
+        ControlCall::ListSnapshotNames(call, to) => {
+            dispatcher.answer(to, |leader| {
+                leader.confirmed(leader.look(|state| state.snapshot_names_of(&call.volume)))
+            });
+        }
+        ControlCall::Squeeze(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.squeeze(call))));
+        }
+        ControlCall::Describe(call, to) => dispatcher.answer(to, |leader| {
+            leader.confirmed(leader.look(|state| state.extents.all.get(&call.extent).cloned()))
+        }),
+    }
+}
+
+/// A controller that has been deposed would refuse callers for knowing more than it does.
+fn fallible<T, F>(
+    leader: &Rc<Leader>,
+    step: F,
+) -> impl Future<Output = Answer<Result<T, Refusal>>> + use<T, F>
+where
+    F: FnOnce(&mut ControllerState) -> Result<T, Refusal>,
+{
+    match leader.decide(step) {
+        reply @ Ok(_) => leader.durable(reply).left_future(),
+        refusal => leader.confirmed(refusal).right_future(),
+    }
+}
+
+fn heartbeat(
+    leader: Rc<Leader>,
+    beat: Heartbeat,
+    is_relayed: bool,
+) -> impl Future<Output = Answer<Result<HeartbeatReply, Refusal>>> {
+    let name = beat.profile.name.clone();
+    // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
+    let reply = match leader.decide(|state| (state.heartbeat(beat), !state.changes.is_empty())) {
+        (reply @ Ok(_), has_changed) => leader.durable_for_node(&name, has_changed, reply).left_future(),
+        (refusal, _) => leader.confirmed(refusal).right_future(),
+    };
+    leader.decide(|state| state.note_path_of_node(&name, is_relayed));
+    async move {
+        let Ok(reply) = leader.host.timeout(HOLD_HEARTBEAT, reply).await else {
+            leader.decide(|state| state.nodes.expect_failover(&name, state.now));
+            return Err(NotActive);
+        };
+        // A node command may have carried a later metadata version to the node meanwhile.
+        Ok(reply?.map(|heartbeat_reply| HeartbeatReply {
+            metadata_version: leader.leadership.metadata_version(),
+            ..heartbeat_reply
+        }))
+    }
+}
+
+fn renew(
+    leader: Rc<Leader>,
+    renew: Renew,
+    is_relayed: bool,
+) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
+    let (session, cursor) = (renew.session, renew.cursor);
+    // A successor counts a whole lease from no earlier than this confirmation.
+    let arrival = leader.confirmed(leader.decide(|state| state.renew(renew)));
+    leader.decide(|state| state.note_path_of_session(session, is_relayed));
+    let arrived = leader.look(|state| state.now);
+    async move {
+        let priority = || leader.look(|state| state.priority(session, cursor));
+        let (host, wake) = (&leader.host, &leader.wake);
+        let started = host.now();
+        let mut arrival = pin!(arrival);
+        let (lease, early_reply) = match host.timeout(HEARTBEAT_INTERVAL, &mut arrival).await {
+            Ok(lease) => (lease, None),
+            // The store is slow. The news is taken now, so that it becomes durable during the same wait.
+            Err(_) => {
+                let reply = leader.decide(|state| state.renewal(session, cursor, LeaseGrant::default()));
+                let reply = leader.durable(reply);
+                (arrival.await, Some(reply))
+            }
+        };
+        let lease = match lease? {
+            Ok(lease) => leader.decide(|state| state.confirm_renewal(session, arrived, lease)),
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        let reply = match early_reply {
+            Some(reply) => reply.await?,
+            None => {
+                let until = |end: Duration| started + end - host.now();
+                let _ = host
+                    .timeout(until(GATHER_NOTIFICATIONS), wake.until(|| priority() == Priority::Now))
+                    .await;
+                let _ = host
+                    .timeout(until(HEARTBEAT_INTERVAL), wake.until(|| priority() > Priority::Quiet))
+                    .await;
+                leader.durable(leader.decide(|state| state.renewal(session, cursor, lease))).await?
+            }
+        };
+        Ok(reply.map(|renewal| Renewal {
+            lease,
+            metadata_version: leader.leadership.metadata_version(),
+            ..renewal
+        }))
+    }
+}
+
+fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result<Claimed, Refusal>>> {
+    let mut reply = leader.decide(|state| state.claim(claim));
+    let waited_for = leader.look(|state| state.live_owner_of(claim.volume));
+    async move {
+        let owner = || leader.look(|state| state.live_owner_of(claim.volume));
+        if let Ok(Claimed::Wait) = reply {
+            let released = leader.wake.until(|| owner() != waited_for);
+            // If the volume has come to this session by another call, claiming it again would end that epoch.
+            if leader.host.timeout(HOLD_CLAIM, released).await.is_ok() && owner().is_none() {
+                reply = leader.decide(|state| state.claim(claim));
+            }
+        }
+        if let Ok(Claimed::Granted(_)) = reply {
+            leader.durable(()).await?;
+            if leader.host.timeout(HOLD_GRANT, leader.recorded_by_quorum()).await.is_err() {
+                reply = Ok(Claimed::Wait);
+            }
+        }
+        let mut reply = leader.confirmed(reply).await?;
+        if let Ok(Claimed::Granted(attachment)) = &mut reply {
+            // The confirmation may have begun it again.
+            if leader.decide(ControllerState::wait_for_grace_period) {
+                return Ok(Ok(Claimed::Wait));
+            }
+            attachment.metadata_version = leader.leadership.metadata_version();
+        }
+        Ok(reply)
+    }
+}
+
+/// Clients' writes wait for this answer, so it does not wait for the store. That all owners have reached a stage is true
+/// whoever is the active controller, and a cut counts only once it is committed.
+async fn meet(leader: Rc<Leader>, call: Meet) -> Answer<Result<Met, Refusal>> {
+    if let Err(refusal) = leader.decide(|state| state.meet(call)) {
+        return leader.confirmed(Err(refusal)).await;
+    }
+    let met = || leader.look(|state| state.meeting(call));
+    let _ = leader.host.timeout(HOLD_MEETING, leader.wake.until(|| met() != Met::NotYet)).await;
+    Ok(Ok(met()))
+}
+
+/// Here and in a grant, the metadata version must be from after the commit.
+fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Opened, Refusal>>> {
+    let reply = fallible(&leader, |state| state.open(open));
+    async move {
+        let mut reply = reply.await?;
+        if let Ok(Opened::Extent { metadata_version, .. }) = &mut reply {
+            *metadata_version = leader.leadership.metadata_version();
+        }
+        Ok(reply)
+    }
+}

@@ -1,0 +1,64 @@
+//! Calls to nodes. None leaves before the changes that led to it are durable.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::NodeId;
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_wire::node::{Inventory, RecordMetadataVersion, SealAndDelete};
+use weir_wire::rpc::Call;
+
+use super::leader::Leader;
+use crate::membership::SealDeleteBatch;
+use crate::state::NodeCommand;
+
+/// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
+const LIMIT: Duration = Duration::from_secs(60);
+/// On top of that, for work on data: about a second for each mebibyte.
+const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
+
+pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
+    // A witness is told only of what is durable already, and a lease may be waiting for it.
+    if !matches!(command, NodeCommand::RecordMetadataVersion) && leader.durable(()).await.is_err() {
+        return;
+    }
+    let metadata_version = leader.leadership.metadata_version();
+    match command {
+        NodeCommand::RecordMetadataVersion => {
+            if let Some(Ok(())) = ask(&leader, node, &RecordMetadataVersion { metadata_version }, 0).await {
+                leader.decide(|state| state.note_recorded(node, metadata_version.revision));
+                leader.wake.raise();
+            }
+        }
+        NodeCommand::Inventory { serial } => {
+            let piece_list =
+                ask(&leader, node, &Inventory { metadata_version }, 0).await.and_then(Result::ok);
+            leader.decide(|state| state.inventory_taken(node, serial, piece_list));
+        }
+        NodeCommand::SealAndDelete(SealDeleteBatch { seal, delete }) => {
+            let call = SealAndDelete { metadata_version, seal, delete };
+            let faulty = ask(&leader, node, &call, 0).await.and_then(Result::ok);
+            leader.decide(|state| {
+                state.batch_finished(node, SealDeleteBatch { seal: call.seal, delete: call.delete }, faulty)
+            });
+        }
+        NodeCommand::Build(job, call) => {
+            let outcome = ask(&leader, node, &call, call.source.slots).await;
+            leader.decide(|state| state.job_ended(job, outcome));
+        }
+        NodeCommand::Scrub { pass, call } => {
+            let outcome = ask(&leader, node, &call, MAX_EXTENT_SLOTS).await.and_then(Result::ok);
+            leader.decide(|state| state.scrubbed(node, pass, outcome));
+        }
+        NodeCommand::CheckParity { pass, extent, call } => {
+            let outcome = ask(&leader, node, &call, call.source.slots).await;
+            leader.decide(|state| state.parity_checked(pass, extent, outcome));
+        }
+    }
+}
+
+/// None if no answer came. The call may have taken effect all the same.
+async fn ask<C: Call>(leader: &Rc<Leader>, node: NodeId, call: &C, slots: u32) -> Option<C::Reply> {
+    let pending = leader.with_link(node, |link| link.call(call));
+    leader.host.timeout(LIMIT + LIMIT_PER_SLOT * slots, pending).await.ok()?.ok()
+}
