@@ -1,31 +1,33 @@
 //! The controller: who is in the cell, who owns each volume, and where each extent lives.
 //!
-//! One is active, and the others stand by. All that it decides is decided by a state machine, `cell`, which does
-//! no I/O and is spread over these folders:
+//! One controller is the leader, and the others are standbys. All that the leader decides is decided by a state machine
+//! that does no I/O. Each part of its state has one owner, which alone can change it:
 //!
-//! - `records`: what is durable. `standby_state` keeps it ready on a standby.
-//! - `membership`: nodes, their health, and their inventories.
+//! - `cell_info`: the cell's own record, and whether the store can be trusted.
+//! - `membership`: nodes, their health and their inventories, and the rollback quorum.
 //! - `ownership`: volumes, sessions, leases and claims.
-//! - `extents`: opening, sealing and deleting, and the room that is left.
 //! - `versions`: snapshots and clones, and which of them keeps each extent.
-//! - `background`: repair, encoding and scrub.
-//! - `status`: what operators are told.
+//! - `extents`: the table of extents.
+//! - `space`: what is used on each node, which writes are admitted, and where new pieces go.
+//! - `background`: jobs, repair, rewrites, rebalancing and scrub.
 //!
-//! `server` connects it to the store and the network.
+//! An owner takes what it needs of the others as arguments, and queues its effects in a `context`. `state` holds them
+//! all, and has the steps that involve several. `server` connects that to the store and the network. `records` says
+//! what is durable, and `standby_state` keeps it ready on a standby.
 
 mod background;
+mod cell_info;
 mod config;
+mod context;
+mod counters;
 mod extents;
 mod membership;
 mod ownership;
 mod records;
 mod server;
+mod space;
 mod standby_state;
 mod state;
-mod status;
-#[cfg(test)]
-mod tests;
-mod upgrade;
 mod versions;
 
 pub use config::{Config, FailureDomain, UnknownFailureDomain};

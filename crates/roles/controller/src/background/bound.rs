@@ -3,16 +3,18 @@
 use std::time::Duration;
 
 use weir_core::{ExtentId, NodeId, Piece, Urgency, slot};
+use weir_host::Instant;
 use weir_placement::{LostPiece, Nodes, Rebuild, RepairModel, Survivor};
 use weir_wire::control::Extent;
 use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
-use super::Repairs;
 use super::obstacle::Deadline;
-use crate::extents::{is_open, piece_bytes, slots};
-use crate::membership::Node;
+use super::{Repairs, Resources};
+use crate::context::Context;
+use crate::extents::{Extents, is_open, piece_bytes, slots};
+use crate::membership::{Membership, Node};
 use crate::ownership::LONGEST_LEASE;
-use crate::state::ControllerState;
+use crate::space::SpaceAccounts;
 
 /// This allows for a heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
@@ -41,30 +43,35 @@ struct SuspectExtents<'a> {
     sample: Vec<(ExtentId, &'a Extent)>,
 }
 
-impl ControllerState {
-    pub fn repair_forecast(&mut self) -> Forecast {
+impl Repairs {
+    pub fn repair_forecast(&mut self, env: &mut Resources) -> Forecast {
         let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
-        let extents = if self.nodes.iter().any(is_unchecked) {
-            self.suspects_of_a_new_term()
+        let suspects = if env.nodes.iter().any(is_unchecked) {
+            self.suspects_of_a_new_term(env.nodes, env.extents)
         } else {
-            self.degraded_extents()
+            self.degraded_extents(env.extents)
         };
-        if extents.degraded_bytes == 0 {
-            self.repairs.deadline = Deadline::NoneStated;
+        if suspects.degraded_bytes == 0 {
+            self.deadline = Deadline::NoneStated;
             return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO), estimate: Some(Duration::ZERO) };
         }
-        let (wait, rebuild) = (self.wait_before_repair(), self.rebuild_of(&extents));
-        let sealing = if extents.has_open { SEALING } else { Duration::ZERO };
+        let (wait, rebuild) = (
+            self.wait_before_repair(env.cx, env.nodes),
+            self.rebuild_of(env.cx.now, env.nodes, env.space, &suspects),
+        );
+        let sealing = if suspects.has_open { SEALING } else { Duration::ZERO };
         let bound = wait.max(sealing).saturating_add(rebuild.promise()).saturating_add(SLACK);
-        let pace = self.repairs.progress.part_of_spindles(self.repairs.pace.has_clients(self.now));
+        let pace = self.progress.part_of_spindles(self.pace.has_clients(env.cx.now));
         let estimate = wait.saturating_add(rebuild.estimate(pace)).min(bound);
-        let degraded_bytes = extents.degraded_bytes;
-        let bound = if let Some(obstacle) = self.obstacle_to_repair() {
-            self.repairs.deadline = Deadline::NoneStated;
+        let degraded_bytes = suspects.degraded_bytes;
+        let bound = if let Some(obstacle) =
+            self.obstacle_to_repair(env.cx.now, env.cell, env.volumes, env.versions)
+        {
+            self.deadline = Deadline::NoneStated;
             Err(obstacle)
         } else if bound > LONGEST_BOUND {
             Err("no node is up to do the work".into())
-        } else if self.repairs.deadline.state(self.now, bound) {
+        } else if self.deadline.state(env.cx.now, bound) {
             Ok(bound)
         } else {
             Err("repair has fallen behind its guaranteed pace: a disk, the network or the metadata store is slow".into())
@@ -72,57 +79,63 @@ impl ControllerState {
         Forecast { degraded_bytes, estimate: bound.is_ok().then_some(estimate), bound }
     }
 
-    fn degraded_extents(&self) -> SuspectExtents<'_> {
-        let Repairs { pending, open, degraded_bytes, .. } = &self.repairs;
+    fn degraded_extents<'a>(&self, extents: &'a Extents) -> SuspectExtents<'a> {
+        let Repairs { pending, open, degraded_bytes, .. } = self;
         // A sample of all pending repairs could miss the few degraded ones among those of a drain.
         let degraded = pending.iter().filter(|(_, repair)| repair.degraded_bytes > 0);
         let step = degraded.clone().count().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
-        let sample = degraded.step_by(step).map(|(id, _)| (*id, &self.extents.all[id])).collect();
+        let sample = degraded.step_by(step).map(|(id, _)| (*id, &extents[id])).collect();
         SuspectExtents { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
     }
 
     /// An unchecked node may have died with the last controller. Its extents count as degraded, but are not repaired.
-    fn suspects_of_a_new_term(&self) -> SuspectExtents<'_> {
-        let step = self.extents.all.len().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
-        let mut extents = SuspectExtents { step, ..SuspectExtents::default() };
-        let is_unchecked: Vec<bool> = self.nodes.iter().map(|(_, node)| node.is_unchecked()).collect();
-        let in_doubt = self.extents.all.iter().filter(|(id, extent)| {
+    fn suspects_of_a_new_term<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
+        let step = extents.len().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
+        let mut suspects = SuspectExtents { step, ..SuspectExtents::default() };
+        let is_unchecked: Vec<bool> = nodes.iter().map(|(_, node)| node.is_unchecked()).collect();
+        let in_doubt = extents.iter().filter(|(id, extent)| {
             extent.layout.nodes().any(|node| is_unchecked[node.0 as usize])
-                || self.repairs.pending.get(id).is_some_and(|repair| repair.degraded_bytes > 0)
+                || self.pending.get(id).is_some_and(|repair| repair.degraded_bytes > 0)
         });
         for (nth, (&id, extent)) in in_doubt.enumerate() {
-            extents.degraded_bytes += slot::bytes_of(slots(extent));
-            extents.has_open |= is_open(extent);
-            extents.sample.extend((nth % step == 0).then_some((id, extent)));
+            suspects.degraded_bytes += slot::bytes_of(slots(extent));
+            suspects.has_open |= is_open(extent);
+            suspects.sample.extend((nth % step == 0).then_some((id, extent)));
         }
-        extents
+        suspects
     }
 
-    fn wait_before_repair(&self) -> Duration {
+    fn wait_before_repair(&self, cx: &Context, nodes: &Membership) -> Duration {
         let suspects =
-            self.nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_unchecked());
+            nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect || node.is_unchecked());
         let wait_for = |node: &Node| {
-            let grace = if node.is_unchecked() { node.grace(self.now) } else { Duration::ZERO };
-            let until_lost = self.config.rebuild_after.saturating_sub(node.downtime).saturating_add(grace);
+            let grace = if node.is_unchecked() { node.grace(cx.now) } else { Duration::ZERO };
+            let until_lost = cx.config.rebuild_after.saturating_sub(node.downtime).saturating_add(grace);
             until_lost.max(node.record.maintenance.unwrap_or_default())
         };
         let detection = suspects.map(|(_, node)| wait_for(node)).max();
-        let hold_off = self.repairs.held_off_until.map(|until| until - self.now);
-        detection.max(hold_off).unwrap_or_default().max(self.repairs.pace.delay(self.now))
+        let hold_off = self.held_off_until.map(|until| until - cx.now);
+        detection.max(hold_off).unwrap_or_default().max(self.pace.delay(cx.now))
     }
 
     /// Assumes that no absent node returns.
-    fn rebuild_of(&self, extents: &SuspectExtents) -> Rebuild {
+    fn rebuild_of(
+        &self,
+        now: Instant,
+        nodes: &Membership,
+        space: &SpaceAccounts,
+        suspects: &SuspectExtents,
+    ) -> Rebuild {
         let survivor = |(id, node): (NodeId, &Node)| {
             // A node whose disk has failed may be counted for more than it can hold.
-            let free_bytes = node.record.profile.usable_bytes.saturating_sub(self.space_map.used_bytes(id));
+            let free_bytes = node.record.profile.usable_bytes.saturating_sub(space.map().used_bytes(id));
             (id, Survivor { spindles: node.spindles() as u32, free_bytes })
         };
-        let mut rebuild = Rebuild::new(RepairModel::default(), self.survivors().map(survivor));
-        for (id, extent) in &extents.sample {
-            let moves = self.repairs.pending.get(id).map_or(&[][..], |repair| &repair.moves);
+        let mut rebuild = Rebuild::new(RepairModel::default(), nodes.survivors(now).map(survivor));
+        for (id, extent) in &suspects.sample {
+            let moves = self.pending.get(id).map_or(&[][..], |repair| &repair.moves);
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));
-            let is_good = |piece: Piece| self.is_good(piece) && !self.nodes[piece.node].is_unchecked();
+            let is_good = |piece: Piece| nodes.is_good(piece) && !nodes[piece.node].is_unchecked();
             let pieces = || extent.layout.pieces().iter().copied();
             let sources: Nodes = pieces().filter(|&piece| is_good(piece)).map(|piece| piece.node).collect();
             // Each piece is counted as a job of its own, since their nodes may be given up at different times.
@@ -131,7 +144,7 @@ impl ControllerState {
                 let target = moves.iter().find(|planned| planned.piece == lost).map(|planned| planned.to);
                 rebuild.add(
                     LostPiece { scheme, bytes, urgency, sources: &sources, target },
-                    extents.step as f64,
+                    suspects.step as f64,
                 );
             }
         }

@@ -12,9 +12,13 @@ use weir_core::{ExtentId, Lineage, Policy, Scheme, slot};
 use weir_host::Instant;
 use weir_wire::control::{Extent, Notification};
 
-use super::jobs::Kind;
-use crate::extents::{is_open, raw_bytes, slots};
-use crate::state::ControllerState;
+use super::jobs::NewJob;
+use super::{Kind, Repairs, Resources, Rewrites};
+use crate::context::Context;
+use crate::extents::{Extents, is_open, raw_bytes, slots};
+use crate::ownership::Volumes;
+use crate::space::SpaceAccounts;
+use crate::versions::Versions;
 
 /// After this many extents that could not be started on, the queue rests.
 const MAX_FRUITLESS_TRIALS: usize = 16;
@@ -57,7 +61,7 @@ impl Conversions {
         u64::try_from(self.growth_bytes).unwrap_or(0)
     }
 
-    pub fn withdraw(&mut self, id: ExtentId) {
+    pub(super) fn withdraw(&mut self, id: ExtentId) {
         if let Some(due) = self.due.remove(&id) {
             self.data_bytes -= due.data_bytes;
             self.growth_bytes -= due.growth_bytes;
@@ -77,14 +81,22 @@ impl Conversions {
     }
 }
 
-impl ControllerState {
-    pub fn consider_for_conversion(&mut self, id: ExtentId) {
+impl Rewrites {
+    pub fn consider_for_conversion(
+        &mut self,
+        cx: &Context,
+        volumes: &Volumes,
+        versions: &Versions,
+        extents: &Extents,
+        space: &SpaceAccounts,
+        id: ExtentId,
+    ) {
         self.conversions.withdraw(id);
-        let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
+        let (extent, policy) = (&extents[&id], versions.policy_of(volumes, id));
         if !policy.allows(extent.layout.scheme()) {
             let due = Due {
                 data_bytes: slot::bytes_of(slots(extent)),
-                growth_bytes: self.growth_bytes(extent, policy),
+                growth_bytes: growth_bytes(cx, space, extent, policy),
             };
             self.conversions.data_bytes += due.data_bytes;
             self.conversions.growth_bytes += due.growth_bytes;
@@ -93,73 +105,94 @@ impl ControllerState {
     }
 
     /// By how much more an extent would grow under another policy than it is due to.
-    pub fn further_growth_bytes(&self, id: ExtentId, extent: &Extent, policy: Policy) -> i64 {
-        self.growth_bytes(extent, policy) - self.conversions.due.get(&id).map_or(0, |due| due.growth_bytes)
+    pub fn further_growth_bytes(
+        &self,
+        cx: &Context,
+        space: &SpaceAccounts,
+        id: ExtentId,
+        extent: &Extent,
+        policy: Policy,
+    ) -> i64 {
+        growth_bytes(cx, space, extent, policy)
+            - self.conversions.due.get(&id).map_or(0, |due| due.growth_bytes)
     }
 
-    fn growth_bytes(&self, extent: &Extent, policy: Policy) -> i64 {
-        let (present, slots) = (extent.layout.scheme(), slots(extent));
-        let target = if policy.allows(present) { present } else { self.best_scheme(policy, slots) };
-        raw_bytes(target, slots) as i64 - raw_bytes(present, slots) as i64
-    }
-
-    /// Data that is converted is taken to be cold, since it would otherwise be rewritten twice.
-    fn best_scheme(&self, policy: Policy, slots: u32) -> Scheme {
-        self.stripe_for(policy, slots).unwrap_or(Scheme::Copies(policy.copies()))
-    }
-
-    pub fn start_conversions(&mut self) {
+    pub(super) fn start_conversions(&mut self, env: &mut Resources, repairs: &Repairs) {
         let mut fruitless = 0;
         while !self.conversions.due.is_empty()
-            && self.now >= self.conversions.not_before
-            && self.may_start_optional_rewrite()
+            && env.cx.now >= self.conversions.not_before
+            && self.may_start_optional_rewrite(env, repairs)
         {
             let id = self.conversions.take_turn().expect("some are due");
-            if !self.start_conversion(id) {
+            if !self.start_conversion(env, repairs, id) {
                 fruitless += 1;
             }
             if fruitless >= MAX_FRUITLESS_TRIALS.min(self.conversions.due.len()) {
-                self.conversions.not_before = self.now + REST;
+                self.conversions.not_before = env.cx.now + REST;
             }
         }
     }
 
     /// Returns whether a job has started.
-    fn start_conversion(&mut self, id: ExtentId) -> bool {
-        let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
+    fn start_conversion(&mut self, env: &mut Resources, repairs: &Repairs, id: ExtentId) -> bool {
+        let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, id));
         if is_open(extent) {
-            self.tell_owner(id.volume, Notification::Close(id));
+            env.sessions.tell_owner(env.cx, env.volumes, id.volume, Notification::Close(id));
             return false;
         }
-        if self.repairs.pending.contains_key(&id) || self.jobs.is_busy(id) {
+        if repairs.pending.contains_key(&id) || env.jobs.is_busy(id) {
             return false;
         }
         let (slots, is_replicated) = (slots(extent), matches!(extent.layout.scheme(), Scheme::Copies(_)));
-        let limits = self.conversion_limits(policy, self.growth_bytes(extent, policy) > 0);
+        let limits = env.space.conversion_limits(
+            env.volumes,
+            policy,
+            growth_bytes(env.cx, env.space, extent, policy) > 0,
+        );
         // If too few nodes are left for the stripe, copies at least get their new number.
-        let best = self.best_scheme(policy, slots);
+        let best = best_scheme(env.cx, env.space, policy, slots);
         let copies = Some(Scheme::Copies(policy.copies())).filter(|&copies| is_replicated && copies != best);
         let mut schemes = [best].into_iter().chain(copies);
-        let Some((scheme, nodes)) =
-            schemes.find_map(|scheme| Some((scheme, self.place_rewrite(&limits, id, scheme, slots).ok()?)))
-        else {
-            self.conversions.lacks_room_since.get_or_insert(self.now);
+        let Some((scheme, targets)) = schemes.find_map(|scheme| {
+            Some((scheme, env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, slots).ok()?))
+        }) else {
+            self.conversions.lacks_room_since.get_or_insert(env.cx.now);
             return false;
         };
         self.conversions.lacks_room_since = None;
-        let Some(worker) = self.worker_for_rewrite(id, &nodes) else { return false };
-        let layout = self.new_layout(scheme, &nodes);
-        self.charge_optional_rewrite(id, &layout);
-        self.start_job(Kind::Convert, id, layout, worker, None);
-        self.update_admission();
+        let Some(worker) = env.jobs.worker_for_rewrite(env.nodes, env.extents, id, &targets) else {
+            return false;
+        };
+        let layout = env.space.new_layout(scheme, &targets);
+        self.charge_optional_rewrite(env, repairs, id, &layout);
+        env.start_job(NewJob {
+            kind: Kind::Convert,
+            extent: id,
+            layout,
+            worker,
+            selection: None,
+            charge: None,
+        });
+        self.recheck_room(env, repairs);
         true
     }
 
-    pub fn conversion_warning(&self) -> Option<String> {
-        self.conversions.lacks_room_since.filter(|&since| self.now - since >= STALLED_AFTER)?;
+    pub fn conversion_warning(&self, now: Instant) -> Option<String> {
+        self.conversions.lacks_room_since.filter(|&since| now - since >= STALLED_AFTER)?;
         Some(format!(
             "{} keeps its old copies or stripe, because there is no room for the new: delete something, or add a node.",
             Size(self.conversions.data_bytes)
         ))
     }
+}
+
+fn growth_bytes(cx: &Context, space: &SpaceAccounts, extent: &Extent, policy: Policy) -> i64 {
+    let (present, slots) = (extent.layout.scheme(), slots(extent));
+    let target = if policy.allows(present) { present } else { best_scheme(cx, space, policy, slots) };
+    raw_bytes(target, slots) as i64 - raw_bytes(present, slots) as i64
+}
+
+/// Data that is converted is taken to be cold, since it would otherwise be rewritten twice.
+fn best_scheme(cx: &Context, space: &SpaceAccounts, policy: Policy, slots: u32) -> Scheme {
+    space.stripe_for(cx, policy, slots).unwrap_or(Scheme::Copies(policy.copies()))
 }

@@ -9,16 +9,18 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
-use rustc_hash::FxHashMap;
-use weir_core::{ExtentId, Layout, NodeId, Piece, SessionId, Urgency, slot};
+use rustc_hash::{FxHashMap, FxHashSet};
+use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Build, Class, JobError, Selection, Source, Target};
 
 use super::repair::Charge;
-use crate::extents::{piece_bytes, slots};
-use crate::membership::PieceFault;
-use crate::state::{ControllerState, NodeCommand};
+use crate::context::{Context, NodeCommand};
+use crate::extents::{Extents, slots};
+use crate::membership::Membership;
+use crate::ownership::Sessions;
+use crate::space::SpaceAccounts;
 
 /// Replaced pieces stay for reads under way, and for the owner to take their heat. The longer time applies if
 /// the owner has not confirmed the news.
@@ -43,30 +45,31 @@ impl Kind {
     /// These replace all of an extent's pieces, and need room for the new ones beside the old.
     pub const REWRITES: [Kind; 3] = [Kind::Encode, Kind::Squeeze, Kind::Convert];
 
-    fn is_rewrite(self) -> bool {
+    pub fn is_rewrite(self) -> bool {
         Self::REWRITES.contains(&self)
     }
 }
 
-struct Job {
-    kind: Kind,
-    extent: ExtentId,
+/// A job leaves [`Jobs`] only when it has ended.
+pub struct Job {
+    pub kind: Kind,
+    pub extent: ExtentId,
     /// The version of the layout that it read from.
-    version: u32,
+    pub version: u32,
     worker: NodeId,
     /// The layout to switch to, and the pieces of it that are being built.
-    layout: Layout,
-    new_pieces: Vec<Piece>,
-    piece_bytes: u64,
+    pub layout: Layout,
+    pub new_pieces: Vec<Piece>,
+    pub piece_bytes: u64,
     /// The length of the extent in the new layout.
-    slots: u32,
+    pub slots: u32,
     /// Only a repair has one.
-    charge: Option<Charge>,
+    pub(super) charge: Option<Charge>,
 }
 
 /// Whose fault the failure of a job is taken to be.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) enum FailureCause {
+pub enum FailureCause {
     Sources,
     /// It may do better next time.
     Target(NodeId),
@@ -76,7 +79,7 @@ pub(super) enum FailureCause {
 
 impl Job {
     /// `error` is the worker's answer, if there was one.
-    fn cause_of(&self, error: Option<&JobError>) -> FailureCause {
+    pub fn cause_of(&self, error: Option<&JobError>) -> FailureCause {
         match error {
             Some(JobError::Unreadable { .. } | JobError::Inconsistent) => FailureCause::Sources,
             Some(JobError::Unreachable { .. }) => FailureCause::IsolatedWorker(self.worker),
@@ -87,6 +90,50 @@ impl Job {
             Some(JobError::Node(_)) | None => FailureCause::Target(self.worker),
         }
     }
+
+    /// Returns what the extent becomes when it is switched to the new layout, and the pieces that it gives up.
+    pub fn switched(&self, old: &Extent) -> (Extent, Vec<Piece>) {
+        let new = Extent {
+            version: old.version + 1,
+            layout: self.layout.clone(),
+            state: ExtentState::Sealed { slots: self.slots },
+            squeezed_from: old.squeezed_from.or((self.kind == Kind::Squeeze).then_some(slots(old))),
+            ..old.clone()
+        };
+        let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
+        let replaced: Vec<Piece> = replaced.copied().collect();
+        assert!(
+            self.kind.is_rewrite() || replaced.len() == self.new_pieces.len(),
+            "a repair of extent {} would delete a piece that it has not replaced",
+            self.extent
+        );
+        (new, replaced)
+    }
+
+    /// Completes the sentence "The repair keeps failing".
+    pub fn describe_failure(&self, nodes: &Membership, error: Option<JobError>) -> String {
+        let worker = nodes[self.worker].name();
+        let holder_of = |piece| nodes.holder_of(piece).map(|id| &nodes[id]);
+        match error {
+            Some(JobError::Unreachable { piece }) if let Some(source) = holder_of(piece) => {
+                format!("because {worker} cannot reach {}, directly or through another node", source.name())
+            }
+            Some(error) => format!("on {worker}: {error}"),
+            None => format!("because {worker} does not answer the controller"),
+        }
+    }
+}
+
+/// A job that is to be started.
+pub(super) struct NewJob {
+    pub kind: Kind,
+    pub extent: ExtentId,
+    pub layout: Layout,
+    pub worker: NodeId,
+    /// Only a squeeze has one.
+    pub selection: Option<Selection>,
+    /// Only a repair has one.
+    pub charge: Option<Charge>,
 }
 
 struct Replaced {
@@ -103,6 +150,8 @@ pub struct Jobs {
     by_extent: FxHashMap<ExtentId, JobId>,
     by_worker: FxHashMap<(NodeId, Kind), usize>,
     by_kind: FxHashMap<Kind, usize>,
+    /// The pieces that those jobs are writing.
+    building: FxHashSet<(NodeId, PieceId)>,
     serial: u64,
     replaced: VecDeque<Replaced>,
 }
@@ -123,67 +172,95 @@ impl Jobs {
     pub fn running(&self, kind: Kind) -> usize {
         self.by_kind.get(&kind).copied().unwrap_or(0)
     }
-}
 
-impl ControllerState {
+    pub fn is_building(&self, node: NodeId, piece: PieceId) -> bool {
+        self.building.contains(&(node, piece))
+    }
+
+    /// Returns the scheme that a rewrite is giving the extent, if one is under way.
+    pub fn scheme_being_built(&self, extent: ExtentId) -> Option<Scheme> {
+        let job = &self.all[self.by_extent.get(&extent)?];
+        job.kind.is_rewrite().then(|| job.layout.scheme())
+    }
+
+    /// Returns the extents of the jobs that the node runs or gets a piece from.
+    pub fn involving(&self, node: NodeId) -> Vec<ExtentId> {
+        let involves =
+            |job: &Job| job.worker == node || job.new_pieces.iter().any(|piece| piece.node == node);
+        self.by_extent.iter().filter(|(_, job)| involves(&self.all[job])).map(|(&extent, _)| extent).collect()
+    }
+
+    /// Keeps the `pieces` that a switch has replaced, until the sessions in `told` have had time to learn of it.
+    pub fn keep_replaced(
+        &mut self,
+        now: Instant,
+        sessions: &Sessions,
+        told: Vec<SessionId>,
+        pieces: Vec<Piece>,
+    ) {
+        let readers = told.into_iter().map(|id| (id, sessions[&id].notifications.end())).collect();
+        self.replaced.push_back(Replaced { at: now, readers, pieces });
+    }
+
     /// Where a job may read an extent. Faulty pieces and doubtful nodes are offered only if they may be needed.
-    pub(super) fn source(&self, extent: &Extent) -> Source {
+    pub(super) fn source(&self, now: Instant, nodes: &Membership, extent: &Extent) -> Source {
         let layout = &extent.layout;
-        let good = layout.pieces().iter().filter(|&&piece| self.is_good(piece)).count();
+        let good = layout.pieces().iter().filter(|&&piece| nodes.is_good(piece)).count();
         let is_plenty = good > layout.scheme().data_pieces();
         let offer = |&piece: &Piece| {
-            let is_offered = self.is_good(piece) || (!is_plenty && self.may_be_readable(piece));
-            (piece.id, is_offered.then(|| self.nodes[piece.node].record.profile.address.clone()))
+            let is_offered = nodes.is_good(piece) || (!is_plenty && nodes.may_be_readable(now, piece));
+            (piece.id, is_offered.then(|| nodes[piece.node].record.profile.address.clone()))
         };
         Source {
             scheme: layout.scheme(),
             slots: slots(extent),
             pieces: layout.pieces().iter().map(offer).collect(),
-            relays: self.relays(),
+            relays: self.relays(nodes),
         }
     }
 
     /// The addresses of a few nodes from all over the cell. Each job gets others, so a retry has new paths to try.
-    fn relays(&self) -> Vec<String> {
-        let up = || self.nodes.iter().filter(|(_, node)| node.is_up());
+    fn relays(&self, nodes: &Membership) -> Vec<String> {
+        let up = || nodes.iter().filter(|(_, node)| node.is_up());
         let step = up().count().div_ceil(MAX_RELAYS).max(1);
-        let chosen = up().skip(self.jobs.serial as usize % step).step_by(step);
+        let chosen = up().skip(self.serial as usize % step).step_by(step);
         chosen.map(|(_, node)| node.record.profile.address.clone()).collect()
     }
 
-    pub(super) fn may_be_readable(&self, piece: Piece) -> bool {
-        let node = &self.nodes[piece.node];
-        (node.is_up() || node.answers(self.now)) && node.faults.get(&piece.id) != Some(&PieceFault::Wrong)
-    }
-
-    /// Has `worker` build the pieces of `layout` that the extent does not have yet. Only a squeeze has a `selection`.
+    /// Has the worker build those pieces of the layout that the extent does not have yet.
     pub(super) fn start_job(
         &mut self,
-        kind: Kind,
-        id: ExtentId,
-        layout: Layout,
-        worker: NodeId,
-        selection: Option<Selection>,
+        cx: &mut Context,
+        nodes: &Membership,
+        extents: &Extents,
+        space: &mut SpaceAccounts,
+        new: NewJob,
     ) {
-        let extent = &self.extents.all[&id];
+        let NewJob { kind, extent: id, layout, worker, selection, charge } = new;
+        let extent = &extents[&id];
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
         for (index, &piece) in (0..).zip(layout.pieces()) {
             if !extent.layout.pieces().contains(&piece) {
-                let node = &mut self.nodes[piece.node];
-                node.building.insert(piece.id);
+                let node = &nodes[piece.node];
+                self.building.insert((piece.node, piece.id));
                 targets.push(Target { index, piece: piece.id, address: node.record.profile.address.clone() });
                 new_pieces.push(piece);
             }
         }
-        let charge = (kind == Kind::Repair).then(|| self.charge_repair(id, new_pieces.len()));
+
         let class = match charge.map(|charge| charge.urgency) {
             Some(Urgency::Urgent) => Class::UrgentRepair,
             Some(Urgency::Normal) => Class::Repair,
             None => Class::Background,
         };
-        let extent = &self.extents.all[&id];
         let slots = selection.as_ref().map_or(slots(extent), |selection| selection.live.stored_slots());
-        let build = Build { source: self.source(extent), selection, scheme: layout.scheme(), targets, class };
+        let build = Build {
+            source: self.source(cx.now, nodes, extent),
+            selection,
+            scheme: layout.scheme(),
+            targets,
+            class,
+        };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let job = Job {
             kind,
@@ -198,179 +275,68 @@ impl ControllerState {
         };
         // A repair's homes are in the space map since they were planned.
         if kind.is_rewrite() {
-            self.reserve_rewrite(&job.layout, piece_bytes);
+            space.reserve_rewrite(&job.layout, piece_bytes);
         }
 
-        let jobs = &mut self.jobs;
-        jobs.serial += 1;
-        let job_id = JobId(jobs.serial);
-        *jobs.by_kind.entry(kind).or_default() += 1;
-        *jobs.by_worker.entry((worker, kind)).or_default() += 1;
-        let other = jobs.by_extent.insert(id, job_id);
+        self.serial += 1;
+        let job_id = JobId(self.serial);
+        *self.by_kind.entry(kind).or_default() += 1;
+        *self.by_worker.entry((worker, kind)).or_default() += 1;
+        let other = self.by_extent.insert(id, job_id);
         assert!(other.is_none(), "extent {id} has two jobs");
-        jobs.all.insert(job_id, job);
-        self.commands.push((worker, NodeCommand::Build(job_id, build)));
+        self.all.insert(job_id, job);
+        cx.send(worker, NodeCommand::Build(job_id, build));
     }
 
-    /// `outcome` is the worker's answer, if there was one.
-    pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
-        let job = self.jobs.all.remove(&job_id).expect("a job ends once");
-        self.jobs.by_kind.entry(job.kind).and_modify(|count| *count -= 1);
-        self.jobs.by_worker.entry((job.worker, job.kind)).and_modify(|count| *count -= 1);
-        match job.charge {
-            Some(charge) if outcome == Some(Ok(())) => self.repairs.progress.note_done(charge.cell_seconds),
-            Some(charge) => self.repairs.pace.refund(charge.gap),
-            None => {}
-        }
-        let is_wanted = self.jobs.by_extent.get(&job.extent) == Some(&job_id);
+    /// Removes a job that has ended. Returns it, and whether it is still wanted, which an abandoned one is not.
+    pub fn finish(&mut self, space: &mut SpaceAccounts, job_id: JobId) -> (Job, bool) {
+        let job = self.all.remove(&job_id).expect("a job ends once");
+        self.by_kind.entry(job.kind).and_modify(|count| *count -= 1);
+        self.by_worker.entry((job.worker, job.kind)).and_modify(|count| *count -= 1);
+        let is_wanted = self.by_extent.get(&job.extent) == Some(&job_id);
         if is_wanted {
-            self.jobs.by_extent.remove(&job.extent);
-            self.stop_building(job.kind, &job.layout, &job.new_pieces, job.piece_bytes);
+            self.by_extent.remove(&job.extent);
+            self.stop_building(space, job.kind, &job.layout, &job.new_pieces, job.piece_bytes);
         }
-
-        let is_unchanged =
-            self.extents.all.get(&job.extent).is_some_and(|extent| extent.version == job.version);
-        if is_wanted && is_unchanged && outcome == Some(Ok(())) && self.stale_store().is_none() {
-            self.switch(job);
-            return self.dispatch();
-        }
-        for &piece in &job.new_pieces {
-            if is_wanted {
-                self.add_pending_delete(piece, job.piece_bytes);
-            }
-            let node = &mut self.nodes[piece.node];
-            node.unsettled.delete(piece.id);
-            if outcome != Some(Ok(())) {
-                node.inventory.expect_leak(self.now);
-            }
-        }
-        if is_wanted {
-            let error = outcome.and_then(Result::err);
-            tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
-            let cause = job.cause_of(error.as_ref());
-            match job.kind {
-                Kind::Repair | Kind::Move => {
-                    let description = self.describe_failure(&job, error);
-                    self.repair_failed(job.extent, cause, description);
-                }
-                Kind::Encode => self.encoding_failed(job.extent, cause != FailureCause::Sources),
-                Kind::Convert => self.conversions.note_failure(self.now),
-                // The snapshot's owner will ask again.
-                Kind::Squeeze => self.consider_for_encoding(job.extent, self.now),
-            }
-        }
-        self.dispatch();
+        (job, is_wanted)
     }
 
-    /// Completes the sentence "The repair keeps failing".
-    fn describe_failure(&self, job: &Job, error: Option<JobError>) -> String {
-        let worker = self.nodes[job.worker].name();
-        let holder_of = |piece| self.nodes.iter().find(|(_, node)| node.pieces.contains_key(&piece));
-        match error {
-            Some(JobError::Unreachable { piece }) if let Some((_, source)) = holder_of(piece) => {
-                format!("because {worker} cannot reach {}, directly or through another node", source.name())
-            }
-            Some(error) => format!("on {worker}: {error}"),
-            None => format!("because {worker} does not answer the controller"),
-        }
-    }
-
-    fn switch(&mut self, job: Job) {
-        let id = job.extent;
-        let is_optional = self.repairs.pending.get(&id).is_some_and(|repair| repair.is_optional);
-        let keeper = self.keeper_of(id);
-        let raw_bytes_before = self.volumes[keeper].kept.raw_bytes;
-        let old = self.take_extent(id);
-        let new = Extent {
-            version: old.version + 1,
-            layout: job.layout,
-            state: ExtentState::Sealed { slots: job.slots },
-            squeezed_from: old.squeezed_from.or((job.kind == Kind::Squeeze).then_some(slots(&old))),
-            ..old.clone()
-        };
-        let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
-        let pieces: Vec<Piece> = replaced.copied().collect();
-        assert!(
-            job.kind.is_rewrite() || pieces.len() == job.new_pieces.len(),
-            "a repair of extent {id} would delete a piece that it has not replaced"
-        );
-        pieces.iter().for_each(|&piece| self.add_pending_delete(piece, piece_bytes(&old)));
-        job.new_pieces.iter().for_each(|piece| self.nodes[piece.node].inventory.note_final(piece.id));
-        match job.kind {
-            Kind::Move if is_optional => self.rebalancing.report.moved_bytes += job.piece_bytes,
-            Kind::Repair | Kind::Move => {
-                self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
-                self.repairs.repaired_bytes += slot::bytes_of(slots(&new));
-            }
-            Kind::Encode => {
-                self.counters.extents_encoded += 1;
-                self.encoding.is_failing = false;
-            }
-            Kind::Convert => {}
-            Kind::Squeeze => {
-                self.counters.extents_squeezed += 1;
-                self.counters.squeezed_bytes += slot::bytes_of(job.slots);
-            }
-        }
-        self.put_extent(id, new);
-        match job.kind {
-            Kind::Squeeze => self.discount_squeezed_garbage(keeper, raw_bytes_before),
-            _ => self.shrink_unreported_garbage(keeper, raw_bytes_before),
-        }
-        let told = self.tell_readers_of_move(id).into_iter();
-        let readers = told.map(|session| (session, self.sessions[&session].notifications.end())).collect();
-        self.jobs.replaced.push_back(Replaced { at: self.now, readers, pieces });
-    }
-
-    pub fn release_replaced_pieces(&mut self) {
-        while let Some(front) = self.jobs.replaced.front() {
+    pub fn release_replaced_pieces(&mut self, now: Instant, sessions: &Sessions, space: &mut SpaceAccounts) {
+        while let Some(front) = self.replaced.front() {
             let is_known = front.readers.iter().all(|&(session, end)| {
-                self.sessions.get(&session).is_none_or(|session| session.notifications.has_confirmed(end))
+                sessions.get(&session).is_none_or(|session| session.notifications.has_confirmed(end))
             });
-            if !self.room.space.under_pressure
-                && self.now - front.at < if is_known { LINGER.0 } else { LINGER.1 }
+            if !space.summary().under_pressure && now - front.at < if is_known { LINGER.0 } else { LINGER.1 }
             {
                 break;
             }
-            front.pieces.iter().for_each(|piece| self.nodes[piece.node].unsettled.delete(piece.id));
-            self.jobs.replaced.pop_front();
+            front.pieces.iter().for_each(|&piece| space.allow_delete(piece));
+            self.replaced.pop_front();
         }
     }
 
-    pub fn abandon_job_on(&mut self, extent: ExtentId) {
-        let Some(job) = self.jobs.by_extent.remove(&extent).map(|job| &self.jobs.all[&job]) else { return };
+    /// Abandons the job on an extent, if there is one. Returns whether it was a rewrite, which must be queued again.
+    #[must_use]
+    pub fn abandon(&mut self, nodes: &Membership, space: &mut SpaceAccounts, extent: ExtentId) -> bool {
+        let Some(job) = self.by_extent.remove(&extent).map(|job| &self.all[&job]) else { return false };
         let (kind, layout, pieces, bytes) =
             (job.kind, job.layout.clone(), job.new_pieces.clone(), job.piece_bytes);
-        self.stop_building(kind, &layout, &pieces, bytes);
-        pieces.into_iter().for_each(|piece| self.add_pending_delete(piece, bytes));
+        self.stop_building(space, kind, &layout, &pieces, bytes);
+        pieces.into_iter().for_each(|piece| space.add_pending_delete(nodes, piece, bytes));
+        kind.is_rewrite()
+    }
+
+    fn stop_building(
+        &mut self,
+        space: &mut SpaceAccounts,
+        kind: Kind,
+        layout: &Layout,
+        new_pieces: &[Piece],
+        piece_bytes: u64,
+    ) {
+        new_pieces.iter().for_each(|piece| _ = self.building.remove(&(piece.node, piece.id)));
         if kind.is_rewrite() {
-            self.consider_for_encoding(extent, Instant::default());
-        }
-    }
-
-    /// Abandons a rewrite that would give the extent a scheme that its policy no longer allows.
-    pub fn abandon_outdated_rewrite(&mut self, extent: ExtentId) {
-        let job = self.jobs.by_extent.get(&extent).map(|job| &self.jobs.all[job]);
-        if job.is_some_and(|job| job.kind.is_rewrite() && !self.policy_of(extent).allows(job.layout.scheme()))
-        {
-            self.abandon_job_on(extent);
-        }
-    }
-
-    /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
-    pub fn abandon_jobs_of(&mut self, node: NodeId) {
-        let involves =
-            |job: &Job| job.worker == node || job.new_pieces.iter().any(|piece| piece.node == node);
-        let wanted = self.jobs.by_extent.iter().filter(|(_, job)| involves(&self.jobs.all[job]));
-        for extent in wanted.map(|(&extent, _)| extent).collect::<Vec<_>>() {
-            self.abandon_job_on(extent);
-        }
-    }
-
-    fn stop_building(&mut self, kind: Kind, layout: &Layout, new_pieces: &[Piece], piece_bytes: u64) {
-        new_pieces.iter().for_each(|piece| _ = self.nodes[piece.node].building.remove(&piece.id));
-        if kind.is_rewrite() {
-            self.unreserve_rewrite(layout, piece_bytes);
+            space.unreserve_rewrite(layout, piece_bytes);
         }
     }
 }

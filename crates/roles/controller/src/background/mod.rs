@@ -16,14 +16,41 @@ mod planning;
 mod progress;
 mod rebalance;
 mod repair;
+mod rewrites;
 mod scrub;
 mod squeezing;
 
-pub use conversion::Conversions;
-pub use encoding::Encoding;
-pub use jobs::{JobId, Jobs};
-pub use optional_pace::OptionalPace;
-pub use pending::Repairs;
+use crate::cell_info::CellInfo;
+use crate::context::Context;
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::{Sessions, Volumes};
+use crate::space::SpaceAccounts;
+use crate::versions::Versions;
+
+#[cfg(test)]
+pub use bound::Forecast;
+pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
+pub use pending::{Move, RepairEffect, Repairs, planned_node};
 pub use rebalance::Rebalancing;
+pub use rewrites::Rewrites;
 pub use scrub::Scrubbing;
-pub use squeezing::Squeezing;
+
+/// What it takes to plan and start jobs. Nodes, volumes and extents can only be read through it.
+pub struct Resources<'a> {
+    pub cx: &'a mut Context,
+    pub cell: &'a CellInfo,
+    pub nodes: &'a Membership,
+    pub volumes: &'a Volumes,
+    pub versions: &'a Versions,
+    pub extents: &'a Extents,
+    pub sessions: &'a mut Sessions,
+    pub space: &'a mut SpaceAccounts,
+    pub jobs: &'a mut Jobs,
+}
+
+impl Resources<'_> {
+    fn start_job(&mut self, job: jobs::NewJob) {
+        self.jobs.start_job(self.cx, self.nodes, self.extents, self.space, job);
+    }
+}

@@ -9,8 +9,12 @@ use std::time::Duration;
 use weir_core::ExtentId;
 use weir_host::Instant;
 
+use super::Repairs;
 use super::bound::SEALING;
-use crate::state::{ControllerState, TICK};
+use crate::cell_info::CellInfo;
+use crate::context::TICK;
+use crate::ownership::Volumes;
+use crate::versions::Versions;
 
 /// A repair that has been failing for this long is not just waiting for a failure to be noticed.
 const FAILING_FOR: Duration = Duration::from_secs(5);
@@ -45,31 +49,36 @@ impl Deadline {
     }
 }
 
-impl ControllerState {
+impl Repairs {
     /// What keeps some degraded extent from being repaired, as a phrase. The warnings say what would help.
-    pub(super) fn obstacle_to_repair(&self) -> Option<String> {
-        let repairs = &self.repairs;
-        let is_degraded = |id: &&ExtentId| repairs.pending[id].degraded_bytes > 0;
-        if self.stale_store().is_some() {
+    pub(super) fn obstacle_to_repair(
+        &self,
+        now: Instant,
+        cell: &CellInfo,
+        volumes: &Volumes,
+        versions: &Versions,
+    ) -> Option<String> {
+        let is_degraded = |id: &&ExtentId| self.pending[id].degraded_bytes > 0;
+        if cell.stale_store(now).is_some() {
             return Some("the metadata store cannot be trusted, so nothing is repaired".into());
         }
-        if !repairs.critical.is_empty() {
+        if !self.critical.is_empty() {
             return Some("some extents have too few good pieces left to be rebuilt".into());
         }
-        let mut failing = repairs.failing.iter().filter(|(id, _)| is_degraded(id));
-        if let Some((id, failure)) = failing.find(|(_, failure)| self.now - failure.since >= FAILING_FOR) {
-            let volume = &self.keeper_record(*id).info.name;
+        let mut failing = self.failing.iter().filter(|(id, _)| is_degraded(id));
+        if let Some((id, failure)) = failing.find(|(_, failure)| now - failure.since >= FAILING_FOR) {
+            let volume = &volumes.keeper_record(versions, *id).info.name;
             return Some(format!(
                 "the repair of an extent of {volume} keeps failing {}",
                 failure.description
             ));
         }
-        if repairs.unplaceable.iter().any(|id| is_degraded(&id)) {
+        if self.unplaceable.iter().any(|id| is_degraded(&id)) {
             return Some("some extents have no node with room to be rebuilt on".into());
         }
-        let mut open = repairs.open.iter().filter(|(id, _)| is_degraded(id));
-        let (id, _) = open.find(|&(_, &since)| self.now - since > SEALING)?;
-        let volume = &self.keeper_record(*id).info.name;
+        let mut open = self.open.iter().filter(|(id, _)| is_degraded(id));
+        let (id, _) = open.find(|&(_, &since)| now - since > SEALING)?;
+        let volume = &volumes.keeper_record(versions, *id).info.name;
         Some(format!("an open extent of {volume} is waiting for a gateway to take it over and seal it"))
     }
 }

@@ -9,9 +9,9 @@ use weir_core::{ExtentId, Layout};
 use weir_host::Instant;
 use weir_placement::RepairModel;
 
-use super::jobs::Kind;
+use super::{Kind, Repairs, Resources, Rewrites};
+use crate::context::TICK;
 use crate::extents::piece_bytes;
-use crate::state::{ControllerState, TICK};
 
 /// At true size this is about twice what daily snapshots need, if a tenth of all data is rewritten each day.
 const SHARE_OF_SPINDLES: f64 = 0.1;
@@ -21,27 +21,37 @@ pub struct OptionalPace {
     next_start: Instant,
 }
 
-impl ControllerState {
-    pub(super) fn may_start_optional_rewrite(&self) -> bool {
-        let is_calm = self.repairs.degraded_bytes == 0 && self.jobs.running(Kind::Move) == 0;
+impl Rewrites {
+    pub(super) fn may_start_optional_rewrite(&self, env: &Resources, repairs: &Repairs) -> bool {
+        let is_calm = repairs.degraded_bytes == 0 && env.jobs.running(Kind::Move) == 0;
         let is_its_turn =
-            !self.repairs.pace.has_clients(self.now) || self.now >= self.optional_pace.next_start;
-        ((is_calm && is_its_turn) || self.room.is_tight())
-            && self.volumes.copies_in_use().all(|copies| self.may_start_rewrite(copies))
+            !repairs.pace.has_clients(env.cx.now) || env.cx.now >= self.optional_pace.next_start;
+        ((is_calm && is_its_turn) || env.space.is_tight())
+            && env
+                .volumes
+                .copies_in_use()
+                .all(|copies| env.jobs.may_start_rewrite(env.nodes, env.space, copies))
     }
 
     /// Puts off the next job by what the rewriting of this extent into a `new` layout will cost.
-    pub(super) fn charge_optional_rewrite(&mut self, id: ExtentId, new: &Layout) {
-        if !self.repairs.pace.has_clients(self.now) || self.room.is_tight() {
+    pub(super) fn charge_optional_rewrite(
+        &mut self,
+        env: &Resources,
+        repairs: &Repairs,
+        id: ExtentId,
+        new: &Layout,
+    ) {
+        let now = env.cx.now;
+        if !repairs.pace.has_clients(now) || env.space.is_tight() {
             return;
         }
-        let old = &self.extents.all[&id];
+        let old = &env.extents[&id];
         let seconds =
             RepairModel::default().job_seconds(old.layout.scheme(), piece_bytes(old), new.pieces().len());
-        let spindles: usize = self.survivors().map(|(_, node)| node.spindles()).sum();
+        let spindles: usize = env.nodes.survivors(now).map(|(_, node)| node.spindles()).sum();
         let gap = Duration::from_secs_f64(seconds / spindles.max(1) as f64 / SHARE_OF_SPINDLES);
         // Jobs may be started only once in a tick, so a tick's worth is carried over.
         let next_start = &mut self.optional_pace.next_start;
-        *next_start = (*next_start).max(Instant(self.now.0.saturating_sub(TICK.as_nanos() as u64))) + gap;
+        *next_start = (*next_start).max(Instant(now.0.saturating_sub(TICK.as_nanos() as u64))) + gap;
     }
 }

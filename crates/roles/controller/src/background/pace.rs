@@ -12,7 +12,7 @@ use weir_core::Urgency;
 use weir_host::Instant;
 use weir_wire::latency::{Histogram, Latencies};
 
-use crate::state::TICK;
+use crate::context::TICK;
 
 /// Every gateway reports at least once in this time.
 const WINDOW: Duration = Duration::from_millis(500);

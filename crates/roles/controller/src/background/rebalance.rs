@@ -13,9 +13,11 @@ use weir_placement::{Guarded, Movable, bound_bytes};
 use weir_wire::control::Extent;
 use weir_wire::status::RebalanceReport;
 
-use super::pending::Move;
+use super::{Jobs, Move, Repairs, Resources};
 use crate::extents::{is_open, piece_bytes};
-use crate::state::ControllerState;
+use crate::ownership::Volumes;
+use crate::space::SpaceAccounts;
+use crate::versions::Versions;
 
 /// It starts for one part in this many of the bound, and goes on for a quarter of that. Chance alone strands less.
 const WORTHWHILE_ONE_IN: u64 = 100;
@@ -29,80 +31,108 @@ const EXTENTS_PER_PAUSE: usize = 50_000;
 
 #[derive(Default)]
 pub struct Rebalancing {
-    pub report: RebalanceReport,
+    report: RebalanceReport,
+    /// Whether the last tick found a move to make for a cell that is stuck.
+    pub(super) is_in_emergency: bool,
     not_before: Instant,
 }
 
-impl ControllerState {
-    pub fn watch_balance(&mut self) {
-        let is_calm = self.repairs.pending.is_empty()
-            && self
+impl Rebalancing {
+    pub fn report(&self) -> RebalanceReport {
+        self.report
+    }
+    pub fn note_moved(&mut self, bytes: u64) {
+        self.report.moved_bytes += bytes;
+    }
+
+    /// Returns the moves of the next round, if one is due.
+    pub fn next_round(
+        &mut self,
+        env: &mut Resources,
+        repairs: &Repairs,
+        may_change_disks: bool,
+    ) -> Vec<(ExtentId, Move)> {
+        let is_calm = repairs.pending.is_empty()
+            && env
                 .nodes
                 .iter()
                 .all(|(_, node)| node.is_leaving() || (node.takes_pieces() && node.inventory.is_current()));
         if !is_calm {
-            self.rebalancing.not_before = self.now + BETWEEN_ROUNDS;
+            self.not_before = env.cx.now + BETWEEN_ROUNDS;
         }
-        if self.now < self.rebalancing.not_before || !self.may_change_disks() {
-            return;
+        if env.cx.now < self.not_before || !may_change_disks {
+            return Vec::new();
         }
-        let guarded = self.schemes_in_use(|level| 2 * level.growth_bytes);
-        let gain_bytes = guarded.iter().find_map(|kept| self.start_round(kept.scheme, &guarded));
-        let report = &mut self.rebalancing.report;
+        let guarded = env.space.schemes_in_use(env.volumes, |level| 2 * level.growth_bytes);
+        let (gain_bytes, moves) =
+            guarded.iter().find_map(|kept| self.plan_round(env, kept.scheme, &guarded)).unzip();
+        let report = &mut self.report;
         match (std::mem::replace(&mut report.gain_bytes, gain_bytes.unwrap_or(0)), gain_bytes) {
             (0, Some(gain_bytes)) => tracing::info!(gain_bytes, "rebalancing, to free stranded space"),
             (1.., None) => tracing::info!(moved_bytes = report.moved_bytes, "rebalancing is over"),
             _ => {}
         }
-        let pauses = if gain_bytes.is_some() { 1 } else { 1 + self.extents.all.len() / EXTENTS_PER_PAUSE };
-        self.rebalancing.not_before = self.now + BETWEEN_ROUNDS * pauses as u32;
+        let pauses = if gain_bytes.is_some() { 1 } else { 1 + env.extents.len() / EXTENTS_PER_PAUSE };
+        self.not_before = env.cx.now + BETWEEN_ROUNDS * pauses as u32;
+        moves.unwrap_or_default()
     }
 
-    /// Returns what there is to gain for `scheme`, if a round has begun.
-    fn start_round(&mut self, scheme: Scheme, guarded: &[Guarded]) -> Option<u64> {
-        let least_bytes = self.worthwhile_bytes(scheme);
-        if self.space_map.rebalancing_ceiling_bytes(scheme) < least_bytes {
+    /// Returns what there is to gain for `scheme`, and the first moves towards it, if that is worthwhile.
+    fn plan_round(
+        &self,
+        env: &mut Resources,
+        scheme: Scheme,
+        guarded: &[Guarded],
+    ) -> Option<(u64, Vec<(ExtentId, Move)>)> {
+        let least_bytes = self.worthwhile_bytes(env.space, scheme);
+        if env.space.map().rebalancing_ceiling_bytes(scheme) < least_bytes {
             return None;
         }
-        let step = self.extents.all.len().div_ceil(MAX_EXTENTS_WEIGHED).max(1);
-        let sample = self.extents.all.iter().skip(self.rng.random_range(0..step)).step_by(step);
-        let mut ids: Vec<ExtentId> =
-            sample.filter(|&(&id, extent)| self.is_at_rest(id, extent)).map(|(&id, _)| id).collect();
-        ids.shuffle(&mut self.rng);
+        let step = env.extents.len().div_ceil(MAX_EXTENTS_WEIGHED).max(1);
+        let sample = env.extents.iter().skip(env.cx.rng.random_range(0..step)).step_by(step);
+        let mut ids: Vec<ExtentId> = sample
+            .filter(|&(&id, extent)| is_at_rest(env.volumes, env.versions, env.space, env.jobs, id, extent))
+            .map(|(&id, _)| id)
+            .collect();
+        ids.shuffle(&mut env.cx.rng);
         let describe = |id| {
-            let extent = &self.extents.all[id];
+            let extent = &env.extents[id];
             Movable { nodes: extent.layout.nodes().collect(), piece_bytes: piece_bytes(extent) }
         };
         let movable: Vec<Movable> = ids.iter().map(describe).collect();
-        let gain_bytes = self.space_map.rebalancing_gain_bytes(scheme, &movable, step as u64);
+        let gain_bytes = env.space.map().rebalancing_gain_bytes(scheme, &movable, step as u64);
         if gain_bytes < least_bytes {
             return None;
         }
 
-        let shifts = self.space_map.plan_rebalancing(scheme, guarded, &movable, MOVES_PER_ROUND);
-        for shift in &shifts {
+        let shifts = env.space.plan_rebalancing(scheme, guarded, &movable, MOVES_PER_ROUND);
+        let moves = shifts.iter().map(|shift| {
             let id = ids[shift.extent];
-            let piece = self.extents.all[&id].layout.pieces().iter().find(|piece| piece.node == shift.from);
-            self.move_good_piece(
-                id,
-                Move { piece: *piece.expect("a plan moves what is there"), to: shift.to },
-            );
-        }
-        (!shifts.is_empty()).then_some(gain_bytes)
+            let piece = env.extents[&id].layout.pieces().iter().find(|piece| piece.node == shift.from);
+            (id, Move { piece: *piece.expect("a plan moves what is there"), to: shift.to })
+        });
+        (!shifts.is_empty()).then(|| (gain_bytes, moves.collect()))
     }
 
-    fn worthwhile_bytes(&self, scheme: Scheme) -> u64 {
-        let extent_bytes = slot::bytes_of(self.room.settings.max_extent_slots);
-        let share_bytes = bound_bytes(&self.space_map.domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
-        let is_under_way = self.rebalancing.report.gain_bytes > 0;
+    fn worthwhile_bytes(&self, space: &SpaceAccounts, scheme: Scheme) -> u64 {
+        let extent_bytes = slot::bytes_of(space.settings().max_extent_slots);
+        let share_bytes = bound_bytes(&space.map().domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
+        let is_under_way = self.report.gain_bytes > 0;
         share_bytes.max(4 * extent_bytes) / if is_under_way { 4 } else { 1 }
     }
+}
 
-    /// Copies that are yet to become a stripe will be placed afresh anyway, or be cleaned away before that.
-    fn is_at_rest(&self, id: ExtentId, extent: &Extent) -> bool {
-        let policy = self.policy_of(id);
-        let stays_copied = policy.stripe().is_none() || self.encoding.useless_stripes.contains_key(&policy);
-        let is_final = stays_copied || matches!(extent.layout.scheme(), Scheme::Stripe(_));
-        is_final && !is_open(extent) && !self.jobs.is_busy(id)
-    }
+/// Copies that are yet to become a stripe will be placed afresh anyway, or be cleaned away before that.
+fn is_at_rest(
+    volumes: &Volumes,
+    versions: &Versions,
+    space: &SpaceAccounts,
+    jobs: &Jobs,
+    id: ExtentId,
+    extent: &Extent,
+) -> bool {
+    let policy = versions.policy_of(volumes, id);
+    let stays_copied = policy.stripe().is_none() || space.useless_stripes().contains_key(&policy);
+    let is_final = stays_copied || matches!(extent.layout.scheme(), Scheme::Stripe(_));
+    is_final && !is_open(extent) && !jobs.is_busy(id)
 }

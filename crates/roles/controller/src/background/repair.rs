@@ -11,17 +11,19 @@ use std::cmp::Reverse;
 use std::time::Duration;
 
 use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme, Urgency};
-use weir_host::Backoff;
+use weir_host::{Backoff, Instant};
 use weir_placement::RepairModel;
 use weir_wire::control::Notification;
-use weir_wire::status::NodeState;
+use weir_wire::latency::Latencies;
+use weir_wire::status::{Counters, NodeState};
 
-use super::jobs::{FailureCause, Kind};
+use super::jobs::NewJob;
 use super::pending::{Failure, Moves, Rank};
 use super::progress::Progress;
-use crate::extents::piece_bytes;
-use crate::membership::Node;
-use crate::state::{ControllerState, TICK};
+use super::{FailureCause, Jobs, Kind, Repairs, Resources};
+use crate::context::{Context, TICK};
+use crate::extents::{Extents, piece_bytes};
+use crate::membership::Membership;
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
@@ -55,140 +57,150 @@ impl Rank {
     }
 }
 
-impl ControllerState {
-    pub fn watch_repairs(&mut self) {
-        self.detect_mass_failure();
-        let requests = self.counters.client_reads.saturating_add(self.counters.client_writes);
-        let repairs = &mut self.repairs;
-        repairs.pace.observe(self.now, requests, &self.latencies, repairs.degraded_bytes > 0);
-        if repairs.degraded_bytes == 0 {
-            repairs.progress = Progress::default();
-        } else if self.jobs.running(Kind::Repair) > 0 || repairs.pace.is_holding_back() {
-            repairs.progress.note_running_for(TICK);
+impl Repairs {
+    /// Adjusts the pace of repair to what clients have felt, going by the cell's running totals.
+    pub fn observe_clients(&mut self, now: Instant, jobs: &Jobs, counters: &Counters, latencies: &Latencies) {
+        let requests = counters.client_reads.saturating_add(counters.client_writes);
+        self.pace.observe(now, requests, latencies, self.degraded_bytes > 0);
+        if self.degraded_bytes == 0 {
+            self.progress = Progress::default();
+        } else if jobs.running(Kind::Repair) > 0 || self.pace.is_holding_back() {
+            self.progress.note_running_for(TICK);
         }
-        while let Some(&(_, id)) = self.repairs.backing_off.first().filter(|(at, _)| *at <= self.now) {
-            self.repairs.backing_off.pop_first();
+    }
+
+    pub fn watch_repairs(&mut self, env: &mut Resources) {
+        self.detect_mass_failure(env.cx, env.nodes);
+        while let Some(&(_, id)) = self.backing_off.first().filter(|(at, _)| *at <= env.cx.now) {
+            self.backing_off.pop_first();
             self.queue_repair(id);
         }
-        if self.now >= self.repairs.next_review {
-            let repairs = &mut self.repairs;
+        if env.cx.now >= self.next_review {
             // Planning takes time in proportion, and must not become all that the controller does.
-            repairs.next_review = self.now + REVIEW_EVERY * (1 + repairs.unplaceable.len() as u32 / 10_000);
-            repairs.unplanned.extend(&repairs.unplaceable);
+            self.next_review = env.cx.now + REVIEW_EVERY * (1 + self.unplaceable.len() as u32 / 10_000);
+            self.unplanned.extend(&self.unplaceable);
         }
-        if self.now >= self.repairs.next_reminder {
-            self.repairs.next_reminder = self.now + REVIEW_EVERY;
-            for id in self.repairs.open.keys().copied().collect::<Vec<_>>() {
-                self.tell_owner(id.volume, Notification::Close(id));
+        if env.cx.now >= self.next_reminder {
+            self.next_reminder = env.cx.now + REVIEW_EVERY;
+            for id in self.open.keys().copied().collect::<Vec<_>>() {
+                env.sessions.tell_owner(env.cx, env.volumes, id.volume, Notification::Close(id));
             }
         }
     }
 
-    fn detect_mass_failure(&mut self) {
-        let window = self.config.rebuild_after.saturating_mul(HELD_OFF_FOR);
+    fn detect_mass_failure(&mut self, cx: &Context, nodes: &Membership) {
+        let window = cx.config.rebuild_after.saturating_mul(HELD_OFF_FOR);
         let (mut present, mut ends) = (0, Vec::new());
-        for (_, node) in self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.is_cordoned()) {
-            if node.is_up() || node.answers(self.now) {
+        for (_, node) in nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.is_cordoned()) {
+            if node.is_up() || node.answers(cx.now) {
                 present += 1;
-            } else if self.now < node.absent_since + window && !node.pieces.is_empty() {
+            } else if cx.now < node.absent_since + window && !node.pieces.is_empty() {
                 ends.push(node.absent_since + window);
             }
         }
         let share = ((present + ends.len()) as f64 * MASS_FAILURE_SHARE) as usize + 1;
         ends.sort_unstable();
-        self.repairs.held_off_until = ends.iter().rev().nth(share.max(MASS_FAILURE_NODES) - 1).copied();
+        self.held_off_until = ends.iter().rev().nth(share.max(MASS_FAILURE_NODES) - 1).copied();
     }
 
     /// Whether a shortage may be no more than the absence of nodes that are expected back.
-    pub fn repairs_await_nodes(&self) -> bool {
-        self.repairs.held_off_until.is_some()
-            || (!self.repairs.unplaceable.is_empty()
-                && self.nodes.iter().any(|(_, node)| node.state == NodeState::Suspect))
+    pub(super) fn repairs_await_nodes(&self, nodes: &Membership) -> bool {
+        self.held_off_until.is_some()
+            || (!self.unplaceable.is_empty()
+                && nodes.iter().any(|(_, node)| node.state == NodeState::Suspect))
     }
 
     pub(super) fn queue_repair(&mut self, id: ExtentId) {
-        let Some(repair) = self.repairs.pending.get(&id) else { return };
+        let Some(repair) = self.pending.get(&id) else { return };
         if let Some(first) = repair.moves.first() {
-            self.repairs.ready.entry(first.to).or_default().insert((repair.rank(), id));
+            self.ready.entry(first.to).or_default().insert((repair.rank(), id));
         }
     }
 
-    pub fn start_repairs(&mut self) {
+    pub fn start_repairs(&mut self, env: &mut Resources) {
         let mut may_repair = true;
-        while let Some((worker, rank, id)) = self.next_repair(may_repair) {
-            if !rank.is_whole && !self.repairs.pace.admits(self.now) {
+        while let Some((worker, rank, id)) = self.next_repair(env.cx.now, env.nodes, env.jobs, may_repair) {
+            if !rank.is_whole && !self.pace.admits(env.cx.now) {
                 may_repair = false;
                 continue;
             }
-            self.repairs.ready.entry(worker).or_default().pop_first();
-            if self.can_repair(id, rank, worker) {
-                let (kind, layout) = (rank.kind(), self.repaired_layout(id));
-                self.start_job(kind, id, layout, worker, None);
+            self.ready.entry(worker).or_default().pop_first();
+            if self.can_repair(env, id, rank, worker) {
+                let (kind, layout) = (rank.kind(), self.repaired_layout(env, id));
+                let charge = (kind == Kind::Repair)
+                    .then(|| self.charge_repair(env.cx.now, env.nodes, env.extents, id, &layout));
+                env.start_job(NewJob { kind, extent: id, layout, worker, selection: None, charge });
             }
         }
         if may_repair {
-            self.repairs.pace.note_nothing_to_start();
+            self.pace.note_nothing_to_start();
         }
-        self.repairs.ready.retain(|_, queue| !queue.is_empty());
+        self.ready.retain(|_, queue| !queue.is_empty());
     }
 
     /// The most endangered extent for which a worker is free. Among equals, workers get jobs in proportion to what
     /// they have left to do, so that they finish together.
-    fn next_repair(&self, may_repair: bool) -> Option<(NodeId, Rank, ExtentId)> {
-        let most_redundancy = if self.repairs.held_off_until.is_some() { 0 } else { i8::MAX };
-        let candidates = self.repairs.ready.iter().filter_map(|(&worker, queue)| {
+    fn next_repair(
+        &self,
+        now: Instant,
+        nodes: &Membership,
+        jobs: &Jobs,
+        may_repair: bool,
+    ) -> Option<(NodeId, Rank, ExtentId)> {
+        let most_redundancy = if self.held_off_until.is_some() { 0 } else { i8::MAX };
+        let candidates = self.ready.iter().filter_map(|(&worker, queue)| {
             let &(rank, id) = queue.first().filter(|(rank, _)| rank.redundancy <= most_redundancy)?;
-            let running = self.jobs_ahead(worker, rank.kind());
-            let is_free = (may_repair || rank.is_whole) && running < self.concurrency(worker, rank.kind());
+            let running = jobs.jobs_ahead(worker, rank.kind());
+            let is_free =
+                (may_repair || rank.is_whole) && running < self.concurrency(now, nodes, worker, rank.kind());
             is_free.then_some((rank, Reverse(1024 * queue.len() / (running + 1)), worker, id))
         });
         candidates.min().map(|(rank, _, worker, id)| (worker, rank, id))
     }
 
-    fn concurrency(&self, worker: NodeId, kind: Kind) -> usize {
-        let spindles = self.nodes[worker].spindles();
-        if kind == Kind::Move && self.repairs.pace.has_clients(self.now) {
+    fn concurrency(&self, now: Instant, nodes: &Membership, worker: NodeId, kind: Kind) -> usize {
+        let spindles = nodes[worker].spindles();
+        if kind == Kind::Move && self.pace.has_clients(now) {
             spindles.div_ceil(SPINDLES_PER_MOVE)
         } else {
             (spindles * JOBS_PER_SPINDLE).clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
         }
     }
 
-    /// A move waits for repairs, but no repair for a move.
-    fn jobs_ahead(&self, worker: NodeId, kind: Kind) -> usize {
-        let moves = if kind == Kind::Move { self.jobs.running_on(worker, Kind::Move) } else { 0 };
-        self.jobs.running_on(worker, Kind::Repair) + moves
-    }
-
-    /// The nodes that a rebuild can count on.
-    pub(super) fn survivors(&self) -> impl Iterator<Item = (NodeId, &Node)> {
-        self.nodes.iter().filter(|(_, node)| node.is_up() || node.answers(self.now))
-    }
-
-    /// Counts a repair of `pieces` pieces that is starting against the pace.
-    pub(super) fn charge_repair(&mut self, id: ExtentId, pieces: usize) -> Charge {
-        let extent = &self.extents.all[&id];
+    /// Counts a repair that is starting against the pace.
+    fn charge_repair(
+        &mut self,
+        now: Instant,
+        nodes: &Membership,
+        extents: &Extents,
+        id: ExtentId,
+        new: &Layout,
+    ) -> Charge {
+        let extent = &extents[&id];
+        let pieces = new.pieces().iter().filter(|piece| !extent.layout.pieces().contains(piece)).count();
         let seconds = RepairModel::default().job_seconds(extent.layout.scheme(), piece_bytes(extent), pieces);
-        let spindles: usize = self.survivors().map(|(_, node)| node.spindles()).sum();
+        let spindles: usize = nodes.survivors(now).map(|(_, node)| node.spindles()).sum();
         let cell_seconds = seconds / spindles.max(1) as f64;
-        let urgency = Urgency::of(self.repairs.pending[&id].redundancy.into());
-        Charge { urgency, cell_seconds, gap: self.repairs.pace.charge(self.now, cell_seconds, urgency) }
+        let urgency = Urgency::of(self.pending[&id].redundancy.into());
+        Charge { urgency, cell_seconds, gap: self.pace.charge(now, cell_seconds, urgency) }
     }
 
     /// Whatever makes this false queues the extent again when it changes, or a retry is set here.
-    fn can_repair(&mut self, id: ExtentId, rank: Rank, worker: NodeId) -> bool {
-        let Some(repair) = self.repairs.pending.get(&id) else { return false };
+    fn can_repair(&mut self, env: &mut Resources, id: ExtentId, rank: Rank, worker: NodeId) -> bool {
+        let Some(repair) = self.pending.get(&id) else { return false };
         let is_current =
             repair.rank() == rank && repair.moves.first().is_some_and(|first| first.to == worker);
-        let has_targets = repair.moves.iter().all(|planned| self.nodes[planned.to].is_up());
-        if !is_current || !has_targets || self.now < repair.not_before || self.jobs.is_busy(id) {
+        let has_targets = repair.moves.iter().all(|planned| env.nodes[planned.to].is_up());
+        if !is_current || !has_targets || env.cx.now < repair.not_before || env.jobs.is_busy(id) {
             return false;
         }
-        let layout = &self.extents.all[&id].layout;
-        let readable = layout.pieces().iter().filter(|&&piece| self.may_be_readable(piece)).count();
+        let layout = &env.extents[&id].layout;
+        let readable =
+            layout.pieces().iter().filter(|&&piece| env.nodes.may_be_readable(env.cx.now, piece)).count();
         let has_sources = readable >= layout.scheme().data_pieces();
         if !has_sources {
             self.repair_failed(
+                env,
                 id,
                 FailureCause::Sources,
                 "because too few of its pieces are in reach".into(),
@@ -198,10 +210,10 @@ impl ControllerState {
     }
 
     /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.
-    fn repaired_layout(&mut self, id: ExtentId) -> Layout {
-        let (layout, moves) = (&self.extents.all[&id].layout, &self.repairs.pending[&id].moves);
+    fn repaired_layout(&self, env: &mut Resources, id: ExtentId) -> Layout {
+        let (layout, moves) = (&env.extents[&id].layout, &self.pending[&id].moves);
         let mut replace = |&old: &Piece| match moves.iter().find(|planned| planned.piece == old) {
-            Some(planned) => Piece { id: self.piece_ids.issue(), node: planned.to },
+            Some(planned) => env.space.issue_piece(planned.to),
             None => old,
         };
         let mut pieces: Vec<Piece> = layout.pieces().iter().map(&mut replace).collect();
@@ -211,14 +223,19 @@ impl ControllerState {
         Layout::new(layout.scheme(), pieces).expect("a plan keeps pieces apart")
     }
 
-    pub(super) fn repair_failed(&mut self, id: ExtentId, cause: FailureCause, description: String) {
-        let repairs = &mut self.repairs;
-        let Some(repair) = repairs.pending.get_mut(&id) else { return };
-        repair.not_before = self.now + BACKOFF.after(repair.failures);
+    pub fn repair_failed(
+        &mut self,
+        env: &mut Resources,
+        id: ExtentId,
+        cause: FailureCause,
+        description: String,
+    ) {
+        let Some(repair) = self.pending.get_mut(&id) else { return };
+        repair.not_before = env.cx.now + BACKOFF.after(repair.failures);
         repair.failures = repair.failures.saturating_add(1);
-        repairs.backing_off.insert((repair.not_before, id));
-        let since = repairs.failing.get(&id).map_or(self.now, |earlier| earlier.since);
-        repairs.failing.insert(id, Failure { since, description });
+        self.backing_off.insert((repair.not_before, id));
+        let since = self.failing.get(&id).map_or(env.cx.now, |earlier| earlier.since);
+        self.failing.insert(id, Failure { since, description });
         let culprit = match cause {
             FailureCause::IsolatedWorker(node) => node,
             FailureCause::Target(node) if repair.failures.is_multiple_of(FAILURES_PER_TARGET) => node,
@@ -227,7 +244,15 @@ impl ControllerState {
         if !repair.avoided.contains(&culprit) {
             repair.avoided.push(culprit);
         }
-        self.set_moves(id, Moves::new());
-        self.update_health(id);
+        self.set_moves(env, id, Moves::new());
+        self.update_health(env, id);
+    }
+}
+
+impl Jobs {
+    /// A move waits for repairs, but no repair for a move.
+    fn jobs_ahead(&self, worker: NodeId, kind: Kind) -> usize {
+        let moves = if kind == Kind::Move { self.running_on(worker, Kind::Move) } else { 0 };
+        self.running_on(worker, Kind::Repair) + moves
     }
 }

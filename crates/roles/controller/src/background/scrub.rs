@@ -9,16 +9,18 @@ use std::time::Duration;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_core::size::MIB;
-use weir_core::{ExtentId, NodeId, PieceId, Scheme};
+use weir_core::{ExtentId, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
 use weir_wire::status::{NodeState, ScrubReport};
 
-use crate::extents::is_open;
-use crate::membership::PieceFault;
-use crate::records::{self, Key};
-use crate::state::{ControllerState, NodeCommand};
+use super::{Jobs, Repairs};
+use crate::context::{Context, NodeCommand};
+use crate::extents::{Extents, is_open};
+use crate::membership::Membership;
+use crate::records::Key;
+use crate::space::SpaceAccounts;
 
 const BACKGROUND_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
 const BACKGROUND_STEP_BYTES: u64 = 4 * MIB;
@@ -62,10 +64,10 @@ struct Pass {
 
 #[derive(Default)]
 pub struct Scrubbing {
-    pub report: ScrubReport,
+    report: ScrubReport,
     /// Stripes whose data disagrees with all of their parity, so that no piece can be blamed. They are recorded, since
     /// a background scrub would take up to two weeks to find them again.
-    pub inconsistent: BTreeSet<ExtentId>,
+    inconsistent: BTreeSet<ExtentId>,
     passes: u64,
     pass: Option<Pass>,
     background_cursors: BTreeMap<NodeId, Cursor>,
@@ -78,199 +80,233 @@ impl Scrubbing {
     pub fn new(inconsistent: BTreeSet<ExtentId>) -> Self {
         Self { inconsistent, ..Self::default() }
     }
-}
 
-impl ControllerState {
+    pub fn report(&self) -> ScrubReport {
+        self.report
+    }
+
+    pub fn inconsistent(&self) -> &BTreeSet<ExtentId> {
+        &self.inconsistent
+    }
+
     /// A pass that is under way starts again, since what it has passed may have rotted since.
-    pub fn start_scrub(&mut self) -> u64 {
-        let scrubbing = &mut self.scrubbing;
-        scrubbing.passes += 1;
-        scrubbing.pass = Some(Pass {
-            number: scrubbing.passes,
-            horizon: self.piece_ids.next(),
-            cursors: self.nodes.ids().map(|id| (id, Cursor::default())).collect(),
+    pub fn begin_pass(&mut self, nodes: &Membership, extents: &Extents, space: &SpaceAccounts) -> u64 {
+        self.passes += 1;
+        self.pass = Some(Pass {
+            number: self.passes,
+            horizon: space.next_piece_id(),
+            cursors: nodes.ids().map(|id| (id, Cursor::default())).collect(),
             parity_after: Some(None),
             parity_checks: 0,
         });
-        let (finished_pass, total_bytes) = (scrubbing.report.finished_pass, self.extents.raw_bytes);
-        scrubbing.report = ScrubReport { finished_pass, total_bytes, ..ScrubReport::default() };
-        self.dispatch();
-        self.scrubbing.passes
+        let (finished_pass, total_bytes) = (self.report.finished_pass, extents.raw_bytes());
+        self.report = ScrubReport { finished_pass, total_bytes, ..ScrubReport::default() };
+
+        self.passes
     }
 
-    pub fn start_scrubs(&mut self) {
-        if let Some(pass) = self.scrubbing.pass.take() {
-            self.scrubbing.pass = self.continue_pass(pass);
-        } else if self.now >= self.scrubbing.next_background_check {
-            self.scrubbing.next_background_check = self.now + RETRY;
-            self.scrub_pieces_in_background();
-            self.scrub_parity_in_background();
+    pub fn start_scrubs(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        extents: &Extents,
+        jobs: &Jobs,
+        repairs: &Repairs,
+    ) {
+        if let Some(pass) = self.pass.take() {
+            self.pass = self.continue_pass(cx, nodes, extents, jobs, repairs, pass);
+        } else if cx.now >= self.next_background_check {
+            self.next_background_check = cx.now + RETRY;
+            self.scrub_pieces_in_background(cx, nodes);
+            self.scrub_parity_in_background(cx, nodes, extents, jobs, repairs);
         }
     }
 
-    fn continue_pass(&mut self, mut pass: Pass) -> Option<Pass> {
+    fn continue_pass(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        extents: &Extents,
+        jobs: &Jobs,
+        repairs: &Repairs,
+        mut pass: Pass,
+    ) -> Option<Pass> {
         let number = Some(pass.number);
         pass.cursors.retain(|&id, cursor| {
-            let node = &self.nodes[id];
+            let node = &nodes[id];
             if node.is_up() {
-                let step = cursor.step(self.now, PASS_STEP_BYTES);
-                self.commands.extend(step.map(|call| (id, NodeCommand::Scrub { pass: number, call })));
+                let step = cursor.step(cx.now, PASS_STEP_BYTES);
+                cx.send_all(step.map(|call| (id, NodeCommand::Scrub { pass: number, call })));
             }
-            node.is_up() || (node.state == NodeState::Suspect && self.now - node.absent_since < MAX_ABSENCE)
+            node.is_up() || (node.state == NodeState::Suspect && cx.now - node.absent_since < MAX_ABSENCE)
         });
 
         // Checksums first: a stripe with a damaged piece is repaired, not compared.
-        let concurrency = 2 * self.nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
+        let concurrency = 2 * nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
         for _ in 0..MAX_EXTENTS_PER_STEP {
             let Some(after) =
                 pass.parity_after.filter(|_| pass.cursors.is_empty() && pass.parity_checks < concurrency)
             else {
                 break;
             };
-            let next = self.extents.after(after).next();
+            let next = extents.after(after).next();
             pass.parity_after = next.map(|(&id, _)| Some(id));
             let old =
                 next.filter(|(_, extent)| extent.layout.pieces().iter().any(|piece| piece.id < pass.horizon));
-            if let Some(command) = old.and_then(|(&id, extent)| self.parity_check(id, extent, number)) {
-                self.commands.push(command);
+            if let Some((worker, command)) =
+                old.and_then(|(&id, extent)| parity_check(cx.now, nodes, jobs, repairs, id, extent, number))
+            {
+                cx.send(worker, command);
                 pass.parity_checks += 1;
             }
         }
         if pass.parity_after.is_some() || pass.parity_checks > 0 {
             return Some(pass);
         }
-        self.scrubbing.report.finished_pass = pass.number;
+        self.report.finished_pass = pass.number;
         None
     }
 
-    fn parity_check(
-        &self,
-        id: ExtentId,
-        extent: &Extent,
-        pass: Option<u64>,
-    ) -> Option<(NodeId, NodeCommand)> {
-        let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
-        let is_whole = !is_open(extent) && !self.repairs.pending.contains_key(&id);
-        let worker = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
-        Some((
-            worker,
-            NodeCommand::CheckParity { pass, extent: id, call: CheckParity { source: self.source(extent) } },
-        ))
-    }
-
-    fn scrub_pieces_in_background(&mut self) {
-        for id in self.nodes.ids() {
-            let node = &self.nodes[id];
+    fn scrub_pieces_in_background(&mut self, cx: &mut Context, nodes: &Membership) {
+        for id in nodes.ids() {
+            let node = &nodes[id];
             if !node.is_up() || node.pieces.is_empty() {
                 continue;
             }
-            let cursor = self.scrubbing.background_cursors.entry(id).or_insert_with(|| Cursor {
-                after: node.pieces.keys().copied().choose(&mut self.rng),
-                not_before: self.now
+            let cursor = self.background_cursors.entry(id).or_insert_with(|| Cursor {
+                after: node.pieces.keys().copied().choose(&mut cx.rng),
+                not_before: cx.now
                     + background_pause(BACKGROUND_STEP_BYTES, node.record.profile.usable_bytes),
                 ..Cursor::default()
             });
-            let step = cursor.step(self.now, BACKGROUND_STEP_BYTES);
-            self.commands.extend(step.map(|call| (id, NodeCommand::Scrub { pass: None, call })));
+            let step = cursor.step(cx.now, BACKGROUND_STEP_BYTES);
+            cx.send_all(step.map(|call| (id, NodeCommand::Scrub { pass: None, call })));
         }
     }
 
-    fn scrub_parity_in_background(&mut self) {
-        let count = self.extents.all.len();
+    fn scrub_parity_in_background(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        extents: &Extents,
+        jobs: &Jobs,
+        repairs: &Repairs,
+    ) {
+        let count = extents.len();
         let pause = BACKGROUND_PERIOD / u32::try_from(count).unwrap_or(u32::MAX).max(1);
-        let Some(not_before) = self.scrubbing.parity_not_before else {
+        let Some(not_before) = self.parity_not_before else {
             if count > 0 {
-                self.scrubbing.parity_after =
-                    self.extents.all.keys().nth(self.rng.random_range(0..count)).copied();
-                self.scrubbing.parity_not_before = Some(self.now);
+                self.parity_after = extents.keys().nth(cx.rng.random_range(0..count)).copied();
+                self.parity_not_before = Some(cx.now);
             }
             return;
         };
         // The pause is worked out anew each time, since it shrinks as the cell fills.
-        for step in 1..=((self.now - not_before).as_nanos() / pause.as_nanos().max(1))
+        for step in 1..=((cx.now - not_before).as_nanos() / pause.as_nanos().max(1))
             .min(MAX_BACKGROUND_STEPS.into()) as u32
         {
-            let next = self.extents.after(self.scrubbing.parity_after).next();
-            self.commands.extend(next.and_then(|(&id, extent)| self.parity_check(id, extent, None)));
-            self.scrubbing.parity_after = next.map(|(&id, _)| id);
-            self.scrubbing.parity_not_before =
-                Some(if step == MAX_BACKGROUND_STEPS { self.now } else { not_before + pause * step });
+            let next = extents.after(self.parity_after).next();
+            cx.send_all(
+                next.and_then(|(&id, extent)| parity_check(cx.now, nodes, jobs, repairs, id, extent, None)),
+            );
+            self.parity_after = next.map(|(&id, _)| id);
+            self.parity_not_before =
+                Some(if step == MAX_BACKGROUND_STEPS { cx.now } else { not_before + pause * step });
         }
     }
 
     /// `outcome` is the node's answer, if there was one.
-    pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, outcome: Option<Scrubbed>) {
-        for &piece in outcome.iter().flat_map(|scrubbed| &scrubbed.damaged) {
-            self.found_damage(id, piece, PieceFault::Damaged);
-        }
-        let scrubbing = &mut self.scrubbing;
+    pub fn note_scrubbed(
+        &mut self,
+        now: Instant,
+        nodes: &Membership,
+        id: NodeId,
+        pass: Option<u64>,
+        outcome: Option<&Scrubbed>,
+    ) {
+        self.report.damaged_pieces += outcome.map_or(0, |scrubbed| scrubbed.damaged.len() as u64);
         if pass.is_none() {
-            let cursor = scrubbing.background_cursors.entry(id).or_default();
-            let read_bytes =
-                outcome.as_ref().map_or(0, |scrubbed| scrubbed.read_bytes).max(BACKGROUND_STEP_BYTES);
-            cursor.not_before =
-                self.now + background_pause(read_bytes, self.nodes[id].record.profile.usable_bytes);
+            let cursor = self.background_cursors.entry(id).or_default();
+            let read_bytes = outcome.map_or(0, |scrubbed| scrubbed.read_bytes).max(BACKGROUND_STEP_BYTES);
+            cursor.not_before = now + background_pause(read_bytes, nodes[id].record.profile.usable_bytes);
             cursor.after = outcome.map_or(cursor.after, |scrubbed| scrubbed.resume_after);
             cursor.under_way = false;
-        } else if let Some(current) = scrubbing.pass.as_mut().filter(|current| Some(current.number) == pass)
+        } else if let Some(current) = self.pass.as_mut().filter(|current| Some(current.number) == pass)
             && let Some(cursor) = current.cursors.get_mut(&id)
         {
             cursor.under_way = false;
             let is_finished = if let Some(scrubbed) = outcome {
-                let report = &mut scrubbing.report;
+                let report = &mut self.report;
                 report.checked_bytes =
                     report.checked_bytes.saturating_add(scrubbed.read_bytes).min(report.total_bytes);
                 cursor.after = scrubbed.resume_after;
                 cursor.after.is_none_or(|after| after >= current.horizon)
             } else {
                 cursor.failures += 1;
-                cursor.not_before = self.now + RETRY;
+                cursor.not_before = now + RETRY;
                 cursor.failures >= MAX_FAILURES
             };
             if is_finished {
                 current.cursors.remove(&id);
             }
         }
-        self.dispatch();
     }
 
-    /// `outcome` is the worker's answer, if there was one.
-    pub fn parity_checked(
+    /// `outcome` is the worker's answer, if there was one. Returns the pieces whose parity is wrong.
+    pub fn note_parity_checked(
         &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        extents: &Extents,
         pass: Option<u64>,
         extent: ExtentId,
         outcome: Option<Result<Vec<PieceId>, JobError>>,
-    ) {
+    ) -> Vec<Piece> {
         if outcome == Some(Err(JobError::Inconsistent)) {
             tracing::error!(%extent, "a stripe's data disagrees with all of its parity");
-            self.scrubbing.report.damaged_pieces += 1;
-            if self.extents.all.contains_key(&extent) && self.scrubbing.inconsistent.insert(extent) {
-                self.changes.push(records::put(Key::Inconsistent(extent), &()));
+            self.report.damaged_pieces += 1;
+            if extents.contains_key(&extent) && self.inconsistent.insert(extent) {
+                cx.put(Key::Inconsistent(extent), &());
             }
         }
-        for piece in outcome.and_then(Result::ok).unwrap_or_default() {
-            if let Some(id) = self.nodes.ids().find(|&id| self.nodes[id].pieces.contains_key(&piece)) {
-                self.found_damage(id, piece, PieceFault::Wrong);
-            }
-        }
-        if let Some(current) = self.scrubbing.pass.as_mut().filter(|current| Some(current.number) == pass) {
+        let wrong = outcome.and_then(Result::ok).unwrap_or_default().into_iter();
+        let wrong = Vec::from_iter(wrong.filter_map(|id| Some(Piece { id, node: nodes.holder_of(id)? })));
+        self.report.damaged_pieces += wrong.len() as u64;
+        if let Some(current) = self.pass.as_mut().filter(|current| Some(current.number) == pass) {
             current.parity_checks -= 1;
         }
-        self.dispatch();
+        wrong
     }
 
     /// Only for an extent that is deleted. A later check proves nothing: a repair may have made parity from the
     /// wrong data.
-    pub fn forget_inconsistency(&mut self, extent: ExtentId) {
-        if self.scrubbing.inconsistent.remove(&extent) {
-            self.changes.push(records::delete(Key::Inconsistent(extent)));
+    pub fn forget_inconsistency(&mut self, cx: &mut Context, extent: ExtentId) {
+        if self.inconsistent.remove(&extent) {
+            cx.delete(Key::Inconsistent(extent));
         }
     }
+}
 
-    fn found_damage(&mut self, id: NodeId, piece: PieceId, fault: PieceFault) {
-        self.scrubbing.report.damaged_pieces += 1;
-        self.mark_faulty(id, piece, fault);
-    }
+fn parity_check(
+    now: Instant,
+    nodes: &Membership,
+    jobs: &Jobs,
+    repairs: &Repairs,
+    id: ExtentId,
+    extent: &Extent,
+    pass: Option<u64>,
+) -> Option<(NodeId, NodeCommand)> {
+    let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
+    let is_whole = !is_open(extent) && !repairs.pending.contains_key(&id);
+    let worker = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
+    Some((
+        worker,
+        NodeCommand::CheckParity {
+            pass,
+            extent: id,
+            call: CheckParity { source: jobs.source(now, nodes, extent) },
+        },
+    ))
 }
 
 /// The time that `read_bytes` earn, at the pace that covers a full node in one period.

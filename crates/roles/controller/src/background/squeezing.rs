@@ -8,16 +8,19 @@ use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
-use weir_core::{ExtentId, Policy, Scheme, SlotBitmap, VolumeId, slot};
+use weir_core::{ExtentId, Scheme, SlotBitmap};
 use weir_host::Instant;
-use weir_placement::Nodes;
-use weir_wire::control::{Garbage, Refusal};
+use weir_wire::control::Refusal;
 use weir_wire::node::Selection;
 use weir_wire::versions::{Squeeze, Squeezed};
 
-use super::jobs::Kind;
-use crate::extents::{is_open, raw_bytes, slots};
-use crate::state::ControllerState;
+use super::jobs::NewJob;
+use super::{Kind, Repairs, Resources, Rewrites};
+use crate::context::Context;
+use crate::extents::{Extents, is_open, raw_bytes, slots};
+use crate::ownership::Volumes;
+use crate::space::SpaceAccounts;
+use crate::versions::Versions;
 
 /// The bitmaps of this many of the largest extents take 35 MiB.
 const MAX_QUEUED: usize = 1024;
@@ -32,15 +35,20 @@ pub struct Squeezing {
     not_before: Instant,
 }
 
-impl ControllerState {
-    pub fn squeeze(
+impl Rewrites {
+    /// Returns the answer, and whether the extent has joined the queue.
+    pub fn queue_squeeze(
         &mut self,
-        Squeeze { volume, epoch, extent: id, live }: Squeeze,
-    ) -> Result<Squeezed, Refusal> {
-        self.check_owner(volume, epoch)?;
-        let Some(extent) = self.extents.all.get(&id) else { return Ok(Squeezed::Settled(None)) };
+        cx: &Context,
+        volumes: &Volumes,
+        versions: &Versions,
+        extents: &Extents,
+        space: &SpaceAccounts,
+        Squeeze { volume, extent: id, live, .. }: Squeeze,
+    ) -> Result<(Squeezed, bool), Refusal> {
+        let Some(extent) = extents.get(&id) else { return Ok((Squeezed::Settled(None), false)) };
         // What a head uses of an extent changes, and is not durable until its next checkpoint.
-        if self.keeper_of(id) != volume || !self.volumes[volume].record.info.is_snapshot {
+        if versions.keeper_of(id) != volume || !volumes[volume].record.info.is_snapshot {
             return Err(Refusal::Invalid(format!("{volume} is not a snapshot that keeps extent {id}")));
         }
         if is_open(extent) || live.original_slots() != extent.squeezed_from.unwrap_or(slots(extent)) {
@@ -49,93 +57,102 @@ impl ControllerState {
                 live.original_slots()
             )));
         }
-        if self.schemes_for_squeezing(id, &live).is_empty() {
-            return Ok(Squeezed::Settled(Some(extent.clone())));
+        if schemes_for_squeezing(cx, volumes, versions, extents, space, id, &live).is_empty() {
+            return Ok((Squeezed::Settled(Some(extent.clone())), false));
         }
         let squeezing = &mut self.squeezing;
-        if squeezing.queue.len() < MAX_QUEUED && squeezing.live.insert(id, live).is_none() {
-            squeezing.queue.push_back(id);
-            self.dispatch();
-        }
-        Ok(Squeezed::NotYet)
+        let is_queued = squeezing.queue.len() < MAX_QUEUED && squeezing.live.insert(id, live).is_none();
+        squeezing.queue.extend(is_queued.then_some(id));
+        Ok((Squeezed::NotYet, is_queued))
     }
 
-    pub fn start_squeezes(&mut self) {
+    pub(super) fn start_squeezes(&mut self, env: &mut Resources, repairs: &Repairs) {
         let mut fruitless = 0;
-        while let Some(&id) = self.squeezing.queue.front().filter(|_| self.may_start_squeeze()) {
+        while let Some(&id) = self.squeezing.queue.front().filter(|_| self.may_start_squeeze(env, repairs)) {
             self.squeezing.queue.pop_front();
             let live = self.squeezing.live.remove(&id).expect("a queued extent has a bitmap");
-            let is_free = !self.repairs.pending.contains_key(&id) && !self.jobs.is_busy(id);
+            let is_free = !repairs.pending.contains_key(&id) && !env.jobs.is_busy(id);
             if !is_free
-                || !self.extents.all.contains_key(&id)
-                || self.schemes_for_squeezing(id, &live).is_empty()
+                || !env.extents.contains_key(&id)
+                || schemes_for_squeezing(env.cx, env.volumes, env.versions, env.extents, env.space, id, &live)
+                    .is_empty()
             {
                 continue;
             }
-            let Err(live) = self.start_squeeze(id, live) else { continue };
+            let Err(live) = self.start_squeeze(env, repairs, id, live) else { continue };
             // It must not hold up smaller extents, whose squeezes may make room for it.
             self.squeezing.live.insert(id, live);
             self.squeezing.queue.push_back(id);
             fruitless += 1;
             if fruitless >= MAX_FRUITLESS_TRIALS.min(self.squeezing.queue.len()) {
-                self.squeezing.not_before = self.now + RETRY_PLACEMENT_AFTER;
+                self.squeezing.not_before = env.cx.now + RETRY_PLACEMENT_AFTER;
             }
         }
     }
 
-    /// What a squeeze has freed must not count as garbage too, for the moment until the owner reports again.
-    pub(super) fn discount_squeezed_garbage(&mut self, keeper: VolumeId, raw_bytes_before: u64) {
-        let volume = &self.volumes[keeper];
-        let freed_bytes = raw_bytes_before - volume.kept.raw_bytes;
-        // Some is left, so that the snapshot is adopted again if its owner dies before it has finished.
-        let left_bytes = volume.record.garbage.0.saturating_sub(freed_bytes).max(1);
-        self.set_garbage(keeper, Garbage(left_bytes.min(volume.record.garbage.0)));
-    }
-
-    fn may_start_squeeze(&self) -> bool {
-        self.now >= self.squeezing.not_before && self.may_start_optional_rewrite()
-    }
-
-    /// The schemes in which the squeezed extent would be smaller than it is now, the best first. Frozen data is cold.
-    fn schemes_for_squeezing(&self, id: ExtentId, live: &SlotBitmap) -> Vec<Scheme> {
-        let (extent, policy) = (&self.extents.all[&id], self.policy_of(id));
-        let (present, new_slots) = (extent.layout.scheme(), live.stored_slots());
-        let stripe = self.stripe_for(policy, new_slots).filter(|&stripe| stripe != present);
-        let is_smaller = |&scheme: &Scheme| {
-            new_slots < slots(extent) && raw_bytes(scheme, new_slots) < raw_bytes(present, slots(extent))
-        };
-        stripe.into_iter().chain([present]).filter(is_smaller).collect()
+    fn may_start_squeeze(&self, env: &Resources, repairs: &Repairs) -> bool {
+        env.cx.now >= self.squeezing.not_before && self.may_start_optional_rewrite(env, repairs)
     }
 
     /// Returns the bitmap if there is no room for the new pieces, or no node is free to build them.
-    fn start_squeeze(&mut self, id: ExtentId, live: SlotBitmap) -> Result<(), SlotBitmap> {
-        let (policy, new_slots) = (self.policy_of(id), live.stored_slots());
-        let limits = self.encoding_limits(policy);
-        let anywhere = self
-            .schemes_for_squeezing(id, &live)
-            .into_iter()
-            .find_map(|scheme| Some((scheme, self.place_rewrite(&limits, id, scheme, new_slots).ok()?)));
-        let Some((scheme, nodes)) = anywhere.or_else(|| self.place_on_same_nodes(policy, id, new_slots))
+    fn start_squeeze(
+        &mut self,
+        env: &mut Resources,
+        repairs: &Repairs,
+        id: ExtentId,
+        live: SlotBitmap,
+    ) -> Result<(), SlotBitmap> {
+        let (policy, new_slots) = (env.versions.policy_of(env.volumes, id), live.stored_slots());
+        let limits = env.space.encoding_limits(env.volumes, policy);
+        let anywhere =
+            schemes_for_squeezing(env.cx, env.volumes, env.versions, env.extents, env.space, id, &live)
+                .into_iter()
+                .find_map(|scheme| {
+                    Some((
+                        scheme,
+                        env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, new_slots).ok()?,
+                    ))
+                });
+        let Some((scheme, targets)) = anywhere
+            .or_else(|| env.space.place_on_same_nodes(env.volumes, env.extents, policy, id, new_slots))
         else {
             return Err(live);
         };
-        let Some(worker) = self.worker_for_rewrite(id, &nodes) else { return Err(live) };
-        let is_source_squeezed = self.extents.all[&id].squeezed_from.is_some();
-        self.withdraw_from_encoding(id);
-        let layout = self.new_layout(scheme, &nodes);
-        self.charge_optional_rewrite(id, &layout);
-        self.start_job(Kind::Squeeze, id, layout, worker, Some(Selection { live, is_source_squeezed }));
-        self.update_admission();
+        let Some(worker) = env.jobs.worker_for_rewrite(env.nodes, env.extents, id, &targets) else {
+            return Err(live);
+        };
+        let is_source_squeezed = env.extents[&id].squeezed_from.is_some();
+        self.withdraw_from_encoding(env.extents, id);
+        let layout = env.space.new_layout(scheme, &targets);
+        self.charge_optional_rewrite(env, repairs, id, &layout);
+        env.start_job(NewJob {
+            kind: Kind::Squeeze,
+            extent: id,
+            layout,
+            worker,
+            selection: Some(Selection { live, is_source_squeezed }),
+            charge: None,
+        });
+        self.recheck_room(env, repairs);
         Ok(())
     }
+}
 
-    /// At the brim, any other nodes may be scarcer than those that the extent would leave. Shorter pieces on the same
-    /// nodes give every one of them room.
-    fn place_on_same_nodes(&self, policy: Policy, id: ExtentId, new_slots: u32) -> Option<(Scheme, Nodes)> {
-        let layout = &self.extents.all[&id].layout;
-        let (nodes, scheme): (Nodes, _) = (layout.nodes().collect(), layout.scheme());
-        let piece_bytes = slot::piece_bytes(scheme.piece_slots(new_slots));
-        self.space_map.admit(&nodes, piece_bytes, self.encoding_limits(policy).mode).ok()?;
-        Some((scheme, nodes))
-    }
+/// The schemes in which the squeezed extent would be smaller than it is now, the best first. Frozen data is cold.
+fn schemes_for_squeezing(
+    cx: &Context,
+    volumes: &Volumes,
+    versions: &Versions,
+    extents: &Extents,
+    space: &SpaceAccounts,
+    id: ExtentId,
+    live: &SlotBitmap,
+) -> Vec<Scheme> {
+    let (extent, policy) = (&extents[&id], versions.policy_of(volumes, id));
+    let (present, new_slots) = (extent.layout.scheme(), live.stored_slots());
+    let stripe = space.stripe_for(cx, policy, new_slots).filter(|&stripe| stripe != present);
+    let is_smaller = |&scheme: &Scheme| {
+        new_slots < slots(extent) && raw_bytes(scheme, new_slots) < raw_bytes(present, slots(extent))
+    };
+    stripe.into_iter().chain([present]).filter(is_smaller).collect()
 }

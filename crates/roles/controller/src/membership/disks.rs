@@ -9,14 +9,16 @@ use std::time::Duration;
 use rustc_hash::FxHashSet;
 use serde::{Deserialize, Serialize};
 use weir_core::size::usable_bytes;
-use weir_core::{NodeId, Piece, PieceId};
+use weir_core::{ExtentId, NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::admin::CommandDisk;
 use weir_wire::control::NodeProfile;
 use weir_wire::disk::{DiskAction, DiskReport, DiskState, Disks, ErrorCounts, Tier};
 
-use super::{Node, PieceFault};
-use crate::state::ControllerState;
+use super::{Membership, Node, Registration};
+use crate::context::Context;
+use crate::ownership::Volumes;
+use crate::space::SpaceAccounts;
 
 /// A disk that fails every request must not cause a write to the metadata store for each.
 const ERRORS_SAVED_EVERY: Duration = Duration::from_secs(10);
@@ -30,6 +32,15 @@ pub struct NodeDisks {
     inventory_version: u64,
     errors_are_unsaved: bool,
     next_save: Instant,
+}
+
+/// What a heartbeat has shown to be new about a node's disks.
+#[must_use]
+pub struct DiskChange {
+    /// The extents that have a piece which has joined or left the list of those to move off a draining disk.
+    pub extents: Vec<ExtentId>,
+    /// Whether the node may have lost pieces, or has begun or ceased to refuse new data.
+    pub affects_node: bool,
 }
 
 /// The errors of one disk that has had any.
@@ -70,14 +81,14 @@ impl Node {
         known.cloned().unwrap_or_default().after(report)
     }
 
-    fn has_lost_a_disk(&self) -> bool {
+    pub fn has_lost_a_disk(&self) -> bool {
         self.disks.reports.iter().any(|disk| disk.tier == Tier::Slow && disk.state.is_lost())
     }
 }
 
-impl ControllerState {
-    pub(super) fn update_disks(&mut self, id: NodeId, disks: Disks) {
-        let node = &mut self.nodes[id];
+impl Membership {
+    pub fn update_disks(&mut self, cx: &mut Context, id: NodeId, disks: Disks) -> DiskChange {
+        let node = self.node_mut(id);
         let errors: Vec<_> = disks
             .each
             .iter()
@@ -101,20 +112,21 @@ impl ControllerState {
             node.inventory.retake();
         }
 
-        if node.disks.errors_are_unsaved && self.now >= node.disks.next_save {
-            (node.disks.errors_are_unsaved, node.disks.next_save) = (false, self.now + ERRORS_SAVED_EVERY);
-            self.save_node(id);
+        if node.disks.errors_are_unsaved && cx.now >= node.disks.next_save {
+            (node.disks.errors_are_unsaved, node.disks.next_save) = (false, cx.now + ERRORS_SAVED_EVERY);
+            self.save_node(cx, id);
         }
-        self.update_health_and_retry(extents);
-        if refusal_has_changed || pieces_have_changed {
-            self.abandon_jobs_of(id);
-            self.node_has_changed(id);
-        }
+        DiskChange { extents, affects_node: refusal_has_changed || pieces_have_changed }
     }
 
     /// A disk has been added, or has failed or begun to drain. The node stays up.
-    pub(super) fn resize_node(&mut self, id: NodeId, profile: &NodeProfile) {
-        let node = &mut self.nodes[id];
+    pub(super) fn resize_node(
+        &mut self,
+        cx: &mut Context,
+        id: NodeId,
+        profile: &NodeProfile,
+    ) -> Registration {
+        let node = self.node_mut(id);
         tracing::info!(
             node = node.name(),
             from = node.record.profile.capacity_bytes,
@@ -123,45 +135,29 @@ impl ControllerState {
         );
         let has_shrunk = profile.usable_bytes < node.record.profile.usable_bytes;
         node.record.profile = profile.clone();
-        self.save_node(id);
-        // A job's piece may have been on the disk that is gone, and no inventory judges a piece that is being built.
-        self.abandon_jobs_of(id);
-        if has_shrunk {
-            self.forget_plans_for(id);
-        }
-        self.node_has_changed(id);
-    }
-
-    /// Whether a piece that needs rebuilding should go wherever there is most room, and not simply back to its node.
-    /// The pieces of a dead spindle are then written by the whole cell, and not by its few neighbours.
-    pub fn prefers_another_node(&self, piece: Piece) -> bool {
-        let node = &self.nodes[piece.node];
-        let is_missing = node.faults.get(&piece.id) == Some(&PieceFault::Missing);
-        node.disks.evacuating.contains(&piece.id)
-            || is_missing && node.has_lost_a_disk()
-            || self.is_overfull(piece.node)
-    }
-
-    /// The node is owed more pieces than its remaining disks can hold.
-    pub fn is_overfull(&self, id: NodeId) -> bool {
-        self.space_map.used_bytes(id) > self.nodes[id].record.profile.usable_bytes
+        self.save_node(cx, id);
+        Registration::Resized { has_shrunk }
     }
 
     /// Returns the node to pass the command to. A drain is refused if the cell could not do without the disk.
-    pub fn admit_disk_command(&self, CommandDisk { node, command }: &CommandDisk) -> Result<NodeId, String> {
-        let id = self.nodes.named(node)?;
+    pub fn admit_disk_command(
+        &self,
+        volumes: &Volumes,
+        space: &SpaceAccounts,
+        CommandDisk { node, command }: &CommandDisk,
+    ) -> Result<NodeId, String> {
+        let id = self.named(node)?;
         let is_it = |disk: &&DiskReport| disk.path == command.path && disk.state == DiskState::Active;
-        let reports = &self.nodes[id].disks.reports;
+        let reports = &self[id].disks.reports;
         if let Some(disk) = reports.iter().find(is_it).filter(|_| command.action == DiskAction::Drain) {
             let is_active_flash =
                 |disk: &&DiskReport| disk.tier == Tier::Flash && disk.state == DiskState::Active;
             let verdict = match disk.tier {
-                Tier::Slow => self
-                    .space_map
-                    .can_shrink(id, usable_bytes(disk.size_bytes))
-                    .map_err(|why| why.to_string()),
+                Tier::Slow => {
+                    space.map().can_shrink(id, usable_bytes(disk.size_bytes)).map_err(|why| why.to_string())
+                }
                 Tier::Flash if reports.iter().filter(is_active_flash).count() == 1 => {
-                    self.can_spare_a_journal()
+                    self.can_spare_a_journal(volumes, space)
                 }
                 Tier::Flash => Ok(()),
             };
@@ -172,10 +168,10 @@ impl ControllerState {
 
     /// A node without flash takes no appends. After the losses that a policy survives, a takeover must still find
     /// enough other nodes to bring a log's tail to its full count, or the volume could not even be read.
-    fn can_spare_a_journal(&self) -> Result<(), String> {
-        let Some(copies) = self.volumes.copies_in_use().map(usize::from).max() else { return Ok(()) };
-        let paused = self.nodes.iter().filter(|(_, node)| !node.is_leaving() && !node.takes_pieces()).count();
-        let (needed, others) = (2 * copies - 1, self.room.domains.saturating_sub(paused + 1));
+    fn can_spare_a_journal(&self, volumes: &Volumes, space: &SpaceAccounts) -> Result<(), String> {
+        let Some(copies) = volumes.copies_in_use().map(usize::from).max() else { return Ok(()) };
+        let paused = self.iter().filter(|(_, node)| !node.is_leaving() && !node.takes_pieces()).count();
+        let (needed, others) = (2 * copies - 1, space.domains().saturating_sub(paused + 1));
         if others >= needed {
             return Ok(());
         }

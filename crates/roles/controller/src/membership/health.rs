@@ -6,15 +6,15 @@ use weir_core::NodeId;
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
-use super::{FAILOVER_GRACE, Node, Nodes, SUSPECT_AFTER};
-use crate::state::{ControllerState, OWN_PAUSE, TICK};
+use super::{FAILOVER_GRACE, Membership, Node, NodeChange, SUSPECT_AFTER};
+use crate::context::{Context, OWN_PAUSE, TICK};
 
 /// A node must be up for this many seconds to work off one of downtime.
 const UPTIME_PER_DOWNTIME: u32 = 4;
 /// How long a process that was turned away stays in status.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
 
-impl Nodes {
+impl Membership {
     /// Stops every node's clock for a `pause` of the controller's own.
     pub fn discount_pause(&mut self, pause: Duration) {
         self.all.iter_mut().for_each(|node| node.last_heard += pause);
@@ -23,7 +23,8 @@ impl Nodes {
 
     /// Returns the time since the last watch that counts against silent nodes. One that comes late has queued behind
     /// other work, and so may their heartbeats have. To suspect them all would add minutes of work in a full cell.
-    fn begin_watch(&mut self, now: Instant) -> Duration {
+    pub fn begin_watch(&mut self, now: Instant) -> Duration {
+        self.refused.retain(|_, (at, _)| now - *at < REFUSAL_SHOWN_FOR);
         let elapsed = now - self.last_watched.replace(now).unwrap_or(now);
         if elapsed <= OWN_PAUSE {
             return elapsed;
@@ -37,84 +38,77 @@ impl Nodes {
     /// Its heartbeat went unanswered, so it will be trying the other controllers for a while.
     pub fn expect_failover(&mut self, name: &str, now: Instant) {
         if let Ok(id) = self.named(name) {
-            self[id].last_heard = self[id].last_heard.max(now + FAILOVER_GRACE);
+            self.node_mut(id).last_heard = self[id].last_heard.max(now + FAILOVER_GRACE);
         }
     }
-}
 
-impl ControllerState {
-    pub fn watch_nodes(&mut self) {
-        let now = self.now;
-        let elapsed = self.nodes.begin_watch(now);
-        self.nodes.refused.retain(|_, (at, _)| now - *at < REFUSAL_SHOWN_FOR);
-        // Nodes that refuse this store have not failed, and nothing may be rebuilt from it.
-        let may_give_up = self.stale_store().is_none();
-        for id in self.nodes.ids() {
-            self.count_down_maintenance(id, elapsed);
-            let node = &mut self.nodes[id];
-            let silence = now - node.last_heard;
-            if silence >= SUSPECT_AFTER {
-                node.inventory.outdate();
-            }
-            match node.state {
-                NodeState::Up if silence >= SUSPECT_AFTER => {
-                    node.downtime += silence;
-                    self.set_state(id, NodeState::Suspect);
-                }
-                NodeState::Up => node.downtime = node.downtime.saturating_sub(elapsed / UPTIME_PER_DOWNTIME),
-                NodeState::Suspect => {
-                    node.downtime += elapsed;
-                    if node.downtime >= self.config.rebuild_after && may_give_up {
-                        match node.record.maintenance {
-                            Some(_) => self.note_overdue(id),
-                            None => self.set_state(id, NodeState::Lost),
-                        }
-                    }
-                }
-                NodeState::Lost => {}
-            }
+    /// Updates a node's state by its silence. It is declared lost only if `may_give_up` is set.
+    pub fn check_silence(
+        &mut self,
+        cx: &mut Context,
+        id: NodeId,
+        elapsed: Duration,
+        may_give_up: bool,
+    ) -> NodeChange {
+        let node = self.node_mut(id);
+        let silence = cx.now - node.last_heard;
+        if silence >= SUSPECT_AFTER {
+            node.inventory.outdate();
         }
+        match node.state {
+            NodeState::Up if silence >= SUSPECT_AFTER => {
+                node.downtime += silence;
+                return self.set_state(cx, id, NodeState::Suspect);
+            }
+            NodeState::Up => node.downtime = node.downtime.saturating_sub(elapsed / UPTIME_PER_DOWNTIME),
+            NodeState::Suspect => {
+                node.downtime += elapsed;
+                if node.downtime >= cx.config.rebuild_after && may_give_up {
+                    return match node.record.maintenance {
+                        Some(_) => self.note_overdue(id),
+                        None => self.set_state(cx, id, NodeState::Lost),
+                    };
+                }
+            }
+            NodeState::Lost => {}
+        }
+        NodeChange::None
     }
 
     /// Whether this controller hears from fewer nodes than it misses. That is nearly always its own network, and
     /// what it then believes of the cell's room is wrong.
-    pub fn misses_most_nodes(&self) -> bool {
-        let members = || self.nodes.iter().map(|(_, node)| node).filter(|node| !node.record.forgotten);
-        let is_present = |node: &&Node| node.is_up() || node.answers(self.now);
+    pub fn misses_most_nodes(&self, now: Instant) -> bool {
+        let members = || self.iter().map(|(_, node)| node).filter(|node| !node.record.forgotten);
+        let is_present = |node: &&Node| node.is_up() || node.answers(now);
         let missed = members().filter(|node| !is_present(node) && !node.pieces.is_empty());
         missed.count() > members().filter(is_present).count()
     }
 
     /// The node may have lost pieces, or can store none. It is not up again before its next inventory.
-    pub(super) fn mark_suspect(&mut self, id: NodeId) {
-        self.nodes[id].inventory.outdate();
-        if self.nodes[id].is_up() {
-            self.set_state(id, NodeState::Suspect);
-        }
+    pub(super) fn mark_suspect(&mut self, cx: &mut Context, id: NodeId) -> NodeChange {
+        self.node_mut(id).inventory.outdate();
+        if self[id].is_up() { self.set_state(cx, id, NodeState::Suspect) } else { NodeChange::None }
     }
 
-    pub(super) fn set_state(&mut self, id: NodeId, state: NodeState) {
-        let node = &mut self.nodes[id];
+    pub(super) fn set_state(&mut self, cx: &mut Context, id: NodeId, state: NodeState) -> NodeChange {
+        let node = self.node_mut(id);
         if node.state == state {
-            return;
+            return NodeChange::None;
         }
         tracing::info!(node = node.name(), from = ?node.state, to = ?state, "a node's state has changed");
         if node.is_up() {
-            node.absent_since = self.now;
+            node.absent_since = cx.now;
         }
         if state == NodeState::Up && node.record.maintenance.is_some() {
             node.downtime = Duration::ZERO;
         }
         node.state = state;
         node.is_overdue = false;
-        node.downtime = node.downtime.min(self.config.rebuild_after);
+        node.downtime = node.downtime.min(cx.config.rebuild_after);
         let lost = state == NodeState::Lost;
         if std::mem::replace(&mut node.record.lost, lost) != lost {
-            self.save_node(id);
+            self.save_node(cx, id);
         }
-        if lost {
-            self.write_off_deletions(id);
-        }
-        self.node_has_changed(id);
+        if lost { NodeChange::Lost } else { NodeChange::Availability }
     }
 }

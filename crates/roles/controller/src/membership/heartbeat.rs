@@ -2,12 +2,15 @@
 
 use weir_core::NodeId;
 use weir_core::size::TIB;
-use weir_wire::control::{Heartbeat, HeartbeatReply, Refusal};
+use weir_host::Instant;
+use weir_wire::control::Heartbeat;
 use weir_wire::status::{Counters, NodeState};
 
-use super::PieceFault;
+use super::{Membership, NodeChange, domain_of};
+use crate::cell_info::CellInfo;
+use crate::context::Context;
+use crate::counters::add_reported;
 use crate::records::NodeRecord;
-use crate::state::ControllerState;
 
 /// Far more than a cell should have. It bounds what a stream of made-up names can cost.
 pub const MAX_NODES: usize = 2048;
@@ -17,65 +20,62 @@ const MAX_TEXT_BYTES: usize = 255;
 const REMEMBERED_INCARNATIONS: usize = 8;
 const MAX_REFUSED: usize = 32;
 
-impl ControllerState {
-    pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
-        let known = self.nodes.named(&beat.profile.name).ok();
-        for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
-            self.validate_store(&beat.profile.name, Some(metadata_version))?;
-        }
-        if let Err(why) = self.check_identity(known, &beat) {
-            if self.nodes.refused.len() < MAX_REFUSED {
-                self.nodes.refused.insert(beat.profile.name, (self.now, why.clone()));
+/// What a heartbeat has turned out to say about who its node is.
+#[must_use]
+pub enum Registration {
+    Unchanged,
+    New,
+    /// It has restarted, or has other disks, another address or other labels.
+    Restarted(NodeChange),
+    Resized {
+        has_shrunk: bool,
+    },
+}
+
+impl Membership {
+    /// Fails if the sender of a heartbeat may not be a member, and remembers the reason for status.
+    pub fn admit_node(
+        &mut self,
+        cx: &Context,
+        cell: &CellInfo,
+        beat: &Heartbeat,
+        is_repair_target: impl Fn(NodeId) -> bool,
+    ) -> Result<(), String> {
+        let known = self.named(&beat.profile.name).ok();
+        self.check_identity(cx, cell, known, beat, known.is_some_and(is_repair_target)).inspect_err(|why| {
+            if self.refused.len() < MAX_REFUSED {
+                self.refused.insert(beat.profile.name.clone(), (cx.now, why.clone()));
             }
-            return Err(Refusal::Invalid(why));
-        }
-
-        // This may have been sent before the node was forgotten, by a process that has died since. Gateways would
-        // wait for it again. One that is alive proves it by bringing the metadata version back with its next heartbeat.
-        if beat.seen.is_none() && known.is_some_and(|id| self.nodes[id].record.forgotten) {
-            return Ok(HeartbeatReply {
-                metadata_version: self.metadata_version,
-                settings: self.room.settings,
-                reconciled: false,
-            });
-        }
-
-        let id = known.unwrap_or_else(|| self.register(&beat));
-        let record = &self.nodes[id].record;
-        let (known, told) = (&record.profile, &beat.profile);
-        if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
-            || (&known.address, &known.labels) != (&told.address, &told.labels)
-        {
-            self.reregister(id, &beat);
-        } else if known != told {
-            self.resize_node(id, told);
-        }
-        self.note_ack(id, &beat);
-        let node = &mut self.nodes[id];
-        node.heard = true;
-        node.last_heard = self.now;
-        node.load = beat.load;
-        Self::add_counters(&mut self.counters, &mut node.counters, beat.counters);
-        let had_trouble = std::mem::replace(&mut node.trouble, beat.trouble).is_some();
-        if had_trouble != node.trouble.is_some() {
-            self.mark_suspect(id);
-        }
-        self.update_disks(id, beat.disks);
-        for piece in beat.damaged {
-            self.mark_faulty(id, piece, PieceFault::Damaged);
-        }
-        self.start_inventory(id);
-        let reconciled = self.nodes[id].inventory.compared == Some(beat.incarnation);
-        Ok(HeartbeatReply {
-            metadata_version: self.metadata_version,
-            settings: self.room.settings,
-            reconciled,
         })
     }
 
-    fn check_identity(&self, known: Option<NodeId>, beat: &Heartbeat) -> Result<(), String> {
+    /// Notes that the node is alive, and adds what it has counted to the cell's `counters`.
+    pub fn note_heartbeat(
+        &mut self,
+        cx: &mut Context,
+        counters: &mut Counters,
+        id: NodeId,
+        beat: &Heartbeat,
+    ) -> NodeChange {
+        let node = self.node_mut(id);
+        node.heard = true;
+        node.last_heard = cx.now;
+        node.load = beat.load;
+        add_reported(counters, &mut node.counters, beat.counters);
+        let had_trouble = std::mem::replace(&mut node.trouble, beat.trouble.clone()).is_some();
+        if had_trouble != node.trouble.is_some() { self.mark_suspect(cx, id) } else { NodeChange::None }
+    }
+
+    fn check_identity(
+        &self,
+        cx: &Context,
+        cell: &CellInfo,
+        known: Option<NodeId>,
+        beat: &Heartbeat,
+        is_repair_target: bool,
+    ) -> Result<(), String> {
         let profile = &beat.profile;
-        self.admit_software(&profile.software)?;
+        cell.admit_software(&profile.software)?;
         let labels = [&profile.labels.machine, &profile.labels.rack].into_iter().flatten();
         let mut texts = labels.chain([&profile.name, &profile.address]);
         if texts.any(|text| text.is_empty() || text.len() > MAX_TEXT_BYTES) {
@@ -89,12 +89,12 @@ impl ControllerState {
         {
             return Err("its sizes make no sense".into());
         }
-        let level = self.config.failure_domain;
+        let level = cx.config.failure_domain;
         let Some(domain) = level.of(profile) else {
             return Err(format!("failure domains are by {0} here, and it has no {0} label", level.name()));
         };
-        let Some(node) = known.map(|id| &self.nodes[id]) else {
-            return match self.nodes.all.len() {
+        let Some(node) = known.map(|id| &self[id]) else {
+            return match self.all.len() {
                 MAX_NODES.. => Err(format!("the cell has {MAX_NODES} nodes already")),
                 _ => Ok(()),
             };
@@ -102,37 +102,19 @@ impl ControllerState {
 
         let (disk, address) = (node.record.disk, &node.record.profile.address);
         let is_other_node = beat.disk != disk && profile.address != *address;
-        if node.answers(self.now) && (is_other_node || node.predecessors.contains(&beat.incarnation)) {
+        if node.answers(cx.now) && (is_other_node || node.predecessors.contains(&beat.incarnation)) {
             Err(format!("the node at {address} is running under the same name: stop one of them"))
         } else if node.record.forgotten && beat.disk == disk {
             Err("it has been forgotten: erase its disks for it to join again".into())
-        } else if domain != node.domain && !(node.pieces.is_empty() && node.incoming.is_empty()) {
+        } else if domain != node.domain && (!node.pieces.is_empty() || is_repair_target) {
             Err(format!("it holds pieces as part of {} '{}': drain it first", level.name(), node.domain))
         } else {
             Ok(())
         }
     }
 
-    fn register(&mut self, beat: &Heartbeat) -> NodeId {
-        let record = NodeRecord {
-            profile: beat.profile.clone(),
-            disk: beat.disk,
-            incarnation: beat.incarnation,
-            lost: false,
-            draining: false,
-            maintenance: None,
-            forgotten: false,
-            disk_errors: Vec::new(),
-        };
-        let id = self.add_node(record, NodeState::Suspect);
-        self.save_node(id);
-        self.measure_members();
-        self.watch_quorum();
-        id
-    }
-
-    fn reregister(&mut self, id: NodeId, beat: &Heartbeat) {
-        let node = &mut self.nodes[id];
+    fn reregister(&mut self, cx: &mut Context, id: NodeId, beat: &Heartbeat) -> NodeChange {
+        let node = self.node_mut(id);
         if node.record.incarnation != beat.incarnation {
             node.predecessors.retain(|&earlier| earlier != beat.incarnation);
             if node.predecessors.len() == REMEMBERED_INCARNATIONS {
@@ -148,11 +130,58 @@ impl ControllerState {
             node.record.forgotten = false;
         }
         node.record.profile = beat.profile.clone();
+        node.domain = domain_of(&cx.config, &beat.profile);
         node.record.disk = beat.disk;
         node.record.incarnation = beat.incarnation;
-        self.save_node(id);
-        self.mark_suspect(id);
-        self.describe_node(id);
-        self.measure_members();
+        self.save_node(cx, id);
+        self.mark_suspect(cx, id)
+    }
+
+    pub fn note_path_of_node(&mut self, now: Instant, name: &str, is_relayed: bool) {
+        if let Ok(id) = self.named(name) {
+            let since = &mut self.node_mut(id).relayed_since;
+            *since = is_relayed.then(|| since.unwrap_or(now));
+        }
+    }
+
+    fn register_new(&mut self, cx: &mut Context, beat: &Heartbeat) -> NodeId {
+        let record = NodeRecord {
+            profile: beat.profile.clone(),
+            disk: beat.disk,
+            incarnation: beat.incarnation,
+            lost: false,
+            draining: false,
+            maintenance: None,
+            forgotten: false,
+            disk_errors: Vec::new(),
+        };
+        let id = self.add_node(cx, record, NodeState::Suspect);
+        self.save_node(cx, id);
+
+        id
+    }
+
+    /// Brings the node's record into line with a heartbeat that has been admitted. Returns None if it is to be ignored.
+    pub fn register(&mut self, cx: &mut Context, beat: &Heartbeat) -> Option<(NodeId, Registration)> {
+        let Ok(id) = self.named(&beat.profile.name) else {
+            return Some((self.register_new(cx, beat), Registration::New));
+        };
+        let record = &self[id].record;
+        // This may have been sent before the node was forgotten, by a process that has died since. Gateways would
+        // wait for it again. One that is alive proves it by bringing the metadata version back with its next heartbeat.
+        if beat.seen.is_none() && record.forgotten {
+            return None;
+        }
+        let (known, told) = (&record.profile, &beat.profile);
+        let registration = if (record.incarnation, record.disk) != (beat.incarnation, beat.disk)
+            || (&known.address, &known.labels) != (&told.address, &told.labels)
+        {
+            Registration::Restarted(self.reregister(cx, id, beat))
+        } else if known != told {
+            self.resize_node(cx, id, told)
+        } else {
+            Registration::Unchanged
+        };
+        Some((id, registration))
     }
 }

@@ -3,19 +3,20 @@
 //! This happens in every term, after every restart or absence, and then ever more rarely, to catch pieces that
 //! a job of a dead controller or a deposed gateway finished late.
 
-use std::mem::replace;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use weir_core::slot::{self, MAX_EXTENT_SLOTS};
-use weir_core::{Incarnation, NodeId, PieceId};
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::control::ExtentState;
 use weir_wire::node::{Holding, PieceList};
 use weir_wire::status::NodeState;
 
-use super::PieceFault;
-use crate::state::{ControllerState, NodeCommand, TICK};
+use super::{Membership, NodeChange, PieceFault};
+use crate::cell_info::CellInfo;
+use crate::context::{Context, NodeCommand, TICK};
+use crate::extents::Extents;
 
 const RETRY: Duration = Duration::from_millis(200);
 const FIRST_REPEAT: Duration = Duration::from_secs(10);
@@ -26,6 +27,18 @@ const TIME_PER_PIECE: Duration = Duration::from_nanos(1500);
 /// How far ahead of that pace they may be. A node that is waiting to be up again goes first.
 const BURST: Duration = Duration::from_millis(150);
 const BURST_FOR_RETURNING: Duration = Duration::from_millis(400);
+
+/// A difference between what a node holds and what the records say.
+pub enum Finding {
+    Faulty(PieceFault),
+    /// Its seal was still waiting to be sent when an earlier term ended, so it takes `spare_bytes` too much.
+    Unsealed {
+        slots: u32,
+        spare_bytes: u64,
+    },
+    /// It was missing, and is whole again.
+    Found(ExtentId),
+}
 
 #[derive(Default)]
 pub struct Progress {
@@ -38,8 +51,6 @@ pub struct Progress {
     too_new: Option<FxHashSet<PieceId>>,
     due: Instant,
     interval: Duration,
-    /// Taken up by pieces that this store never issued, and so never deletes.
-    pub foreign_bytes: u64,
 }
 
 impl Progress {
@@ -59,49 +70,55 @@ impl Progress {
         self.interval = Duration::ZERO;
     }
 
-    pub fn note_final(&mut self, piece: PieceId) {
+    fn note_final(&mut self, piece: PieceId) {
         if let Some(too_new) = &mut self.too_new {
             too_new.insert(piece);
         }
     }
 
     /// Somebody may yet write a piece there that nothing refers to.
-    pub fn expect_leak(&mut self, now: Instant) {
+    fn expect_leak(&mut self, now: Instant) {
         self.due = self.due.min(now + FIRST_REPEAT);
         self.interval = Duration::ZERO;
     }
 }
 
-impl ControllerState {
+impl Membership {
     /// The pace counts ticks and not time. A controller that falls behind ticks less often, and so asks for less.
     pub fn pace_inventories(&mut self) {
-        self.nodes.left_to_compare = self.nodes.left_to_compare.saturating_sub(TICK);
+        self.left_to_compare = self.left_to_compare.saturating_sub(TICK);
     }
 
-    pub fn start_inventories(&mut self) {
-        self.nodes.ids().for_each(|id| self.start_inventory(id));
+    pub fn start_inventories(&mut self, cx: &mut Context, cell: &CellInfo) {
+        self.ids().for_each(|id| self.start_inventory(cx, cell, id));
     }
 
-    pub(super) fn start_inventory(&mut self, id: NodeId) {
-        let node = &self.nodes[id];
-        let is_due = node.inventory.too_new.is_none() && node.inventory.due <= self.now;
-        let has_time = self.nodes.left_to_compare <= if node.is_up() { BURST } else { BURST_FOR_RETURNING };
-        if is_due && has_time && node.answers(self.now) && self.stale_store().is_none() {
+    pub fn start_inventory(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+        let node = &self[id];
+        let is_due = node.inventory.too_new.is_none() && node.inventory.due <= cx.now;
+        let has_time = self.left_to_compare <= if node.is_up() { BURST } else { BURST_FOR_RETURNING };
+        if is_due && has_time && node.answers(cx.now) && cell.stale_store(cx.now).is_none() {
             let cost = TIME_PER_PIECE * node.pieces.len() as u32;
-            self.nodes.left_to_compare += cost;
-            let progress = &mut self.nodes[id].inventory;
+            self.left_to_compare += cost;
+            let progress = &mut self.node_mut(id).inventory;
             progress.serial += 1;
             progress.too_new = Some(FxHashSet::default());
-            self.commands.push((id, NodeCommand::Inventory { serial: progress.serial }));
+            cx.send(id, NodeCommand::Inventory { serial: progress.serial });
         }
     }
 
-    pub fn inventory_taken(&mut self, id: NodeId, serial: u64, piece_list: Option<PieceList>) {
-        let believed = self.stale_store().is_none();
-        let node = &mut self.nodes[id];
-        let Some(too_new) = node.inventory.too_new.take_if(|_| node.inventory.serial == serial) else {
-            return;
-        };
+    /// Returns what the node holds and the pieces that are too new to check, unless the answer is of no use.
+    pub fn accept_inventory(
+        &mut self,
+        now: Instant,
+        cell: &CellInfo,
+        id: NodeId,
+        serial: u64,
+        piece_list: Option<PieceList>,
+    ) -> Option<(Vec<Holding>, FxHashSet<PieceId>)> {
+        let believed = cell.stale_store(now).is_none();
+        let node = self.node_mut(id);
+        let too_new = node.inventory.too_new.take_if(|_| node.inventory.serial == serial)?;
         let expected = (node.record.disk, node.record.incarnation);
         let is_possible =
             |held: &PieceList| held.pieces.iter().all(|piece| slots_taken(piece) <= MAX_EXTENT_SLOTS);
@@ -115,88 +132,70 @@ impl ControllerState {
         let Some(piece_list) =
             piece_list.filter(|held| believed && (held.disk, held.incarnation) == expected)
         else {
-            node.inventory.due = self.now + RETRY;
-            return;
+            node.inventory.due = now + RETRY;
+            return None;
         };
         let progress = &mut node.inventory;
         progress.compared = Some(piece_list.incarnation);
         progress.current = true;
         progress.interval = (progress.interval * 4).clamp(FIRST_REPEAT, LONGEST_REPEAT);
-        progress.due = self.now + progress.interval;
+        progress.due = now + progress.interval;
 
-        let held: FxHashMap<PieceId, Holding> =
-            piece_list.pieces.iter().map(|held| (held.piece, *held)).collect();
-        self.compare_pieces(id, &held, &too_new);
-        if self.nodes[id].trouble.is_none() {
-            self.set_state(id, NodeState::Up);
-        }
-        self.collect_orphans(id, &piece_list.pieces);
-        self.dispatch();
+        Some((piece_list.pieces, too_new))
     }
 
-    fn compare_pieces(
-        &mut self,
+    /// A node is up once its inventory has been compared, unless it can store nothing.
+    pub fn finish_inventory(&mut self, cx: &mut Context, id: NodeId) -> NodeChange {
+        if self[id].trouble.is_none() { self.set_state(cx, id, NodeState::Up) } else { NodeChange::None }
+    }
+
+    /// The piece has its final length from now on, so an inventory that is under way cannot check it.
+    pub fn note_final_piece(&mut self, piece: Piece) {
+        self.node_mut(piece.node).inventory.note_final(piece.id);
+    }
+
+    /// Somebody may yet write a piece on the node that nothing refers to, so its next inventory comes soon.
+    pub fn expect_orphan(&mut self, now: Instant, id: NodeId) {
+        self.node_mut(id).inventory.expect_leak(now);
+    }
+
+    pub fn compare_pieces(
+        &self,
+        extents: &Extents,
         id: NodeId,
-        held: &FxHashMap<PieceId, Holding>,
+        held: &[Holding],
         too_new: &FxHashSet<PieceId>,
-    ) {
-        let mut named: Vec<_> =
-            self.nodes[id].pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
+    ) -> Vec<(PieceId, Finding)> {
+        let held: FxHashMap<PieceId, Holding> = held.iter().map(|held| (held.piece, *held)).collect();
+        let (node, mut findings) = (&self[id], Vec::new());
+        let mut named: Vec<_> = node.pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
         // In the order of the table, most of each search is in the cache.
         named.sort_unstable_by_key(|&(_, extent)| extent);
         for (piece, extent_id) in named.into_iter().filter(|(piece, _)| !too_new.contains(piece)) {
-            let extent = &self.extents.all[&extent_id];
+            let extent = &extents[&extent_id];
             let ExtentState::Sealed { slots } = extent.state else { continue };
             let slots = extent.layout.scheme().piece_slots(slots);
             match held.get(&piece) {
-                Some(holding) if holding.damaged => self.mark_faulty(id, piece, PieceFault::Damaged),
+                Some(holding) if holding.damaged => {
+                    findings.push((piece, Finding::Faulty(PieceFault::Damaged)))
+                }
                 Some(holding) if holding.slots >= slots => {
-                    // The seal was still waiting to be sent when an earlier term ended.
-                    let spare_slots = slots_taken(holding) - slots;
-                    if spare_slots > 0 {
-                        self.seal_piece(
-                            id,
-                            piece,
-                            slots,
-                            slot::piece_bytes(slots + spare_slots) - slot::piece_bytes(slots),
-                        );
+                    if slots_taken(holding) > slots {
+                        let spare_bytes = slot::piece_bytes(slots_taken(holding)) - slot::piece_bytes(slots);
+                        findings.push((piece, Finding::Unsealed { slots, spare_bytes }));
                     }
-                    if self.nodes[id].faults.get(&piece) == Some(&PieceFault::Missing) {
-                        self.nodes[id].faults.remove(&piece);
-                        self.update_health(extent_id);
+                    if node.faults.get(&piece) == Some(&PieceFault::Missing) {
+                        findings.push((piece, Finding::Found(extent_id)));
                     }
                 }
-                _ => self.mark_faulty(id, piece, PieceFault::Missing),
+                _ => findings.push((piece, Finding::Faulty(PieceFault::Missing))),
             }
         }
-    }
-
-    /// A piece that neither a layout nor a job has will never be referred to again, however old the list is.
-    fn collect_orphans(&mut self, id: NodeId, held: &[Holding]) {
-        let mut foreign_bytes = 0;
-        for holding in held {
-            let (node, piece) = (&self.nodes[id], holding.piece);
-            if node.pieces.contains_key(&piece)
-                || node.building.contains(&piece)
-                || node.unsettled.is_pending_delete(piece)
-            {
-                continue;
-            }
-            let bytes = slot::piece_bytes(slots_taken(holding));
-            if self.piece_ids.was_issued(piece) {
-                self.add_orphan(id, piece, bytes);
-                self.nodes[id].unsettled.delete(piece);
-            } else {
-                foreign_bytes += bytes;
-            }
-        }
-        let before = replace(&mut self.nodes[id].inventory.foreign_bytes, foreign_bytes);
-        self.space_map.remove_loose(id, before);
-        self.space_map.add_loose(id, foreign_bytes);
-        self.room.note_change(before.abs_diff(foreign_bytes));
+        findings
     }
 }
 
-fn slots_taken(holding: &Holding) -> u32 {
+/// Returns the slots that a piece takes up on its node's disk.
+pub fn slots_taken(holding: &Holding) -> u32 {
     holding.reserved_slots.max(holding.slots)
 }

@@ -10,48 +10,29 @@ use weir_core::{NodeId, Piece};
 use weir_wire::admin::MaintainNode;
 use weir_wire::status::NodeState;
 
-use crate::state::ControllerState;
+use super::{Membership, NodeChange};
+use crate::context::Context;
+use crate::extents::Extents;
+use crate::ownership::Volumes;
 
 const LONGEST: Duration = Duration::from_secs(24 * 3600);
 /// Controllers share no clock, so the time left is recorded this often. A failover adds at most this much.
 const RECORDED_EVERY_SECONDS: u64 = 10;
 
-impl ControllerState {
-    /// A repeat starts the time afresh.
-    pub fn maintain_node(&mut self, MaintainNode { name, period }: MaintainNode) -> Result<(), String> {
-        let id = self.nodes.named(&name)?;
-        if period.is_zero() || period > LONGEST {
-            return Err("maintenance lasts from a moment to 24 hours, and can be renewed".into());
-        }
-        match self.nodes[id].state {
-            NodeState::Lost => {
-                return Err(format!("{name} is lost already, and its pieces are being rebuilt"));
-            }
-            NodeState::Up if self.nodes[id].record.maintenance.is_none() => {
-                self.can_do_without(id).map_err(|why| format!("{name} cannot be spared just now: {why}"))?;
-            }
-            NodeState::Up | NodeState::Suspect => {}
-        }
-        self.nodes[id].record.maintenance = Some(period);
-        self.save_node(id);
-        self.node_has_changed(id);
-        self.dispatch();
-        Ok(())
-    }
-
+impl Membership {
     /// Takes the other nodes in maintenance to be down.
-    fn can_do_without(&self, id: NodeId) -> Result<(), String> {
-        let others = self.nodes.iter().filter(|&(other, node)| other != id && node.takes_pieces());
+    fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), String> {
+        let others = self.iter().filter(|&(other, node)| other != id && node.takes_pieces());
         let domains = others.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
-        if let Some(copies) = self.volumes.copies_in_use().find(|&copies| domains < copies.into()) {
+        if let Some(copies) = volumes.copies_in_use().find(|&copies| domains < copies.into()) {
             return Err(format!(
                 "{copies} copies need {copies} failure domains, and {domains} would be left"
             ));
         }
         let stays = |&&piece: &&Piece| {
-            piece.node != id && self.is_good(piece) && self.nodes[piece.node].record.maintenance.is_none()
+            piece.node != id && self.is_good(piece) && self[piece.node].record.maintenance.is_none()
         };
-        let layouts = self.nodes[id].pieces.values().map(|extent| &self.extents.all[extent].layout);
+        let layouts = self[id].pieces.values().map(|extent| &extents[extent].layout);
         match layouts
             .filter(|layout| layout.pieces().iter().filter(stays).count() < layout.scheme().data_pieces())
             .count()
@@ -62,25 +43,49 @@ impl ControllerState {
     }
 
     /// Comes before the node's downtime is judged, so that it is lost at once if it has overstayed.
-    pub(super) fn count_down_maintenance(&mut self, id: NodeId, elapsed: Duration) {
-        let record = &mut self.nodes[id].record;
-        let Some(before) = record.maintenance else { return };
+    pub fn count_down_maintenance(&mut self, cx: &mut Context, id: NodeId, elapsed: Duration) -> NodeChange {
+        let record = &mut self.node_mut(id).record;
+        let Some(before) = record.maintenance else { return NodeChange::None };
         let left = before.saturating_sub(elapsed);
         record.maintenance = Some(left).filter(|left| !left.is_zero());
         if left.is_zero()
             || left.as_secs() / RECORDED_EVERY_SECONDS != before.as_secs() / RECORDED_EVERY_SECONDS
         {
-            self.save_node(id);
+            self.save_node(cx, id);
         }
-        if left.is_zero() {
-            self.node_has_changed(id);
-        }
+        if left.is_zero() { NodeChange::Availability } else { NodeChange::None }
     }
 
     /// It has been away for `rebuild_after`, and would be lost by now.
-    pub(super) fn note_overdue(&mut self, id: NodeId) {
-        if !std::mem::replace(&mut self.nodes[id].is_overdue, true) {
-            self.node_has_changed(id);
+    pub(super) fn note_overdue(&mut self, id: NodeId) -> NodeChange {
+        let was_overdue = std::mem::replace(&mut self.node_mut(id).is_overdue, true);
+        if was_overdue { NodeChange::None } else { NodeChange::Availability }
+    }
+
+    /// A repeat starts the time afresh.
+    pub fn start_maintenance(
+        &mut self,
+        cx: &mut Context,
+        volumes: &Volumes,
+        extents: &Extents,
+        MaintainNode { name, period }: MaintainNode,
+    ) -> Result<NodeId, String> {
+        let id = self.named(&name)?;
+        if period.is_zero() || period > LONGEST {
+            return Err("maintenance lasts from a moment to 24 hours, and can be renewed".into());
         }
+        match self[id].state {
+            NodeState::Lost => {
+                return Err(format!("{name} is lost already, and its pieces are being rebuilt"));
+            }
+            NodeState::Up if self[id].record.maintenance.is_none() => {
+                self.can_do_without(volumes, extents, id)
+                    .map_err(|why| format!("{name} cannot be spared just now: {why}"))?;
+            }
+            NodeState::Up | NodeState::Suspect => {}
+        }
+        self.node_mut(id).record.maintenance = Some(period);
+        self.save_node(cx, id);
+        Ok(id)
     }
 }

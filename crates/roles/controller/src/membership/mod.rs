@@ -5,30 +5,31 @@ mod health;
 mod heartbeat;
 mod inventory;
 mod maintenance;
-mod pending_frees;
+mod pieces;
 mod retire;
 mod rollback_quorum;
-mod settings;
 mod validation;
 
-use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Index, IndexMut};
+use std::collections::BTreeMap;
+use std::ops::Index;
 use std::time::Duration;
 
-pub use disks::DiskErrors;
-pub use heartbeat::MAX_NODES;
-pub use pending_frees::SealDeleteBatch;
-pub use rollback_quorum::RollbackQuorum;
-use rustc_hash::{FxHashMap, FxHashSet};
-pub use validation::{History, Trust};
-use weir_core::{ExtentId, Incarnation, NodeId, PieceId};
+use rollback_quorum::RollbackQuorum;
+use rustc_hash::FxHashMap;
+use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{NodeSpec, Standing};
-use weir_wire::control::NodeView;
+use weir_wire::control::{Extent, NodeProfile, NodeView};
 use weir_wire::status::{Counters, NodeLoad, NodeState};
 
-use crate::records::{self, Key, NodeRecord};
-use crate::state::ControllerState;
+use crate::Config;
+use crate::context::Context;
+use crate::extents::piece_bytes;
+use crate::records::{Key, NodeRecord};
+
+pub use disks::DiskErrors;
+pub use heartbeat::{MAX_NODES, Registration};
+pub use inventory::{Finding, slots_taken};
 
 /// A node that has been silent for this long is suspect.
 pub const SUSPECT_AFTER: Duration = Duration::from_millis(1500);
@@ -74,12 +75,7 @@ pub struct Node {
     pub pieces: FxHashMap<PieceId, ExtentId>,
     pub faults: FxHashMap<PieceId, PieceFault>,
     pub striped_bytes: u64,
-    /// The extents for which it has been chosen as a new home.
-    pub incoming: BTreeSet<ExtentId>,
-    /// The pieces that jobs are writing.
-    pub building: FxHashSet<PieceId>,
     pub inventory: inventory::Progress,
-    pub unsettled: pending_frees::PendingFrees,
 }
 
 impl Node {
@@ -134,20 +130,54 @@ impl Node {
     }
 }
 
-#[derive(Default)]
-pub struct Nodes {
+/// What has happened to a node, as far as the rest of the state must know.
+#[must_use]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum NodeChange {
+    None,
+    /// Its pieces may have become more or less usable, or it may have begun or ceased to take new ones.
+    Availability,
+    Lost,
+}
+
+/// The nodes of the cell. Others can read a [`Node`], but only these methods change one, and they save its record.
+pub struct Membership {
+    quorum: RollbackQuorum,
+    /// Whether every node that was up has sent a heartbeat in this term.
+    all_have_called: bool,
     /// How long it should take to compare the inventories that have been asked for.
     left_to_compare: Duration,
     all: Vec<Node>,
     by_name: FxHashMap<String, NodeId>,
     /// Rises with every change that gateways can see.
-    pub version: u64,
+    version: u64,
     last_watched: Option<Instant>,
     /// Processes that were turned away, by name: when, and why.
-    pub refused: BTreeMap<String, (Instant, String)>,
+    refused: BTreeMap<String, (Instant, String)>,
 }
 
-impl Nodes {
+impl Membership {
+    /// Begins a term. The first `quorum_members` nodes are in the rollback quorum.
+    pub fn new(
+        cx: &Context,
+        nodes: impl Iterator<Item = (NodeRecord, FxHashMap<PieceId, ExtentId>)>,
+        quorum_members: u32,
+        has_volumes: bool,
+    ) -> Self {
+        let mut membership = Self {
+            quorum: RollbackQuorum::new(quorum_members, has_volumes, cx.now),
+            all_have_called: false,
+            left_to_compare: Duration::ZERO,
+            all: Vec::new(),
+            by_name: FxHashMap::default(),
+            version: 0,
+            last_watched: None,
+            refused: BTreeMap::new(),
+        };
+        nodes.for_each(|(record, pieces)| membership.inherit_node(cx, record, pieces));
+        membership
+    }
+
     pub fn ids(&self) -> impl Iterator<Item = NodeId> + use<> {
         (0..self.all.len() as u32).map(NodeId)
     }
@@ -174,47 +204,87 @@ impl Nodes {
         };
         self.iter().map(view).collect()
     }
-}
 
-impl Index<NodeId> for Nodes {
-    type Output = Node;
-
-    fn index(&self, id: NodeId) -> &Node {
-        &self.all[id.0 as usize]
+    pub fn version(&self) -> u64 {
+        self.version
     }
-}
 
-impl IndexMut<NodeId> for Nodes {
-    fn index_mut(&mut self, id: NodeId) -> &mut Node {
+    /// Returns the name of each process that was refused lately, with the reason.
+    pub fn refusals(&self) -> impl Iterator<Item = (&String, &String)> {
+        self.refused.iter().map(|(name, (_, why))| (name, why))
+    }
+
+    fn node_mut(&mut self, id: NodeId) -> &mut Node {
         &mut self.all[id.0 as usize]
     }
-}
 
-impl ControllerState {
+    pub fn add_pieces(&mut self, id: ExtentId, extent: &Extent) {
+        for piece in extent.layout.pieces() {
+            self.node_mut(piece.node).pieces.insert(piece.id, id);
+        }
+        self.count_striped_bytes(extent);
+    }
+
+    /// Counts an extent whose pieces are listed already.
+    pub fn count_striped_bytes(&mut self, extent: &Extent) {
+        if let Scheme::Stripe(_) = extent.layout.scheme() {
+            extent.layout.nodes().for_each(|node| self.node_mut(node).striped_bytes += piece_bytes(extent));
+        }
+    }
+
+    /// The pieces' faults are kept, since a piece is removed and added again whenever its extent changes.
+    pub fn remove_pieces(&mut self, extent: &Extent) {
+        let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
+        for piece in extent.layout.pieces() {
+            let node = self.node_mut(piece.node);
+            node.pieces.remove(&piece.id);
+            node.striped_bytes -= if is_stripe { piece_bytes(extent) } else { 0 };
+        }
+    }
+
+    pub fn clear_fault(&mut self, piece: Piece) {
+        self.node_mut(piece.node).faults.remove(&piece.id);
+    }
+
+    /// Returns the node on which a layout has the piece.
+    pub fn holder_of(&self, piece: PieceId) -> Option<NodeId> {
+        self.ids().find(|&id| self[id].pieces.contains_key(&piece))
+    }
+
+    #[cfg(test)]
+    pub fn pretend_to_hold(&mut self, id: NodeId, pieces: impl Iterator<Item = (PieceId, ExtentId)>) {
+        self.node_mut(id).pieces.extend(pieces);
+    }
+
+    #[cfg(test)]
+    pub fn skip_grace_period(&mut self, now: Instant) {
+        self.quorum = RollbackQuorum::new(self.all.len() as u32, false, now);
+    }
+
     /// A node of an earlier term is taken to be as it was, so that a failover disturbs no write.
-    pub fn inherit_node(&mut self, record: NodeRecord, pieces: FxHashMap<PieceId, ExtentId>) {
+    pub fn inherit_node(&mut self, cx: &Context, record: NodeRecord, pieces: FxHashMap<PieceId, ExtentId>) {
         let state = if record.lost { NodeState::Lost } else { NodeState::Up };
-        let id = self.add_node(record, state);
-        self.nodes[id].pieces = pieces;
-        let node = &mut self.nodes[id];
+        let id = self.add_node(cx, record, state);
+        self.node_mut(id).pieces = pieces;
+        let node = self.node_mut(id);
         node.last_heard += FAILOVER_GRACE;
         node.awaited_since = node.takes_pieces().then_some(node.last_heard);
     }
 
-    fn add_node(&mut self, record: NodeRecord, state: NodeState) -> NodeId {
-        let id = NodeId(self.nodes.all.len() as u32);
-        self.nodes.by_name.insert(record.profile.name.clone(), id);
-        self.nodes.all.push(Node {
+    fn add_node(&mut self, cx: &Context, record: NodeRecord, state: NodeState) -> NodeId {
+        let id = NodeId(self.all.len() as u32);
+        self.by_name.insert(record.profile.name.clone(), id);
+        self.all.push(Node {
+            domain: domain_of(&cx.config, &record.profile),
             record,
-            domain: String::new(),
             state,
             heard: false,
             ack: rollback_quorum::RevisionAck::default(),
             awaited_since: None,
-            last_heard: self.now,
+            last_heard: cx.now,
             relayed_since: None,
             downtime: Duration::ZERO,
-            absent_since: self.now,
+            absent_since: cx.now,
             is_overdue: false,
             trouble: None,
             predecessors: Vec::new(),
@@ -224,59 +294,54 @@ impl ControllerState {
             pieces: FxHashMap::default(),
             faults: FxHashMap::default(),
             striped_bytes: 0,
-            incoming: BTreeSet::new(),
-            building: FxHashSet::default(),
+
             inventory: inventory::Progress::default(),
-            unsettled: pending_frees::PendingFrees::default(),
         });
-        self.describe_node(id);
+
         id
     }
 
-    /// Tells the space map and the gateways what the node is now.
-    fn describe_node(&mut self, id: NodeId) {
-        let node = &mut self.nodes[id];
-        let profile = &node.record.profile;
-        node.domain = self.config.failure_domain.of(profile).unwrap_or(&profile.name).into();
-        let spec = NodeSpec {
-            capacity_bytes: profile.usable_bytes,
+    /// Has the gateways told what the node is now, and returns the same for the space map.
+    pub fn publish(&mut self, cx: &mut Context, id: NodeId) -> NodeSpec {
+        self.version += 1;
+        cx.wake();
+        let node = &self[id];
+        NodeSpec {
+            capacity_bytes: node.record.profile.usable_bytes,
             domain: node.domain.clone(),
-            spindles: profile.spindles,
+            spindles: node.record.profile.spindles,
             standing: node.standing(),
-        };
-        self.space_map.set_node(id, spec);
-        self.nodes.version += 1;
-        self.wake = true;
-    }
-
-    fn save_node(&mut self, id: NodeId) {
-        self.changes.push(records::put(Key::Node(id), &self.nodes[id].record));
-    }
-
-    /// Draws the consequences of a change in the node's state or record, for everything that it holds.
-    fn node_has_changed(&mut self, id: NodeId) {
-        self.describe_node(id);
-        self.measure_members();
-        self.room.note_fault(self.now);
-        if !self.nodes[id].is_up() {
-            self.abandon_jobs_of(id);
-        }
-        let node = &self.nodes[id];
-        let concerned: Vec<ExtentId> = node.pieces.values().chain(&node.incoming).copied().collect();
-        self.update_health_and_retry(concerned);
-    }
-
-    /// Notes a fault in a piece, unless no layout names the piece any more.
-    pub fn mark_faulty(&mut self, id: NodeId, piece: PieceId, fault: PieceFault) {
-        let node = &mut self.nodes[id];
-        let Some(&extent) = node.pieces.get(&piece) else { return };
-        let known = node.faults.get(&piece).copied();
-        if known < Some(fault) {
-            node.faults.insert(piece, fault);
-            if fault != PieceFault::Missing {
-                tracing::warn!(node = node.name(), %extent, %piece, ?fault, "a piece is bad");
-            }
-            self.update_health_and_retry(vec![extent]);
         }
     }
+
+    fn save_node(&self, cx: &mut Context, id: NodeId) {
+        cx.put(Key::Node(id), &self[id].record);
+    }
+
+    /// Notes a fault in a piece. Returns the piece's extent, unless the fault was known or no layout has the piece.
+    #[must_use]
+    pub fn note_fault(&mut self, id: NodeId, piece: PieceId, fault: PieceFault) -> Option<ExtentId> {
+        let node = self.node_mut(id);
+        let &extent = node.pieces.get(&piece)?;
+        if node.faults.get(&piece).copied() >= Some(fault) {
+            return None;
+        }
+        node.faults.insert(piece, fault);
+        if fault != PieceFault::Missing {
+            tracing::warn!(node = node.name(), %extent, %piece, ?fault, "a piece is bad");
+        }
+        Some(extent)
+    }
+}
+
+impl Index<NodeId> for Membership {
+    type Output = Node;
+
+    fn index(&self, id: NodeId) -> &Node {
+        &self.all[id.0 as usize]
+    }
+}
+
+fn domain_of(config: &Config, profile: &NodeProfile) -> String {
+    config.failure_domain.of(profile).unwrap_or(&profile.name).into()
 }

@@ -2,53 +2,58 @@
 
 use std::collections::BTreeSet;
 
+use weir_core::NodeId;
 use weir_wire::status::NodeState;
 
-use crate::state::ControllerState;
+use super::{Membership, NodeChange};
+use crate::context::Context;
+use crate::ownership::Volumes;
+use crate::space::SpaceAccounts;
 
-impl ControllerState {
+impl Membership {
     /// Its pieces are rebuilt elsewhere while they are still good, so redundancy never dips.
-    pub fn drain_node(&mut self, name: &str) -> Result<(), String> {
-        let id = self.nodes.named(name)?;
-        if self.nodes[id].record.draining {
-            return Ok(());
+    /// Returns the node, unless it is draining already.
+    pub fn start_drain(
+        &mut self,
+        cx: &mut Context,
+        volumes: &Volumes,
+        space: &SpaceAccounts,
+        name: &str,
+    ) -> Result<Option<NodeId>, String> {
+        let id = self.named(name)?;
+        if self[id].record.draining {
+            return Ok(None);
         }
-        let staying = self.nodes.iter().filter(|&(other, node)| other != id && !node.is_leaving());
+        let staying = self.iter().filter(|&(other, node)| other != id && !node.is_leaving());
         let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
-        if let Some(copies) = self.volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
+        if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
             return Err(format!(
                 "{name} cannot be drained: {copies} copies need {} failure domains, and {domains} would be left",
                 copies + 1
             ));
         }
-        self.space_map.can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
-        self.nodes[id].record.draining = true;
-        // Otherwise it could look empty, and be taken away just as a layout is switched to a piece on it.
-        self.abandon_jobs_of(id);
-        self.save_node(id);
-        self.node_has_changed(id);
-        self.dispatch();
-        Ok(())
+        space.map().can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
+        self.node_mut(id).record.draining = true;
+        self.save_node(cx, id);
+        Ok(Some(id))
     }
 
     /// Ends its drain and its maintenance. What has moved off it stays where it is.
-    pub fn resume_node(&mut self, name: &str) -> Result<(), String> {
-        let id = self.nodes.named(name)?;
-        let record = &mut self.nodes[id].record;
+    pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, String> {
+        let id = self.named(name)?;
+        let record = &mut self.node_mut(id).record;
         if record.forgotten {
             return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
         (record.draining, record.maintenance) = (false, None);
-        self.save_node(id);
-        self.node_has_changed(id);
-        self.dispatch();
-        Ok(())
+        self.save_node(cx, id);
+        Ok(id)
     }
 
     /// Gateways stop waiting for what it may have held.
-    pub fn forget_node(&mut self, name: &str) -> Result<(), String> {
-        let id = self.nodes.named(name)?;
-        let node = &mut self.nodes[id];
+    pub fn forget(&mut self, cx: &mut Context, name: &str) -> Result<(NodeId, NodeChange), String> {
+        let id = self.named(name)?;
+        let node = self.node_mut(id);
         if node.is_up() && !node.pieces.is_empty() {
             return Err(format!("{name} is up and holds data: drain it, or stop it first"));
         }
@@ -56,10 +61,8 @@ impl ControllerState {
         node.record.forgotten = true;
         node.record.maintenance = None;
         node.inventory.outdate();
-        self.set_state(id, NodeState::Lost);
-        self.save_node(id);
-        self.describe_node(id);
-        self.dispatch();
-        Ok(())
+        let change = self.set_state(cx, id, NodeState::Lost);
+        self.save_node(cx, id);
+        Ok((id, change))
     }
 }

@@ -19,10 +19,11 @@ use weir_host::Instant;
 use weir_wire::control::Heartbeat;
 use weir_wire::status::NodeState;
 
-use super::Node;
+use super::{Membership, Node};
+use crate::cell_info::CellInfo;
+use crate::context::{Context, NodeCommand};
 use crate::ownership::LONGEST_LEASE;
-use crate::records::{self, Key};
-use crate::state::{ControllerState, NodeCommand};
+use crate::records::Key;
 
 /// So the two machines that a policy may lose do not prolong grace period.
 const LARGEST_QUORUM: usize = 3;
@@ -66,12 +67,9 @@ fn count_domains<'a>(nodes: impl Iterator<Item = (NodeId, &'a Node)>) -> usize {
     nodes.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len()
 }
 
-impl ControllerState {
+impl Membership {
     fn quorum_members(&self) -> impl Iterator<Item = (NodeId, &Node)> {
-        self.nodes
-            .iter()
-            .take(self.rollback_quorum.members as usize)
-            .filter(|(_, node)| !node.record.forgotten)
+        self.iter().take(self.quorum.members as usize).filter(|(_, node)| !node.record.forgotten)
     }
 
     /// It is there for as long as one domain in three is.
@@ -86,107 +84,100 @@ impl ControllerState {
     }
 
     /// The quorum members that are away, if the others are too few to witness anything.
-    pub fn missing_quorum_members(&self) -> impl Iterator<Item = &Node> {
-        let is_away = |node: &Node| !node.is_up() && !node.answers(self.now);
+    pub fn missing_quorum_members(&self, now: Instant) -> impl Iterator<Item = &Node> {
+        let is_away = move |node: &Node| !node.is_up() && !node.answers(now);
         let lacks_quorum =
             count_domains(self.quorum_members().filter(|(_, node)| !is_away(node))) < self.quorum();
         self.quorum_members().map(|(_, node)| node).filter(move |node| lacks_quorum && is_away(node))
     }
 
     /// Tells a few quorum members how far the store has come, so that nobody waits for heartbeats. Returns that revision.
-    pub fn ask_quorum_to_record(&mut self) -> u64 {
-        let (revision, mut domains) = (self.metadata_version.revision, BTreeSet::new());
+    pub fn ask_quorum_to_record(&mut self, cx: &mut Context) -> u64 {
+        let (revision, mut domains) = (cx.metadata_version.revision, BTreeSet::new());
         let at_hand =
-            self.quorum_members().filter(|(_, node)| node.answers(self.now) && domains.insert(&node.domain));
+            self.quorum_members().filter(|(_, node)| node.answers(cx.now) && domains.insert(&node.domain));
         let called: Vec<_> = at_hand.map(|(id, _)| id).take(self.quorum() + SPARE_MEMBERS).collect();
         for id in called {
-            if self.nodes[id].ack.called_for.replace(revision) != Some(revision) {
-                self.commands.push((id, NodeCommand::RecordMetadataVersion));
+            if self.node_mut(id).ack.called_for.replace(revision) != Some(revision) {
+                cx.send(id, NodeCommand::RecordMetadataVersion);
             }
         }
         revision
     }
 
     pub fn note_recorded(&mut self, id: NodeId, revision: u64) {
-        let known = &mut self.nodes[id].ack.knows_revision;
+        let known = &mut self.node_mut(id).ack.knows_revision;
         *known = Some(revision).max(*known);
     }
 
     /// The store has been found to hold all that the node knows of.
-    pub(super) fn note_ack(&mut self, id: NodeId, beat: &Heartbeat) {
+    pub fn note_ack(&mut self, cx: &mut Context, id: NodeId, beat: &Heartbeat) {
         // Without a metadata version of ours, it may have been sent before the last term called its last witnesses.
         let is_ours = |seen: &MetadataVersion| {
-            seen.term_nonce == self.metadata_version.term_nonce
-                && seen.revision >= self.rollback_quorum.first_revision
+            seen.term_nonce == cx.metadata_version.term_nonce && seen.revision >= self.quorum.first_revision
         };
         let Some(seen) = beat.seen.filter(is_ours) else { return };
-        self.nodes[id].ack.is_current = true;
+        self.node_mut(id).ack.is_current = true;
         self.note_recorded(id, seen.revision);
         // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
         if beat.answered_for >= LONGEST_LEASE {
-            self.nodes[id].ack.has_validated = true;
-            self.review_grace_period();
+            self.node_mut(id).ack.has_validated = true;
+            self.review_grace_period(cx);
         }
     }
 
-    /// For a term that knows no more than a new one what has happened to its store.
-    pub fn restart_grace_period(&mut self) {
-        self.rollback_quorum = RollbackQuorum {
-            first_revision: self.metadata_version.revision + 1,
-            ..RollbackQuorum::new(self.rollback_quorum.members, true, self.now)
+    /// Begins the grace period again, and forgets what nodes have acknowledged so far.
+    pub fn reset_quorum(&mut self, cx: &Context) {
+        self.quorum = RollbackQuorum {
+            first_revision: cx.metadata_version.revision + 1,
+            ..RollbackQuorum::new(self.quorum.members, true, cx.now)
         };
-        // So that there is such a revision.
-        self.save_cell();
-        for id in self.nodes.ids() {
-            let node = &mut self.nodes[id];
+        for id in self.ids() {
+            let node = self.node_mut(id);
             // A successor would have taken a suspect node to be up.
             let may_have_taken = node.state != NodeState::Lost && !node.is_cordoned();
             let still_awaited = node.awaited_since.filter(|_| !node.has_acknowledged_term());
-            node.awaited_since = may_have_taken.then_some(self.now).or(still_awaited);
+            node.awaited_since = may_have_taken.then_some(cx.now).or(still_awaited);
             node.ack = RevisionAck::default();
         }
-        self.sessions.values_mut().for_each(|session| session.lease.withhold(self.now));
     }
 
-    fn review_grace_period(&mut self) {
-        let Some(end) = self.rollback_quorum.grace_period_ends else { return };
+    fn review_grace_period(&mut self, cx: &mut Context) {
+        let Some(end) = self.quorum.grace_period_ends else { return };
         // Not only quorum members: a seat may be just what has been rolled back.
-        let unvalidated =
-            self.nodes.iter().filter(|(_, node)| !node.record.forgotten && !node.ack.has_validated);
-        if self.now > end || count_domains(unvalidated) < self.quorum() {
-            self.rollback_quorum.grace_period_ends = None;
-            self.wake = true;
+        let unvalidated = self.iter().filter(|(_, node)| !node.record.forgotten && !node.ack.has_validated);
+        let is_validated = count_domains(unvalidated) < self.quorum();
+        if cx.now > end || is_validated {
+            self.quorum.grace_period_ends = None;
+            cx.wake();
         }
     }
 
     /// Whether a grant must wait for the end of grace period.
     pub fn wait_for_grace_period(&mut self) -> bool {
-        self.rollback_quorum.is_awaited = self.rollback_quorum.grace_period_ends.is_some();
-        self.rollback_quorum.is_awaited
+        self.quorum.is_awaited = self.quorum.grace_period_ends.is_some();
+        self.quorum.is_awaited
     }
 
     /// For how much longer at most, if anyone is waiting.
-    pub fn grace_period_left(&self) -> Option<Duration> {
-        self.rollback_quorum
-            .grace_period_ends
-            .filter(|_| self.rollback_quorum.is_awaited)
-            .map(|end| end - self.now)
+    pub fn grace_period_left(&self, now: Instant) -> Option<Duration> {
+        self.quorum.grace_period_ends.filter(|_| self.quorum.is_awaited).map(|end| end - now)
     }
 
-    pub fn watch_quorum(&mut self) {
-        self.review_grace_period();
-        if self.rollback_quorum.grace_period_ends.is_some() {
+    pub fn watch_quorum(&mut self, cx: &mut Context, cell: &CellInfo) {
+        self.review_grace_period(cx);
+        if self.quorum.grace_period_ends.is_some() {
             return;
         }
         // A newcomer's metadata version is from after its enrolment, and after that of every node before it.
         let may_join = |node: &Node| {
-            self.record.next_volume == 0
+            cell.has_never_had_volumes()
                 || node.ack.knows_revision.is_some_and(|known| self.is_recorded_by_quorum(known))
         };
-        let newcomers = self.nodes.iter().skip(self.rollback_quorum.members as usize);
+        let newcomers = self.iter().skip(self.quorum.members as usize);
         if let Some((last, _)) = newcomers.filter(|(_, node)| may_join(node)).last() {
-            self.rollback_quorum.members = last.0 + 1;
-            self.changes.push(records::put(Key::RollbackQuorum, &self.rollback_quorum.members));
+            self.quorum.members = last.0 + 1;
+            cx.put(Key::RollbackQuorum, &self.quorum.members);
         }
     }
 }

@@ -8,8 +8,10 @@ use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Notification;
 
-use super::Volumes;
-use crate::state::ControllerState;
+use super::{Sessions, Volumes};
+use crate::background::Repairs;
+use crate::context::Context;
+use crate::space::SpaceAccounts;
 
 /// A client that is about to come back through some gateway gets the first chance.
 const FIRST_OFFER_AFTER: Duration = Duration::from_secs(1);
@@ -28,93 +30,110 @@ impl Volumes {
     }
 
     fn schedule_offer(&mut self, id: VolumeId, at: Instant) {
-        if !std::mem::replace(&mut self[id].is_on_offer, true) {
+        if !std::mem::replace(&mut self.volume_mut(id).is_on_offer, true) {
             self.offers.insert((at, id));
         }
     }
-}
 
-impl ControllerState {
-    pub fn wants_gateway(&self, besides: Option<SessionId>) -> bool {
-        let others =
-            || self.sessions.iter().filter(|(id, _)| Some(**id) != besides).map(|(_, session)| session);
-        let steady = others().filter(|session| session.steady_for(self.now).is_some());
-        // Right after a failover none is steady, though all are about to renew.
-        let expected = others().filter(|session| session.is_expected(self.now));
-        steady.chain(expected).nth(ENOUGH_ADOPTERS - 1).is_none()
-    }
-
-    pub fn offer_ownerless_volumes(&mut self) {
-        let now = self.now;
+    pub fn offer_ownerless_volumes(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        space: &SpaceAccounts,
+        repairs: &Repairs,
+    ) {
+        let now = cx.now;
         let is_due = |volumes: &Volumes| volumes.offers.first().is_some_and(|&(at, _)| at <= now);
-        if !is_due(&self.volumes) {
+        if !is_due(self) {
             return;
         }
         let steady =
-            self.sessions.iter().filter(|(_, session)| session.steady_for(now) >= Some(ADOPTER_STEADY_FOR));
+            sessions.iter().filter(|(_, session)| session.steady_for(now) >= Some(ADOPTER_STEADY_FOR));
         let adopters: Vec<SessionId> = steady.map(|(&id, _)| id).collect();
         let mut offered = 0;
-        while offered < adopters.len() * MAX_OFFERS_PER_ADOPTER_AND_TICK && is_due(&self.volumes) {
-            let Some((_, id)) = self.volumes.offers.pop_first() else { break };
-            let is_owned = self.live_owner_of(id).is_some();
-            let Some(volume) = self.volumes.all.get_mut(&id) else { continue };
+        while offered < adopters.len() * MAX_OFFERS_PER_ADOPTER_AND_TICK && is_due(self) {
+            let Some((_, id)) = self.offers.pop_first() else { break };
+            let is_owned = self.live_owner_of(cx.now, sessions, id).is_some();
+            let Some(volume) = self.all.get_mut(&id) else { continue };
             volume.is_on_offer = false;
             if is_owned || (volume.kept.open_extents == 0 && volume.record.garbage.0 == 0) {
                 continue;
             }
-            self.volumes.schedule_offer(id, now + OFFER_AGAIN_AFTER);
-            if self.needs_owner(id) {
-                let volume = &mut self.volumes[id];
+            self.schedule_offer(id, now + OFFER_AGAIN_AFTER);
+            if self.needs_owner(cx.now, space, repairs, id) {
+                let volume = self.volume_mut(id);
                 volume.last_offered = Some(now);
                 // One gateway for a while, so that a slow claim does not race another's. Then the next.
                 let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
                 let notification = Notification::Adopt(volume.record.info.clone());
                 let adopter = adopters[turn as usize % adopters.len()];
                 volume.adopter = Some(adopter);
-                self.tell(adopter, notification);
+                sessions.tell(cx, adopter, notification);
                 offered += 1;
             }
         }
     }
 
     /// Sends news that asks for a claim. Without a live owner it goes to another gateway for each `turn`.
-    pub fn tell_owner_or_adopter(&mut self, id: VolumeId, turn: u64, notification: Notification) {
-        let steady = || self.sessions.iter().filter(|(_, session)| session.steady_for(self.now).is_some());
+    pub fn tell_owner_or_adopter(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: VolumeId,
+        turn: u64,
+        notification: Notification,
+    ) {
+        let steady = || sessions.iter().filter(|(_, session)| session.steady_for(cx.now).is_some());
         let adopter = || {
             let place = (u64::from(id.serial) + turn).checked_rem(steady().count() as u64)?;
             steady().nth(place as usize).map(|(&session, _)| session)
         };
-        if let Some(session) = self.live_owner_of(id).or_else(adopter) {
-            self.volumes[id].adopter = Some(session);
-            self.tell(session, notification);
+        if let Some(session) = self.live_owner_of(cx.now, sessions, id).or_else(adopter) {
+            self.volume_mut(id).adopter = Some(session);
+            sessions.tell(cx, session, notification);
         }
     }
 
     /// A claim that the network held up may have been granted without its gateway hearing of it. Nobody would clean
     /// that volume, while other volumes' writes waited for its garbage.
-    pub fn remind_owners_of_garbage(&mut self) {
-        if !self.room.space.under_pressure || self.now < self.volumes.next_reminder {
+    pub fn remind_owners_of_garbage(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        space: &SpaceAccounts,
+    ) {
+        if !space.summary().under_pressure || cx.now < self.next_reminder {
             return;
         }
-        self.volumes.next_reminder = self.now + GARBAGE_OFFER_AGAIN_AFTER;
-        let records = self.volumes.all.values().map(|volume| &volume.record);
+        self.next_reminder = cx.now + GARBAGE_OFFER_AGAIN_AFTER;
+        let records = self.all.values().map(|volume| &volume.record);
         let with_garbage = records.filter(|record| record.garbage.0 > 0).map(|record| record.info.clone());
         for info in with_garbage.collect::<Vec<_>>() {
-            self.tell_owner(info.id, Notification::Adopt(info));
+            sessions.tell_owner(cx, self, info.id, Notification::Adopt(info));
         }
     }
 
-    fn needs_owner(&self, id: VolumeId) -> bool {
-        let (volume, space) = (&self.volumes[id], self.room.space);
+    fn needs_owner(&self, now: Instant, space: &SpaceAccounts, repairs: &Repairs, id: VolumeId) -> bool {
+        let (volume, space) = (&self[id], space.summary());
         let garbage_bytes = volume.record.garbage.0;
         let live_bytes = volume.live_raw_bytes();
-        let is_rested = volume.last_offered.is_none_or(|at| self.now - at >= GARBAGE_OFFER_AGAIN_AFTER);
+        let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
         if volume.record.info.is_snapshot {
             // It reports only garbage that is worth a squeeze, but that can wait for a repair.
-            return space.under_pressure || (is_rested && self.repairs.degraded_bytes == 0);
+            return space.under_pressure || (is_rested && repairs.degraded_bytes() == 0);
         }
         // With no writer, garbage will not ripen, so an idle volume is allowed less than a busy one.
         let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance.min(1.0)) / 4.0) as u64;
         volume.kept.open_extents > 0 || space.under_pressure || (garbage_bytes > allowed_bytes && is_rested)
+    }
+}
+
+impl Sessions {
+    pub fn wants_gateway(&self, now: Instant, besides: Option<SessionId>) -> bool {
+        let others = || self.iter().filter(|(id, _)| Some(**id) != besides).map(|(_, session)| session);
+        let steady = others().filter(|session| session.steady_for(now).is_some());
+        // Right after a failover none is steady, though all are about to renew.
+        let expected = others().filter(|session| session.is_expected(now));
+        steady.chain(expected).nth(ENOUGH_ADOPTERS - 1).is_none()
     }
 }

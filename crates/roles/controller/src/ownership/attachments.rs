@@ -7,14 +7,22 @@
 use weir_core::VolumeId;
 use weir_wire::admin::ChangeAttachments;
 
-use crate::state::ControllerState;
+use super::{Sessions, Volumes};
+use crate::cell_info::CellInfo;
+use crate::context::Context;
 
-impl ControllerState {
-    pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), String> {
-        self.stale_store().map_or(Ok(()), Err)?;
-        let (id, next_fencing_token) = (call.volume, self.issue_fencing_token());
-        let owner = self.owner_of(id);
-        let record = &mut self.volumes.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
+impl Volumes {
+    pub fn change_attachments(
+        &mut self,
+        cx: &mut Context,
+        cell: &CellInfo,
+        sessions: &mut Sessions,
+        call: &ChangeAttachments,
+    ) -> Result<(), String> {
+        cell.check_store(cx.now)?;
+        let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));
+        let owner = self.owner_of(sessions, id);
+        let record = &mut self.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
         let name = &record.info.name;
         if record.is_marked_for_deletion || record.purged_at.is_some() {
             return Err(format!("volume '{name}' is being deleted"));
@@ -35,30 +43,32 @@ impl ControllerState {
         tracing::info!(volume = name, change = ?call.change, "changing the attachments");
         if writers.attachments.holder != record.writers.attachments.holder {
             record.must_release = owner;
-            self.volumes.fencing.insert(id);
+            self.fencing.insert(id);
         }
-        self.volumes[id].record.writers = writers;
-        self.save_volume(id);
-        self.enforce_fence(id);
+        self.volume_mut(id).record.writers = writers;
+        self.save_volume(cx, id);
+        self.enforce_fence(cx, sessions, id);
         Ok(())
     }
 
     /// Whether no gateway that this store knows of can still be writing for an attachment that has ended.
-    pub fn is_fenced(&self, id: VolumeId) -> bool {
-        self.owner_of(id).is_none_or(|owner| self.volumes[id].record.must_release != Some(owner))
+    pub fn is_fenced(&self, sessions: &Sessions, id: VolumeId) -> bool {
+        self.owner_of(sessions, id).is_none_or(|owner| self[id].record.must_release != Some(owner))
     }
 
     /// News can be lost, so the owners that must release a volume are told until they have.
-    pub fn enforce_fences(&mut self) {
-        self.volumes.fencing.clone().into_iter().for_each(|id| self.enforce_fence(id));
+    pub fn enforce_fences(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        self.fencing.clone().into_iter().for_each(|id| self.enforce_fence(cx, sessions, id));
     }
 
-    fn enforce_fence(&mut self, id: VolumeId) {
-        match self.owner_of(id).filter(|_| !self.is_fenced(id)) {
+    fn enforce_fence(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
+        match self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id)) {
             // Until the session has ended, a renewal could revive its lease.
-            Some(owner) if self.sessions[&owner].lease.has_run_out(self.now) => self.end_session(owner),
-            Some(owner) => self.ask_for_hand_over(id, owner),
-            None => _ = self.volumes.fencing.remove(&id),
+            Some(owner) if sessions[&owner].lease.has_run_out(cx.now) => {
+                sessions.end_session(cx, self, owner)
+            }
+            Some(owner) => self.ask_for_hand_over(cx, sessions, id, owner),
+            None => _ = self.fencing.remove(&id),
         }
     }
 }

@@ -3,146 +3,156 @@
 use std::time::Duration;
 
 use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
-use weir_wire::control::{
-    Claim, Claimed, ExtentState, Grant, LookedUp, Lookup, Notification, Origin, Refusal, Release,
-};
+use weir_host::Instant;
+use weir_wire::control::{Claim, Claimed, LookedUp, Lookup, Notification, Refusal, Release};
 
-use super::Writers;
+use super::{Sessions, Volumes, Writers};
+use crate::context::Context;
 use crate::records::VolumeRecord;
-use crate::state::ControllerState;
 
 /// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
 const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
 const ASK_AGAIN_AFTER: Duration = Duration::from_millis(200);
 
-impl ControllerState {
+pub enum ClaimDecision {
+    Answer(Claimed),
+    /// The volume may be granted, with these writers if they change, as soon as the store is trusted enough.
+    Grant(Option<Writers>),
+}
+
+impl Volumes {
     /// The term must be confirmed before the fencing token goes out, or a later one may have given higher fencing tokens.
-    pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
-        let record = self.volumes.named(&call.name).map(|volume| &volume.record);
+    pub fn lookup(&mut self, cx: &Context, call: &Lookup) -> Option<LookedUp> {
+        let record = self.named(&call.name).map(|volume| &volume.record);
         let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
         self.note_lookup(info.id);
-        Some(LookedUp { info, attachments, fencing_token: self.issue_fencing_token() })
+        Some(LookedUp { info, attachments, fencing_token: self.issue_fencing_token(cx) })
     }
 
-    pub(super) fn issue_fencing_token(&mut self) -> FencingToken {
-        self.volumes.fencing_tokens += 1;
-        FencingToken((self.term.0 << 32) + self.volumes.fencing_tokens)
+    pub(super) fn issue_fencing_token(&mut self, cx: &Context) -> FencingToken {
+        self.fencing_tokens += 1;
+        FencingToken((cx.term.0 << 32) + self.fencing_tokens)
     }
 
-    pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {
-        self.volumes.all.get(&volume)?.record.owner.filter(|owner| self.sessions.contains_key(owner))
+    pub fn owner_of(&self, sessions: &Sessions, volume: VolumeId) -> Option<SessionId> {
+        self.all.get(&volume)?.record.owner.filter(|owner| sessions.contains_key(owner))
     }
 
-    pub fn live_owner_of(&self, volume: VolumeId) -> Option<SessionId> {
-        self.owner_of(volume).filter(|owner| !self.sessions[owner].lease.has_run_out(self.now))
+    pub fn live_owner_of(&self, now: Instant, sessions: &Sessions, volume: VolumeId) -> Option<SessionId> {
+        self.owner_of(sessions, volume).filter(|owner| !sessions[owner].lease.has_run_out(now))
     }
 
-    pub fn check_owner(&self, volume: VolumeId, epoch: Epoch) -> Result<SessionId, Refusal> {
-        self.owner_of(volume).filter(|_| self.volumes[volume].record.epoch == epoch).ok_or(Refusal::NotOwner)
+    pub fn check_owner(
+        &self,
+        sessions: &Sessions,
+        volume: VolumeId,
+        epoch: Epoch,
+    ) -> Result<SessionId, Refusal> {
+        self.owner_of(sessions, volume)
+            .filter(|_| self[volume].record.epoch == epoch)
+            .ok_or(Refusal::NotOwner)
     }
 
     /// As [`Self::check_owner`], for what the owner of a snapshot must never do.
-    pub fn check_writer(&self, volume: VolumeId, epoch: Epoch) -> Result<(), Refusal> {
-        self.check_owner(volume, epoch)?;
-        match self.volumes[volume].record.info.is_snapshot {
+    pub fn check_writer(&self, sessions: &Sessions, volume: VolumeId, epoch: Epoch) -> Result<(), Refusal> {
+        self.check_owner(sessions, volume, epoch)?;
+        match self[volume].record.info.is_snapshot {
             true => Err(Refusal::Invalid(format!("snapshot {volume} cannot be written"))),
             false => Ok(()),
         }
     }
 
-    pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
+    /// The claim's session must exist. This may ask the present owner to hand over, or end its expired session.
+    pub fn decide_claim(&mut self, cx: &mut Context, sessions: &mut Sessions, claim: Claim) -> ClaimDecision {
         let Claim { session, volume: id, held, .. } = claim;
-        self.validate_store_for(session, claim.seen)?;
-        if !self.sessions.contains_key(&session) {
-            return Err(Refusal::SessionEnded);
-        }
-        if self.stale_store().is_some() {
-            return Ok(Claimed::Wait);
-        }
-        let Some(volume) = self.volumes.all.get(&id) else { return Ok(Claimed::NoSuchVolume) };
+
+        let Some(volume) = self.all.get(&id) else { return ClaimDecision::Answer(Claimed::NoSuchVolume) };
         // A deleted volume that is still kept has no clients, and is owned only for its upkeep.
-        let is_asked = || [volume.adopter, self.owner_of(id)].contains(&Some(session));
+        let is_asked = || [volume.adopter, self.owner_of(sessions, id)].contains(&Some(session));
         if volume.record.purged_at.is_some() && (claim.writer.is_some() || !is_asked()) {
-            return Ok(Claimed::NoSuchVolume);
+            return ClaimDecision::Answer(Claimed::NoSuchVolume);
         }
         let VolumeRecord { epoch, ref writers, ref info, .. } = volume.record;
         let writer = claim.writer.filter(|_| !info.shared && !info.is_snapshot);
-        let take_over = |writer| writers.taken_over_by(writer, &self.sessions[&session].record.name);
+        let take_over = |writer| writers.taken_over_by(writer, &sessions[&session].record.name);
         let new_writers = match writer.map(take_over).transpose() {
             Ok(new_writers) => new_writers.filter(|new_writers| new_writers != writers),
-            Err(refusal) => return Ok(Claimed::Refused(refusal)),
+            Err(refusal) => return ClaimDecision::Answer(Claimed::Refused(refusal)),
         };
-        let is_kept_for_another = volume.wanted.is_some_and(|(by, until)| by != session && self.now < until);
+        let is_kept_for_another = volume.wanted.is_some_and(|(by, until)| by != session && cx.now < until);
 
-        match self.owner_of(id) {
+        match self.owner_of(sessions, id) {
             Some(owner) if owner == session && held == Some(epoch) => {
                 if let Some(writers) = new_writers {
-                    self.volumes[id].record.writers = writers;
-                    self.save_volume(id);
+                    self.volume_mut(id).record.writers = writers;
+                    self.save_volume(cx, id);
                 }
-                return Ok(Claimed::Kept);
+                return ClaimDecision::Answer(Claimed::Kept);
             }
             Some(owner) if owner == session => {}
-            Some(owner) if self.sessions[&owner].lease.has_run_out(self.now) => self.end_session(owner),
-            Some(owner) if self.sessions[&owner].reported_dead_at.is_some() => return Ok(Claimed::Wait),
+            Some(owner) if sessions[&owner].lease.has_run_out(cx.now) => {
+                sessions.end_session(cx, self, owner)
+            }
+            Some(owner) if sessions[&owner].reported_dead_at.is_some() => {
+                return ClaimDecision::Answer(Claimed::Wait);
+            }
             Some(owner) if writer.is_some() => {
-                self.volumes[id].wanted = Some((session, self.now + KEPT_FOR_WRITER));
-                self.ask_for_hand_over(id, owner);
-                return Ok(Claimed::Wait);
+                self.volume_mut(id).wanted = Some((session, cx.now + KEPT_FOR_WRITER));
+                self.ask_for_hand_over(cx, sessions, id, owner);
+                return ClaimDecision::Answer(Claimed::Wait);
             }
             Some(owner) => {
-                return Ok(Claimed::Elsewhere {
-                    address: self.sessions[&owner].record.address.clone(),
+                return ClaimDecision::Answer(Claimed::Elsewhere {
+                    address: sessions[&owner].record.address.clone(),
                     epoch,
                 });
             }
-            None if is_kept_for_another => return Ok(Claimed::Wait),
+            None if is_kept_for_another => return ClaimDecision::Answer(Claimed::Wait),
             None => {}
         }
-        let copies = self.volumes[id].record.info.policy.copies();
-        if self.wait_for_grace_period() || !self.has_heard_enough_nodes(copies) {
-            return Ok(Claimed::Wait);
-        }
-        Ok(Claimed::Granted(self.grant(id, session, new_writers)))
+        ClaimDecision::Grant(new_writers)
     }
 
-    pub fn release(&mut self, Release { volume, epoch }: Release) {
-        let Ok(owner) = self.check_owner(volume, epoch) else { return };
-        self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&volume));
-        self.volumes[volume].record.owner = None;
-        self.volumes[volume].record.must_release = None;
-        self.save_volume(volume);
-        self.volumes.put_up_for_adoption(volume, self.now);
-        self.wake = true;
+    pub fn release(&mut self, cx: &mut Context, sessions: &mut Sessions, Release { volume, epoch }: Release) {
+        let Ok(owner) = self.check_owner(sessions, volume, epoch) else { return };
+        sessions.all.entry(owner).and_modify(|session| _ = session.volumes.remove(&volume));
+        self.volume_mut(volume).record.owner = None;
+        self.volume_mut(volume).record.must_release = None;
+        self.save_volume(cx, volume);
+        self.put_up_for_adoption(volume, cx.now);
+        cx.wake();
     }
 
-    pub(super) fn ask_for_hand_over(&mut self, id: VolumeId, owner: SessionId) {
-        let volume = &mut self.volumes[id];
-        if self.now >= volume.ask_again {
-            volume.ask_again = self.now + ASK_AGAIN_AFTER;
+    pub(super) fn ask_for_hand_over(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: VolumeId,
+        owner: SessionId,
+    ) {
+        let volume = self.volume_mut(id);
+        if cx.now >= volume.ask_again {
+            volume.ask_again = cx.now + ASK_AGAIN_AFTER;
             let epoch = volume.record.epoch;
-            self.tell(owner, Notification::HandOver(id, epoch));
+            sessions.tell(cx, owner, Notification::HandOver(id, epoch));
         }
     }
 
-    fn grant(&mut self, id: VolumeId, session: SessionId, new_writers: Option<Writers>) -> Grant {
-        // No checkpoint can refer to these, and nobody knows how much of them was written.
-        let unfinished = self.extents.of(id).filter(|(_, extent)| {
-            extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
-        });
-        for extent in unfinished.map(|(&extent, _)| extent).collect::<Vec<_>>() {
-            for node in self.extents.all[&extent].layout.nodes() {
-                self.nodes[node].inventory.expect_leak(self.now);
-            }
-            self.delete_extent(extent);
-        }
-
-        self.sessions.entry(session).and_modify(|session| _ = session.volumes.insert(id));
-        let volume = &mut self.volumes[id];
+    /// Makes the session the volume's owner, in a new epoch.
+    pub fn set_owner(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: VolumeId,
+        session: SessionId,
+        new_writers: Option<Writers>,
+    ) {
+        sessions.all.entry(session).and_modify(|session| _ = session.volumes.insert(id));
+        let volume = self.volume_mut(id);
         volume.wanted = None;
         volume.is_recovering_log |= volume.kept.open_extents > 0;
-        volume.ask_again = self.now;
+        volume.ask_again = cx.now;
         let record = &mut volume.record;
         record.epoch.0 += 1;
         record.owner = Some(session);
@@ -151,19 +161,6 @@ impl ControllerState {
             record.writers = writers;
         }
         record.committed = None;
-        self.versions.forget_readers();
-        let lineage = self.versions.tree()[id].lineage();
-        let extents = lineage.spans().flat_map(|span| self.extents.within(span));
-        let grant = Grant {
-            metadata_version: self.metadata_version,
-            info: record.info.clone(),
-            epoch: record.epoch,
-            checkpoint: record.checkpoint.clone(),
-            lineage: lineage.clone(),
-            extents: extents.map(|(_, extent)| extent.clone()).collect(),
-            next_extent: record.next_extent,
-        };
-        self.save_volume(id);
-        grant
+        self.save_volume(cx, id);
     }
 }

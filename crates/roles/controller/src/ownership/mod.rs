@@ -6,19 +6,22 @@ mod claims;
 mod client_polls;
 mod lease;
 mod limits;
+mod log;
 mod notifications;
 mod renaming;
 mod sessions;
 mod succession;
 mod tenants;
+mod traffic;
 mod trash;
-mod volume_list;
+
 mod volumes;
 mod writers;
 
-pub use lease::{LONGEST_LEASE, Lease};
+pub use claims::ClaimDecision;
+pub use lease::LONGEST_LEASE;
 pub use notifications::Priority;
-pub use sessions::Session;
+pub use sessions::Sessions;
 pub use tenants::Tenants;
 pub use trash::Trash;
 pub use volumes::{Volume, Volumes};

@@ -3,9 +3,12 @@
 use std::collections::VecDeque;
 
 use weir_core::{SessionId, VolumeId};
-use weir_wire::control::{Cursor, LeaseGrant, Notification, Refusal, Renewal, WriteAdmission};
+use weir_wire::control::{Cursor, LeaseGrant, Notification, Space, WriteAdmission};
 
-use crate::state::ControllerState;
+use super::{Sessions, Volumes};
+use crate::context::Context;
+use crate::membership::Membership;
+use crate::space::SpaceAccounts;
 
 /// News is only hints, so a gateway that is this far behind loses the oldest.
 const MAX_QUEUED: usize = 16_384;
@@ -53,10 +56,9 @@ impl NotificationQueue {
     }
 }
 
-impl ControllerState {
-    pub fn tell(&mut self, session: SessionId, notification: Notification) {
-        let Some(notifications) = self.sessions.get_mut(&session).map(|session| &mut session.notifications)
-        else {
+impl Sessions {
+    pub fn tell(&mut self, cx: &mut Context, session: SessionId, notification: Notification) {
+        let Some(notifications) = self.all.get_mut(&session).map(|session| &mut session.notifications) else {
             return;
         };
         if notifications.items.len() == MAX_QUEUED {
@@ -66,34 +68,47 @@ impl ControllerState {
             notification,
             Notification::HandOver(..) | Notification::ListClients(..) | Notification::Cut(..)
         );
-        self.wake |= is_urgent || notifications.items.is_empty();
+        cx.wake_if(is_urgent || notifications.items.is_empty());
         notifications.items.push_back(notification);
         if is_urgent {
             notifications.urgent_end = notifications.end();
         }
     }
 
-    pub fn tell_owner(&mut self, volume: VolumeId, notification: Notification) {
-        if let Some(owner) = self.owner_of(volume) {
-            self.tell(owner, notification);
+    pub fn tell_owner(
+        &mut self,
+        cx: &mut Context,
+        volumes: &Volumes,
+        volume: VolumeId,
+        notification: Notification,
+    ) {
+        if let Some(owner) = volumes.owner_of(self, volume) {
+            self.tell(cx, owner, notification);
         }
     }
 
     /// How soon a renewal that came with `cursor` should be answered.
-    pub fn priority(&self, id: SessionId, cursor: Option<Cursor>) -> Priority {
-        let cursor = cursor.filter(|cursor| cursor.term == self.term);
-        let (Some(session), Some(cursor)) = (self.sessions.get(&id), cursor) else {
+    pub fn priority(
+        &self,
+        cx: &Context,
+        nodes: &Membership,
+        space: &SpaceAccounts,
+        id: SessionId,
+        cursor: Option<Cursor>,
+    ) -> Priority {
+        let cursor = cursor.filter(|cursor| cursor.term == cx.term);
+        let (Some(session), Some(cursor)) = (self.get(&id), cursor) else {
             return Priority::Now;
         };
-        let (notifications, space) = (&session.notifications, self.room.space);
-        let is_held_back = session.lease.awaits_renewal() || self.may_lift_limit(id);
+        let (notifications, space) = (&session.notifications, space.summary());
+        let is_held_back = session.lease.awaits_renewal() || self.may_lift_limit(nodes, id);
         if !notifications.has_confirmed(notifications.urgent_end)
             || notifications.has_better_lease
             || is_held_back
         {
             Priority::Now
         } else if !notifications.items.is_empty()
-            || cursor.nodes != self.nodes.version
+            || cursor.nodes != nodes.version()
             || notifications.told != Some((space.write_admission, space.under_pressure))
         {
             Priority::Soon
@@ -102,31 +117,13 @@ impl ControllerState {
         }
     }
 
-    pub fn renewal(
-        &mut self,
-        session: SessionId,
-        cursor: Option<Cursor>,
-        lease: LeaseGrant,
-    ) -> Result<Renewal, Refusal> {
-        let queue = &mut self.sessions.get_mut(&session).ok_or(Refusal::SessionEnded)?.notifications;
-        let space = self.room.space;
-        queue.told = Some((space.write_admission, space.under_pressure));
+    /// Returns the notifications for the answer to a renewal, and the number of the one after them. The answer also
+    /// has this `summary` of space.
+    pub fn next_notifications(&mut self, id: SessionId, summary: Space) -> Option<(Vec<Notification>, u64)> {
+        let queue = &mut self.all.get_mut(&id)?.notifications;
+        queue.told = Some((summary.write_admission, summary.under_pressure));
         let notifications: Vec<Notification> = queue.items.iter().take(MAX_PER_RENEWAL).cloned().collect();
-        let next = Cursor {
-            term: self.term,
-            notifications: queue.first + notifications.len() as u64,
-            nodes: self.nodes.version,
-        };
-        let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
-        Ok(Renewal {
-            lease,
-            cell: self.record.id,
-            metadata_version: self.metadata_version,
-            cursor: next,
-            settings: self.room.settings,
-            space,
-            nodes: (!knows_nodes).then(|| self.nodes.views()),
-            notifications,
-        })
+        let end = queue.first + notifications.len() as u64;
+        Some((notifications, end))
     }
 }

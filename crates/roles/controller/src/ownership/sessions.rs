@@ -3,21 +3,26 @@
 //! A lease that has run out ends its session only once somebody wants one of its volumes. Until then a renewal
 //! revives it, so a gateway that was merely cut off from the controllers drops no connection.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Deref;
 use std::time::Duration;
 
-use weir_core::{MetadataVersion, Policy, SessionId, VolumeId};
+use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{Join, LeaseGrant, Refusal, Renew};
+use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 use weir_wire::writers::ShutOuts;
 
-use super::Lease;
+use super::Volumes;
+use super::lease::Lease;
 use super::notifications::NotificationQueue;
-use crate::membership::SUSPECT_AFTER;
-use crate::records::{self, Key, SessionRecord};
-use crate::state::ControllerState;
-use crate::status::Traffic;
+use super::traffic::Traffic;
+use crate::cell_info::CellInfo;
+use crate::context::Context;
+use crate::counters::add_reported;
+use crate::membership::{Membership, SUSPECT_AFTER};
+use crate::records::{Key, SessionRecord};
 
 /// A session whose lease ran out this long ago is ended even though nobody has asked.
 const ABANDONED_AFTER: Duration = Duration::from_secs(600);
@@ -47,7 +52,7 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(record: SessionRecord, lease: Lease, now: Instant) -> Self {
+    fn new(record: SessionRecord, lease: Lease, now: Instant) -> Self {
         Self {
             record,
             lease,
@@ -79,26 +84,59 @@ impl Session {
     pub(super) fn silent_for(&self, now: Instant) -> Duration {
         now - self.renewed
     }
+}
 
-    pub fn discount_pause(&mut self, pause: Duration) {
-        self.renewed += pause;
+/// The gateways' sessions. It dereferences to their table for reading, and saves every change that must be durable.
+pub struct Sessions {
+    pub(super) all: BTreeMap<SessionId, Session>,
+}
+
+impl Deref for Sessions {
+    type Target = BTreeMap<SessionId, Session>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
     }
 }
 
-impl ControllerState {
-    pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
-        self.admit_software(&join.software).map_err(Refusal::Invalid)?;
-        self.validate_store(&join.name, join.seen)?;
+impl Sessions {
+    /// Begins a term. `leases` has what was left of the leases of the sessions that were known to be silent.
+    pub fn new(
+        now: Instant,
+        records: BTreeMap<SessionId, SessionRecord>,
+        leases: &BTreeMap<SessionId, Duration>,
+        leaderless_interval: Duration,
+    ) -> Self {
+        let lease_of = |id| Lease::inherited(leases.get(&id).copied(), leaderless_interval, now);
+        Self {
+            all: records
+                .into_iter()
+                .map(|(id, record)| (id, Session::new(record, lease_of(id), now)))
+                .collect(),
+        }
+    }
+
+    /// Keeps a `pause` of the controller's own from counting as the gateways' silence.
+    pub fn discount_pause(&mut self, pause: Duration) {
+        self.all.values_mut().for_each(|session| session.renewed += pause);
+    }
+
+    /// No lease is renewed until the rollback quorum has recorded a revision from after `now`.
+    pub fn withhold_leases(&mut self, now: Instant) {
+        self.all.values_mut().for_each(|session| session.lease.withhold(now));
+    }
+
+    pub fn join(&mut self, cx: &mut Context, cell: &mut CellInfo, join: Join) -> Result<SessionId, Refusal> {
+        cell.admit_software(&join.software).map_err(Refusal::Invalid)?;
+        cell.validate_store(cx, &join.name, join.seen)?;
         if [&join.name, &join.address, &join.client_address].iter().any(|text| text.len() > MAX_TEXT_BYTES) {
             return Err(Refusal::Invalid(format!("a name or address has at most {MAX_TEXT_BYTES} bytes")));
         }
-        if self.sessions.len() >= MAX_SESSIONS {
+        if self.len() >= MAX_SESSIONS {
             return Err(Refusal::Invalid(format!("the cell has {MAX_SESSIONS} sessions already")));
         }
-        self.note_dead_runs(&join);
-        self.record.next_session += 1;
-        self.save_cell();
-        let id = SessionId(self.record.next_session);
+        self.note_dead_runs(cx.now, &join);
+        let id = cell.take_session_id(cx);
         let record = SessionRecord {
             software: join.software,
             name: join.name,
@@ -106,134 +144,133 @@ impl ControllerState {
             client_address: join.client_address,
             run: join.succession.run,
         };
-        self.changes.push(records::put(Key::Session(id), &record));
-        self.sessions.insert(id, Session::new(record, Lease::new(self.now), self.now));
+        cx.put(Key::Session(id), &record);
+        self.all.insert(id, Session::new(record, Lease::new(cx.now), cx.now));
         Ok(id)
     }
 
     /// Returns where clients reach the gateway of that name, as its newest session has it.
     pub fn client_address_of(&self, gateway: &str) -> Option<String> {
-        let newest = self.sessions.values().rfind(|session| session.record.name == gateway)?;
+        let newest = self.values().rfind(|session| session.record.name == gateway)?;
         Some(newest.record.client_address.clone())
     }
 
-    /// Takes a renewal's arrival. The term must be confirmed after this, and before [`Self::renewal`] goes out.
-    pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseGrant, Refusal> {
+    /// `revives` says, for each number of copies, whether a lease that has lapsed may be used again.
+    pub fn renew_lease(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        renew: &Renew,
+        revives: [bool; 2],
+    ) -> Result<LeaseGrant, Refusal> {
         let id = renew.session;
-        self.validate_store_for(id, renew.seen)?;
-        let is_recorded_by_quorum = self.may_lift_limit(id);
-        let revives = Policy::COPIES.map(|copies| self.is_surely_not_replaced(id, copies));
-        let session = self.sessions.get_mut(&id).ok_or(Refusal::SessionEnded)?;
-        if session.steady_for(self.now).is_none() {
-            session.steady_since = Some(self.now);
+        let is_recorded_by_quorum = self.may_lift_limit(nodes, id);
+        let session = self.all.get_mut(&id).ok_or(Refusal::SessionEnded)?;
+        if session.steady_for(cx.now).is_none() {
+            session.steady_since = Some(cx.now);
         }
-        session.renewed = session.renewed.max(self.now);
+        session.renewed = session.renewed.max(cx.now);
         if is_recorded_by_quorum {
             session.lease.lift_limit();
         }
-        if session.lease.renew(self.now) {
-            self.changes.push(records::delete(Key::Lease(id)));
+        if session.lease.renew(cx.now) {
+            cx.delete(Key::Lease(id));
         }
         let lease = LeaseGrant { lasts: session.lease.lasts(), revives };
         session.notifications.note_lease(lease);
         session.has_expired = false;
-        session.withdraw_report_of_death(self.now);
-        if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == self.term) {
+        session.withdraw_report_of_death(cx.now);
+        if let Some(cursor) = renew.cursor.filter(|cursor| cursor.term == cx.term) {
             session.notifications.confirm(cursor.notifications);
-        }
-        Self::add_counters(&mut self.counters, &mut session.counters, renew.counters);
-        let timed = session.traffic.hear(self.now, &renew.latencies, session.counters);
-        self.latencies = self.latencies.plus(&timed);
-        renew.waits.truncate(MAX_WAITS);
-        session.waits = renew.waits;
-        renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
-        session.shut_outs = renew.shut_outs;
-
-        for (volume, garbage) in renew.garbage {
-            if self.owner_of(volume) == Some(id) {
-                self.set_garbage(volume, garbage);
-            }
-        }
-        for activity in renew.activity {
-            if self.owner_of(activity.volume) == Some(id) {
-                self.note_activity(activity);
-            }
-        }
-        for extent in renew.dying {
-            if self.versions.tree().keeper_of(extent).and_then(|keeper| self.owner_of(keeper)) == Some(id) {
-                self.withdraw_from_encoding(extent);
-            }
         }
         Ok(lease)
     }
 
-    /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
-    pub(super) fn validate_store_for(
+    /// Takes in what a renewal reports, and adds it to the cell's `counters` and `latencies`.
+    pub fn note_report(
         &mut self,
-        id: SessionId,
-        seen: Option<MetadataVersion>,
-    ) -> Result<(), Refusal> {
-        let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
-        self.validate_store(&name, seen)
+        now: Instant,
+        counters: &mut Counters,
+        latencies: &mut Latencies,
+        renew: &mut Renew,
+    ) {
+        let Some(session) = self.all.get_mut(&renew.session) else { return };
+        add_reported(counters, &mut session.counters, renew.counters);
+        let timed = session.traffic.hear(now, &renew.latencies, session.counters);
+        *latencies = latencies.plus(&timed);
+        session.waits = renew.waits.drain(..).take(MAX_WAITS).collect();
+        session.shut_outs = renew.shut_outs.drain(..).take(ShutOuts::MAX_REPORTED).collect();
     }
 
-    /// Returns the `lease` that it was given on arrival, unless the confirmation has cast doubt on them.
-    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, lease: LeaseGrant) -> LeaseGrant {
-        let Some(session) = self.sessions.get_mut(&id) else { return lease };
-        session.lease.note_confirmed(arrived, self.metadata_version.revision);
-        let lasts = lease.lasts.min(session.lease.lasts());
-        if session.lease.awaited_revision().is_some() {
-            self.ask_quorum_to_record();
-        }
-        LeaseGrant { lasts, ..lease }
+    /// Notes that the term has been confirmed since a renewal `arrived`, and returns the session's lease.
+    pub fn note_confirmed(&mut self, cx: &Context, id: SessionId, arrived: Instant) -> Option<&Lease> {
+        let lease = &mut self.all.get_mut(&id)?.lease;
+        lease.note_confirmed(arrived, cx.metadata_version.revision);
+        Some(lease)
     }
 
-    pub(super) fn may_lift_limit(&self, id: SessionId) -> bool {
-        let awaited = self.sessions.get(&id).and_then(|session| session.lease.awaited_revision());
-        awaited.is_some_and(|revision| self.is_recorded_by_quorum(revision))
+    pub(super) fn may_lift_limit(&self, nodes: &Membership, id: SessionId) -> bool {
+        let awaited = self.get(&id).and_then(|session| session.lease.awaited_revision());
+        awaited.is_some_and(|revision| nodes.is_recorded_by_quorum(revision))
     }
 
     /// A rollback may have forgotten a successor, and what it wrote. So this takes all that a grant does.
-    fn is_surely_not_replaced(&self, id: SessionId, copies: u8) -> bool {
-        let mut volumes = self.sessions.get(&id).into_iter().flat_map(|session| &session.volumes);
+    pub fn is_surely_not_replaced(
+        &self,
+        now: Instant,
+        cell: &CellInfo,
+        nodes: &Membership,
+        volumes: &Volumes,
+        id: SessionId,
+        copies: u8,
+    ) -> bool {
+        let mut owned = self.get(&id).into_iter().flat_map(|session| &session.volumes);
         let may_have_these_copies = |id: &VolumeId| {
-            let record = &self.volumes[*id].record;
+            let record = &volumes[*id].record;
             record.info.policy.copies() == copies || record.has_new_policy
         };
-        self.stale_store().is_none()
-            && (self.has_heard_enough_nodes(copies) || !volumes.any(may_have_these_copies))
+        cell.stale_store(now).is_none()
+            && (nodes.has_heard_enough_nodes(now, copies) || !owned.any(may_have_these_copies))
     }
 
-    pub fn watch_sessions(&mut self) {
+    pub fn watch_sessions(&mut self, cx: &mut Context, volumes: &mut Volumes) {
         let mut abandoned = Vec::new();
-        for (&id, session) in &mut self.sessions {
-            if session.is_surely_dead(self.now) {
+        for (&id, session) in &mut self.all {
+            if session.is_surely_dead(cx.now) {
                 abandoned.push(id);
                 continue;
             }
-            let left = session.lease.run_down(self.now, self.now - session.renewed);
-            self.changes.extend(left.map(|left| records::put(Key::Lease(id), &left)));
-            if !session.lease.has_run_out(self.now) {
+            if let Some(left) = session.lease.run_down(cx.now, cx.now - session.renewed) {
+                cx.put(Key::Lease(id), &left);
+            }
+            if !session.lease.has_run_out(cx.now) {
                 continue;
             }
             if !std::mem::replace(&mut session.has_expired, true) {
-                session.volumes.iter().for_each(|&volume| self.volumes.put_up_for_adoption(volume, self.now));
+                session.volumes.iter().for_each(|&volume| volumes.put_up_for_adoption(volume, cx.now));
             }
-            if session.volumes.is_empty() || self.now - session.lease.end() > ABANDONED_AFTER {
+            if session.volumes.is_empty() || cx.now - session.lease.end() > ABANDONED_AFTER {
                 abandoned.push(id);
             }
         }
-        abandoned.into_iter().for_each(|id| self.end_session(id));
+        abandoned.into_iter().for_each(|id| self.end_session(cx, volumes, id));
     }
 
     /// From here on no renewal of it succeeds. Its lease must have run out, unless its gateway is dead.
-    pub fn end_session(&mut self, id: SessionId) {
-        let Some(session) = self.sessions.remove(&id) else { return };
-        let has_stopped = session.lease.has_run_out(self.now) || session.is_surely_dead(self.now);
+    pub fn end_session(&mut self, cx: &mut Context, volumes: &mut Volumes, id: SessionId) {
+        let Some(session) = self.all.remove(&id) else { return };
+        let has_stopped = session.lease.has_run_out(cx.now) || session.is_surely_dead(cx.now);
         assert!(has_stopped, "a session ends only once its gateway has stopped serving");
         tracing::info!(gateway = session.record.name, volumes = session.volumes.len(), "a session has ended");
-        self.changes.extend([Key::Session(id), Key::Lease(id)].map(records::delete));
-        session.volumes.into_iter().for_each(|volume| self.volumes.put_up_for_adoption(volume, self.now));
-        self.wake = true;
+        cx.delete(Key::Session(id));
+        cx.delete(Key::Lease(id));
+        session.volumes.into_iter().for_each(|volume| volumes.put_up_for_adoption(volume, cx.now));
+        cx.wake();
+    }
+
+    pub fn note_path_of_session(&mut self, now: Instant, id: SessionId, is_relayed: bool) {
+        if let Some(session) = self.all.get_mut(&id) {
+            session.relayed_since = is_relayed.then(|| session.relayed_since.unwrap_or(now));
+        }
     }
 }

@@ -11,8 +11,8 @@ use std::time::Duration;
 use weir_host::Instant;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
 
-use super::Session;
-use crate::state::ControllerState;
+use super::Sessions;
+use super::sessions::Session;
 
 /// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one pulse at most.
 const SILENT_AFTER: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(150));
@@ -36,12 +36,12 @@ impl Session {
     }
 }
 
-impl ControllerState {
-    pub(super) fn note_dead_runs(&mut self, join: &Join) {
-        for session in self.sessions.values_mut().filter(|session| session.record.name == join.name) {
+impl Sessions {
+    pub(super) fn note_dead_runs(&mut self, now: Instant, join: &Join) {
+        for session in self.all.values_mut().filter(|session| session.record.name == join.name) {
             if session.record.run.is_some_and(|run| join.succession.dead_runs.contains(&run)) {
                 tracing::info!(gateway = join.name, "a gateway reports that its predecessor is dead");
-                session.reported_dead_at.get_or_insert(self.now);
+                session.reported_dead_at.get_or_insert(now);
             }
         }
     }

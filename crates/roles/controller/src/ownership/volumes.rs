@@ -1,20 +1,21 @@
 //! The catalogue of volumes.
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::ops::{Index, IndexMut};
+use std::ops::Index;
 
-use weir_core::{Policy, SessionId, VolumeId};
+use weir_core::{ExtentId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::admin::{CreateVolumes, VolumeReport};
-use weir_wire::control::{Garbage, Notification, PollId, VolumeInfo};
-use weir_wire::tenants::Allocation;
-use weir_wire::usage::{Caps, Usage};
-use weir_wire::versions::Keeping;
+use weir_wire::control::{Garbage, Notification, PollId};
+use weir_wire::snapshots::{RollbackTarget, volume_name_of};
+use weir_wire::usage::Usage;
 
+use super::Sessions;
 use super::client_polls::ClientPoll;
-use crate::extents::{ExtentTotals, WriteHistory, share_of};
-use crate::records::{self, Key, VolumeRecord};
-use crate::state::ControllerState;
+use crate::context::Context;
+use crate::extents::{ExtentTotals, share_of};
+use crate::records::{Key, VolumeRecord};
+use crate::space::WriteHistory;
+use crate::versions::Versions;
 
 pub struct Volume {
     /// Its garbage and next extent run ahead of the store, and are saved along with other changes.
@@ -57,16 +58,18 @@ impl Volume {
     }
 }
 
+/// Volumes and snapshots. Others can read a [`Volume`], but only these methods change one, so the indexes and the sums
+/// stay in step with the records.
 #[derive(Default)]
 pub struct Volumes {
     /// Snapshots too, whether or not they are listed.
-    pub all: BTreeMap<VolumeId, Volume>,
+    pub(super) all: BTreeMap<VolumeId, Volume>,
     by_name: BTreeMap<String, VolumeId>,
     snapshots_by_name: BTreeMap<String, VolumeId>,
     /// How many volumes have each policy.
     policies: BTreeMap<Policy, usize>,
     /// The sum over all volumes.
-    pub garbage_bytes: u64,
+    pub(super) garbage_bytes: u64,
     /// Given out in this term.
     pub(super) fencing_tokens: u64,
     /// When to look next at each volume that may have no owner.
@@ -162,7 +165,7 @@ impl Volumes {
 
     /// The caller saves the record.
     pub fn set_policy(&mut self, id: VolumeId, policy: Policy) {
-        let record = &mut self[id].record;
+        let record = &mut self.volume_mut(id).record;
         record.info.revision += 1;
         record.has_new_policy = true;
         let old = std::mem::replace(&mut record.info.policy, policy);
@@ -182,146 +185,69 @@ impl Volumes {
     pub fn copies_in_use(&self) -> impl Iterator<Item = u8> {
         Policy::COPIES.into_iter().filter(|&copies| self.policies().any(|policy| policy.copies() == copies))
     }
-}
 
-impl Index<VolumeId> for Volumes {
-    type Output = Volume;
-
-    fn index(&self, id: VolumeId) -> &Volume {
-        &self.all[&id]
+    pub fn garbage_bytes(&self) -> u64 {
+        self.garbage_bytes
     }
-}
 
-impl IndexMut<VolumeId> for Volumes {
-    fn index_mut(&mut self, id: VolumeId) -> &mut Volume {
+    pub fn get(&self, id: VolumeId) -> Option<&Volume> {
+        self.all.get(&id)
+    }
+
+    /// Returns all volumes and snapshots, whether or not they are listed.
+    pub fn iter(&self) -> impl Iterator<Item = (VolumeId, &Volume)> {
+        self.all.iter().map(|(&id, volume)| (id, volume))
+    }
+
+    pub(super) fn volume_mut(&mut self, id: VolumeId) -> &mut Volume {
         self.all.get_mut(&id).expect("the volume exists")
     }
-}
-
-impl ControllerState {
-    pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
-        call.check()?;
-        let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
-        if let Some(other) = cell.filter(|&cell| cell != self.record.id) {
-            return Err(format!("there is no cell {other}: this cluster is only cell {}", self.record.id));
-        }
-        if self.volumes.were_made_by(request, &names)? {
-            return Ok(());
-        }
-        if let Some(why) = self.stale_store() {
-            return Err(why);
-        }
-        self.check_has_domains_for(policy)?;
-        self.check_quota(tenant.as_deref(), Allocation::of(names.len(), size_bytes))?;
-        for (id, name) in self.take_volume_ids(names.len())?.zip(names) {
-            let info = VolumeInfo {
-                id,
-                name,
-                size_bytes,
-                policy,
-                shared,
-                caps: Caps::default(),
-                revision: 0,
-                tenant: tenant.clone(),
-                is_snapshot: false,
-                keeping: Keeping::default(),
-                is_flattening: false,
-                is_deleted: false,
-            };
-            self.add_empty_volume(VolumeRecord::new(info, request));
-        }
-        self.measure_members();
-        self.dispatch();
-        Ok(())
+    /// Returns the volumes that can be written, in the order of their names.
+    pub fn heads_by_name(&self) -> impl Iterator<Item = VolumeId> {
+        self.by_name.values().copied()
     }
 
-    pub fn check_has_domains_for(&self, policy: Policy) -> Result<(), String> {
-        let (copies, domains) = (policy.copies(), self.room.domains);
-        if domains <= copies.into() {
-            return Err(format!(
-                "{copies} copies need {} failure domains, one of them to rebuild on, and there are {domains}",
-                copies + 1
-            ));
-        }
-        Ok(())
-    }
-
-    pub fn take_volume_ids(
-        &mut self,
-        count: usize,
-    ) -> Result<impl Iterator<Item = VolumeId> + use<>, String> {
-        let (cell, first) = (self.record.id, self.record.next_volume);
-        let end = u32::try_from(count).ok().and_then(|count| first.checked_add(count));
-        self.record.next_volume = end.ok_or("the cell has run out of volume numbers")?;
-        self.save_cell();
-        Ok((first..self.record.next_volume).map(move |serial| VolumeId { cell, serial }))
+    /// What a squeeze has freed must not count as garbage too, for the moment until the owner reports again.
+    pub fn discount_squeezed_garbage(&mut self, keeper: VolumeId, raw_bytes_before: u64) {
+        let volume = &self[keeper];
+        let freed_bytes = raw_bytes_before - volume.kept.raw_bytes;
+        // Some is left, so that the snapshot is adopted again if its owner dies before it has finished.
+        let left_bytes = volume.record.garbage.0.saturating_sub(freed_bytes).max(1);
+        self.set_garbage(keeper, Garbage(left_bytes.min(volume.record.garbage.0)));
     }
 
     pub fn find_volumes(&self, names: &[String]) -> Result<Vec<VolumeId>, String> {
-        names.iter().map(|name| self.volumes.find(name)).collect()
-    }
-
-    pub fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
-        self.delete_remaining(&self.find_volumes(names)?)
+        names.iter().map(|name| self.find(name)).collect()
     }
 
     /// Tells the owner that the volume has been deleted, which ends its clients' connections.
-    pub fn take_from_owner(&mut self, id: VolumeId) {
-        if let Some(owner) = self.owner_of(id) {
-            self.sessions.entry(owner).and_modify(|session| _ = session.volumes.remove(&id));
-            self.tell(owner, Notification::Deleted(id));
+    pub fn take_from_owner(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
+        if let Some(owner) = self.owner_of(sessions, id) {
+            sessions.all.entry(owner).and_modify(|session| _ = session.volumes.remove(&id));
+            sessions.tell(cx, owner, Notification::Deleted(id));
         }
-        self.volumes[id].record.owner = None;
+        self.volume_mut(id).record.owner = None;
     }
 
     /// The volume must not be listed, and must keep nothing.
-    pub fn remove_volume(&mut self, id: VolumeId) {
+    pub fn remove_volume(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
         self.set_garbage(id, Garbage(0));
-        self.take_from_owner(id);
-        let Volume { record, kept, .. } = self.volumes.all.remove(&id).expect("the volume exists");
+        self.take_from_owner(cx, sessions, id);
+        let Volume { record, kept, .. } = self.all.remove(&id).expect("the volume exists");
         assert!(
             !record.is_listed && kept == ExtentTotals::default(),
             "volume {id} is removed while it is needed"
         );
-        self.volumes.uncount_policy(record.info.policy);
-        self.changes.push(records::delete(Key::Volume(id)));
+        self.uncount_policy(record.info.policy);
+        cx.delete(Key::Volume(id));
     }
 
-    pub fn list_volumes(&self) -> Vec<VolumeReport> {
-        self.volumes.by_name.values().map(|&id| self.report_on(id)).collect()
-    }
-
-    pub fn describe_volume(&self, name: &str) -> Option<VolumeReport> {
-        self.volumes.by_name.get(name).map(|&id| self.report_on(id))
-    }
-
-    fn report_on(&self, id: VolumeId) -> VolumeReport {
-        let volume = &self.volumes[id];
-        let snapshots = || self.volumes.snapshots_of(&volume.record.info.name);
-        VolumeReport {
-            info: volume.record.info.clone(),
-            owner: self.owner_of(id).map(|owner| self.sessions[&owner].record.name.clone()),
-            attachments: volume.record.writers.attachments.clone(),
-            stored_bytes: volume.record.stored_bytes,
-            raw_bytes: volume.kept.raw_bytes,
-            garbage_bytes: volume.record.garbage.0,
-            extents: volume.kept.extents,
-            striped_extents: volume.kept.striped_extents,
-            inherited_bytes: volume.record.holding.inherited_bytes,
-            origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
-            snapshots: snapshots().count() as u64,
-            snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
-            converting_bytes: self.conversions.data_bytes_in(self.versions.tree()[id].lineage()),
-            usage: self.usage_of(id),
-        }
-    }
-
-    pub fn add_volume(&mut self, record: VolumeRecord) {
+    pub fn add_volume(&mut self, now: Instant, sessions: &mut Sessions, record: VolumeRecord) {
         let (id, owner, is_listed) = (record.info.id, record.owner, record.is_listed);
-        let volumes = &mut self.volumes;
-        *volumes.policies.entry(record.info.policy).or_default() += 1;
-        volumes.garbage_bytes += record.garbage.0;
-        volumes.fencing.extend(record.must_release.map(|_| id));
+
+        *self.policies.entry(record.info.policy).or_default() += 1;
+        self.garbage_bytes += record.garbage.0;
+        self.fencing.extend(record.must_release.map(|_| id));
         let volume = Volume {
             // If it has had an owner, that was under an earlier controller.
             is_recovering_log: owner.is_some(),
@@ -329,38 +255,104 @@ impl ControllerState {
             kept: ExtentTotals::default(),
             recently_written_bytes: 0,
             wanted: None,
-            ask_again: self.now,
+            ask_again: now,
             is_on_offer: false,
             last_offered: None,
             adopter: None,
             usage: None,
         };
-        volumes.all.insert(id, volume);
-        volumes.set_listed(id, is_listed);
-        match owner.and_then(|owner| self.sessions.get_mut(&owner)) {
+        self.all.insert(id, volume);
+        self.set_listed(id, is_listed);
+        match owner.and_then(|owner| sessions.all.get_mut(&owner)) {
             Some(session) => _ = session.volumes.insert(id),
-            None => volumes.put_up_for_adoption(id, self.now),
+            None => self.put_up_for_adoption(id, now),
         }
     }
 
-    pub fn save_volume(&mut self, id: VolumeId) {
-        self.changes.push(records::put(Key::Volume(id), &self.volumes[id].record));
+    pub fn save_volume(&self, cx: &mut Context, id: VolumeId) {
+        cx.put(Key::Volume(id), &self[id].record);
     }
 
     /// Encoding shrinks dead slots like live ones. Without an owner to say by how much, it is taken to be evenly.
-    pub fn shrink_unreported_garbage(&mut self, id: VolumeId, raw_bytes_before: u64) {
-        let (Garbage(bytes), raw_bytes) = (self.volumes[id].record.garbage, self.volumes[id].kept.raw_bytes);
-        if bytes > 0 && raw_bytes < raw_bytes_before && self.live_owner_of(id).is_none() {
+    pub fn shrink_unreported_garbage(
+        &mut self,
+        cx: &mut Context,
+        sessions: &Sessions,
+        id: VolumeId,
+        raw_bytes_before: u64,
+    ) {
+        let (Garbage(bytes), raw_bytes) = (self[id].record.garbage, self[id].kept.raw_bytes);
+        if bytes > 0 && raw_bytes < raw_bytes_before && self.live_owner_of(cx.now, sessions, id).is_none() {
             self.set_garbage(id, Garbage(share_of(bytes, raw_bytes, raw_bytes_before)));
-            self.save_volume(id);
+            self.save_volume(cx, id);
         }
     }
 
     pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {
-        let volume = &mut self.volumes[id];
+        let volume = self.volume_mut(id);
         // The owner's figure may be from before extents were encoded or deleted. It only steers cleaning.
         let garbage = Garbage(garbage.0.min(volume.kept.raw_bytes));
         let before = std::mem::replace(&mut volume.record.garbage, garbage);
-        self.volumes.garbage_bytes = self.volumes.garbage_bytes - before.0 + garbage.0;
+        self.garbage_bytes = self.garbage_bytes - before.0 + garbage.0;
+    }
+
+    pub fn snapshot_names_of(&self, volume: &str) -> Vec<String> {
+        self.snapshots_by_age(volume).into_iter().map(|id| self[id].record.info.name.clone()).collect()
+    }
+
+    pub fn snapshots_by_age(&self, volume: &str) -> Vec<VolumeId> {
+        let mut snapshots: Vec<VolumeId> = self.snapshots_of(volume).collect();
+        snapshots.sort_unstable();
+        snapshots
+    }
+
+    pub fn check_have_no_snapshots(&self, ids: &[VolumeId]) -> Result<(), String> {
+        let mut names = ids
+            .iter()
+            .filter_map(|id| self.all.get(id))
+            .filter(|volume| volume.record.is_listed)
+            .map(|volume| &volume.record.info.name);
+        names.try_for_each(|name| match self.snapshots_of(name).count() {
+            0 => Ok(()),
+            1 => Err(format!("volume '{name}' has a snapshot: delete that first")),
+            count => Err(format!("volume '{name}' has {count} snapshots: delete those first")),
+        })
+    }
+
+    pub fn keeper_record(&self, versions: &Versions, extent: ExtentId) -> &VolumeRecord {
+        &self[versions.keeper_of(extent)].record
+    }
+
+    /// Checks the targets of a rollback, and returns whether it has been carried out already.
+    pub fn is_repeated_rollback(&self, request: u64, targets: &[RollbackTarget]) -> Result<bool, String> {
+        let mut seen = BTreeSet::new();
+        for &RollbackTarget { volume, snapshot } in targets {
+            let snapshot = self.listed_snapshot(snapshot).ok_or("a snapshot has just been deleted")?;
+            let name = volume_name_of(&snapshot.record.info.name);
+            let head = &self[self.find(name)?];
+            if head.record.info.id != volume {
+                let is_repeat = head.record.request == request;
+                return is_repeat
+                    .then_some(true)
+                    .ok_or_else(|| format!("volume '{name}' has just been rolled back by somebody else"));
+            }
+            if !seen.insert(volume) {
+                return Err(format!("volume '{name}' can be rolled back to only one snapshot"));
+            }
+        }
+        Ok(false)
+    }
+
+    pub fn set_marked(&mut self, cx: &mut Context, id: VolumeId, is_marked: bool) {
+        self.volume_mut(id).record.is_marked_for_deletion = is_marked;
+        self.save_volume(cx, id);
+    }
+}
+
+impl Index<VolumeId> for Volumes {
+    type Output = Volume;
+
+    fn index(&self, id: VolumeId) -> &Volume {
+        &self.all[&id]
     }
 }

@@ -102,7 +102,7 @@ pub fn serve(dispatcher: &Dispatcher, call: AdminCall) {
         AdminCall::SetQuota(call, to) => {
             answer(dispatcher, to, |state| state.check_stands_alone().and_then(|()| state.set_quota(call)))
         }
-        AdminCall::ListQuotas(_, to) => answer(dispatcher, to, |state| state.tenants.quotas().clone()),
+        AdminCall::ListQuotas(_, to) => answer(dispatcher, to, |state| state.tenants().quotas().clone()),
         AdminCall::ListAllocations(_, to) => answer(dispatcher, to, |state| state.allocations()),
         AdminCall::StartScrub(_, to) => answer(dispatcher, to, ControllerState::start_scrub),
     }
@@ -114,7 +114,7 @@ pub fn serve_directory(dispatcher: &Dispatcher, call: CellCall) {
         CellCall::GetVolumeList(call, to) => answer(dispatcher, to, |state| state.get_volume_list(call.cell)),
         CellCall::CheckClone(call, to) => answer(dispatcher, to, |state| state.check_clone(&call.snapshot)),
         CellCall::CheckDeletion(call, to) => answer(dispatcher, to, |state| {
-            state.check_have_no_snapshots(&state.volumes.existing(&call.names))
+            state.check_have_no_snapshots(&state.volumes().existing(&call.names))
         }),
         CellCall::ChangeVolumes(call, to) => answer(dispatcher, to, |state| state.change_volumes(call)),
         CellCall::MarkForDeletion(call, to) => {
@@ -207,7 +207,7 @@ async fn delete_snapshots(
             state.check_unused(poll, OR_FORCE).and_then(|()| state.delete_snapshots(&snapshots))
         };
         // A repeat must not be refused because of a hidden snapshot's owner.
-        let is_listed = |id: &VolumeId| leader.look(|state| state.volumes.listed_snapshot(*id).is_some());
+        let is_listed = |id: &VolumeId| leader.look(|state| state.volumes().listed_snapshot(*id).is_some());
         after_client_poll(&leader, snapshots.iter().copied().filter(is_listed).collect(), delete).await?
     };
     if outcome.is_ok() {
@@ -255,7 +255,7 @@ async fn tell_quorum(leader: &Rc<Leader>) -> Answer<()> {
 
 async fn mark_for_deletion(leader: Rc<Leader>, call: MarkForDeletion) -> Outcome<Marking> {
     let MarkForDeletion { permit, names } = call;
-    let volumes = leader.look(|state| state.volumes.existing(&names));
+    let volumes = leader.look(|state| state.volumes().existing(&names));
     let mark = |state: &mut ControllerState, poll| {
         state.check_unused(poll, OR_FORCE).and_then(|()| state.mark_for_deletion(&volumes, permit))
     };
@@ -283,7 +283,7 @@ async fn change_attachments(leader: Rc<Leader>, call: ChangeAttachments) -> Outc
 }
 
 async fn throttle(leader: Rc<Leader>, ThrottleNode { name, added_latency }: ThrottleNode) -> Outcome<()> {
-    let node = match leader.confirmed(leader.look(|state| state.nodes.named(&name))).await? {
+    let node = match leader.confirmed(leader.look(|state| state.nodes().named(&name))).await? {
         Ok(node) => node,
         Err(unknown) => return Ok(Err(unknown)),
     };

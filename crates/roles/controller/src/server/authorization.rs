@@ -91,7 +91,7 @@ fn holder(state: &ControllerState, authority: Authority) -> Option<&str> {
         Authority::Session(session) => session,
         Authority::Owner(volume, epoch) => state.check_owner(volume, epoch).ok()?,
     };
-    Some(&state.sessions.get(&session)?.record.name)
+    Some(&state.sessions().get(&session)?.record.name)
 }
 
 /// Confirmed, since the records of a deposed controller may be wrong about whose a session is.

@@ -32,7 +32,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
     match call {
         ControlCall::Ping(_, to) => dispatcher.answer(to, |_| ready(Ok(()))),
         ControlCall::ReportExpiries(call, to) => dispatcher.answer(to, |leader| {
-            leader.decide(|state| state.expiries.hear(state.now, call));
+            leader.decide(|state| state.note_expiries(call));
             ready(Ok(()))
         }),
         ControlCall::Hello(call, to) => {
@@ -65,11 +65,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.lookup(&call))));
         }
         ControlCall::ListNames(_, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.look(|state| state.volumes.names())));
+            dispatcher.answer(to, |leader| leader.confirmed(leader.look(|state| state.volumes().names())));
         }
         ControlCall::ListNamesOf(call, to) => {
             dispatcher.answer(to, |leader| {
-                leader.confirmed(leader.look(|state| state.volumes.names_of(&call.tenant)))
+                leader.confirmed(leader.look(|state| state.volumes().names_of(&call.tenant)))
             });
         }
         ControlCall::WantsGateway(call, to) => {
@@ -117,7 +117,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.squeeze(call))));
         }
         ControlCall::Describe(call, to) => dispatcher.answer(to, |leader| {
-            leader.confirmed(leader.look(|state| state.extents.all.get(&call.extent).cloned()))
+            leader.confirmed(leader.look(|state| state.extents().get(&call.extent).cloned()))
         }),
     }
 }
@@ -143,14 +143,14 @@ fn heartbeat(
 ) -> impl Future<Output = Answer<Result<HeartbeatReply, Refusal>>> {
     let name = beat.profile.name.clone();
     // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
-    let reply = match leader.decide(|state| (state.heartbeat(beat), !state.changes.is_empty())) {
+    let reply = match leader.decide(|state| (state.heartbeat(beat), state.has_changes())) {
         (reply @ Ok(_), has_changed) => leader.durable_for_node(&name, has_changed, reply).left_future(),
         (refusal, _) => leader.confirmed(refusal).right_future(),
     };
     leader.decide(|state| state.note_path_of_node(&name, is_relayed));
     async move {
         let Ok(reply) = leader.host.timeout(HOLD_HEARTBEAT, reply).await else {
-            leader.decide(|state| state.nodes.expect_failover(&name, state.now));
+            leader.decide(|state| state.expect_failover(&name));
             return Err(NotActive);
         };
         // A node command may have carried a later metadata version to the node meanwhile.
@@ -170,7 +170,7 @@ fn renew(
     // A successor counts a whole lease from no earlier than this confirmation.
     let arrival = leader.confirmed(leader.decide(|state| state.renew(renew)));
     leader.decide(|state| state.note_path_of_session(session, is_relayed));
-    let arrived = leader.look(|state| state.now);
+    let arrived = leader.look(|state| state.now());
     async move {
         let priority = || leader.look(|state| state.priority(session, cursor));
         let (host, wake) = (&leader.host, &leader.wake);

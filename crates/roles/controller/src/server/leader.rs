@@ -2,7 +2,6 @@
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::rc::Rc;
 
 use futures::TryFutureExt;
@@ -16,9 +15,9 @@ use weir_wire::rpc::{Link, Relays, Role};
 use super::node_commands;
 use super::reach::Callers;
 use crate::Config;
-use crate::records::{self, Key};
+use crate::context::{Effects, OWN_PAUSE, TICK};
 use crate::standby_state::StandbyState;
-use crate::state::{ControllerState, OWN_PAUSE, TICK, TermStart};
+use crate::state::{ControllerState, TermStart};
 
 const RELAYS_TRIED: usize = 3;
 
@@ -69,7 +68,7 @@ impl Leader {
             loop {
                 let reach = callers.borrow_mut().reach(leader.host.now());
                 if recorded.replace(reach) != Some(reach) {
-                    leader.decide(|state| state.changes.push(records::put(Key::Reach, &(state.term, reach))));
+                    leader.decide(|state| state.record_reach(reach));
                 }
                 if leader.host.buggify() {
                     leader.decide(ControllerState::hurry_encoding);
@@ -89,7 +88,7 @@ impl Leader {
     /// the result before it is [`durable`](Self::durable).
     pub fn decide<T>(self: &Rc<Self>, step: impl FnOnce(&mut ControllerState) -> T) -> T {
         let mut state = self.state.borrow_mut();
-        if self.host.now() - state.now > OWN_PAUSE {
+        if self.host.now() - state.now() > OWN_PAUSE {
             // A successor may have taken over meanwhile, and nodes that were still answered here would not look for it.
             self.after_last_pause.set(self.leadership.next_round());
         }
@@ -98,13 +97,14 @@ impl Leader {
             state.restart_grace_period();
         }
         let result = step(&mut state);
-        for (key, value) in state.take_changes() {
+        let Effects { changes, commands, wake } = state.take_effects();
+        for (key, value) in changes {
             self.leadership.write(key.as_bytes(), value.as_deref());
         }
-        for (node, command) in take(&mut state.commands) {
+        for (node, command) in commands {
             self.host.spawn(node_commands::run(self.clone(), node, command));
         }
-        if take(&mut state.wake) {
+        if wake {
             self.wake.raise();
         }
         result
@@ -149,7 +149,7 @@ impl Leader {
 
     pub fn with_link<T>(self: &Rc<Self>, node: NodeId, call: impl FnOnce(&Link) -> T) -> T {
         let state = self.state.borrow();
-        let address = &state.nodes[node].record.profile.address;
+        let address = &state.nodes()[node].record.profile.address;
         let mut links = self.links.borrow_mut();
         let new_link = || Link::new(&self.host, address).with_relays(self.relays());
         let link = links.entry(node).or_insert_with(new_link);
@@ -166,9 +166,9 @@ impl Leader {
             let Some(leader) = leader.upgrade() else { return Vec::new() };
             let state = leader.state.borrow();
             let direct = state
-                .nodes
+                .nodes()
                 .iter()
-                .filter(|(_, node)| node.answers(state.now) && node.relayed_since.is_none());
+                .filter(|(_, node)| node.answers(state.now()) && node.relayed_since.is_none());
             let addresses = direct.map(|(_, node)| node.record.profile.address.clone());
             addresses.choose_multiple(&mut leader.host.rng(), RELAYS_TRIED)
         })

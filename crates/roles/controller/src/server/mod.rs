@@ -20,7 +20,8 @@ use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, NotActive};
 use weir_wire::directory::CellCall;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
-use weir_wire::rpc::{self, Call, Responder, Role};
+use weir_wire::rpc;
+use weir_wire::rpc::{Call, Responder, Role};
 
 use self::leader::Leader;
 use self::reach::Callers;
@@ -163,7 +164,7 @@ impl Dispatcher {
         let Some(leader) = leader else { return responder.reply(Err(NotActive)) };
         // Nodes and gateways are refused when they join, with an answer that they understand.
         let responder = match C::CALLERS.contains(&Role::Operator) {
-            true => responder.if_caller_fits(leader.look(|state| state.record.cluster_version)),
+            true => responder.if_caller_fits(leader.look(|state| state.cluster_version())),
             false => Some(responder),
         };
         let Some(responder) = responder else { return };

@@ -9,8 +9,8 @@ use weir_wire::node::{Inventory, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::leader::Leader;
-use crate::membership::SealDeleteBatch;
-use crate::state::NodeCommand;
+use crate::context::NodeCommand;
+use crate::space::SealDeleteBatch;
 
 /// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
 const LIMIT: Duration = Duration::from_secs(60);

@@ -1,49 +1,45 @@
-//! The active controller's whole state, and its clock. No I/O.
+//! The leader's whole state, and the steps that involve several of its owners. Nothing here does I/O.
 //!
-//! The server sets the time, makes one call, and then takes what came of it: [`Change`]s for the store and
-//! [`NodeCommand`]s for nodes. It lets no reply or node command out before the changes so far are durable. So the state here
-//! may run ahead of the store, and is thrown away if the term ends.
+//! The server sets the time, makes one call, and then takes the [`Effects`]: changes for the store and commands for
+//! nodes. It lets no reply or command out before the changes so far are durable. So the state here may run ahead of the
+//! store, and is thrown away if the term ends.
+
+mod background;
+mod calls;
+mod directory;
+mod extents;
+mod log;
+mod nodes;
+mod sessions;
+mod snapshots;
+mod space;
+mod status;
+#[cfg(test)]
+mod tests;
+mod upgrade;
+mod volumes;
 
 use std::collections::BTreeMap;
-use std::mem::take;
 use std::time::Duration;
 
 use rand::rngs::SmallRng;
-use weir_core::compat::ClusterVersion;
-use weir_core::{ExtentId, MetadataVersion, NodeId, SessionId, Term};
+use status::Expiries;
+use weir_core::{MetadataVersion, Term, VolumeId};
 use weir_host::Instant;
-use weir_placement::SpaceMap;
 use weir_wire::latency::Latencies;
-use weir_wire::node::{Build, CheckParity, Scrub};
 use weir_wire::status::Counters;
 
 use crate::Config;
-use crate::background::{
-    Conversions, Encoding, JobId, Jobs, OptionalPace, Rebalancing, Repairs, Scrubbing, Squeezing,
-};
-use crate::extents::{Extents, PieceIds, Room};
-use crate::membership::{History, Nodes, RollbackQuorum, SealDeleteBatch, Trust};
-use crate::ownership::{Lease, Session, Tenants, Trash, Volumes};
-use crate::records::{self, CellRecord, Change, Key};
+use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing};
+use crate::cell_info::{CellInfo, History};
+use crate::context::{Context, Effects, OWN_PAUSE};
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::{Sessions, Tenants, Trash, Volumes};
+use crate::records::VolumeRecord;
+use crate::space::{PieceIds, SpaceAccounts};
 use crate::standby_state::StandbyState;
-use crate::status::Expiries;
 use crate::versions::Versions;
-
-/// How often the server calls [`ControllerState::tick`].
-pub const TICK: Duration = Duration::from_millis(100);
-/// A longer gap between two events means that this process was not running, and heard nobody.
-pub const OWN_PAUSE: Duration = Duration::from_millis(400);
-
-/// A call to make to a node. The server adds the metadata version, and reports the outcome.
-#[derive(Clone, Debug)]
-pub enum NodeCommand {
-    RecordMetadataVersion,
-    Inventory { serial: u64 },
-    SealAndDelete(SealDeleteBatch),
-    Build(JobId, Build),
-    Scrub { pass: Option<u64>, call: Scrub },
-    CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
-}
 
 /// What the store says at the start of a term.
 pub struct TermStart {
@@ -54,187 +50,127 @@ pub struct TermStart {
     pub leaderless_interval: Duration,
 }
 
+/// Each field guards its own invariants, and is given what it needs of the others as arguments.
 pub struct ControllerState {
-    pub config: Config,
-    pub term: Term,
-    pub now: Instant,
-    /// How far the store is known to have come.
-    pub metadata_version: MetadataVersion,
-    pub rng: SmallRng,
-    pub record: CellRecord,
+    cx: Context,
+    cell: CellInfo,
+    nodes: Membership,
 
-    pub trust: Trust,
-    pub rollback_quorum: RollbackQuorum,
-    pub nodes: Nodes,
-    pub sessions: BTreeMap<SessionId, Session>,
-    pub volumes: Volumes,
-    pub versions: Versions,
-    pub tenants: Tenants,
-    pub trash: Trash,
-    pub extents: Extents,
-    pub piece_ids: PieceIds,
-    pub space_map: SpaceMap,
-    pub room: Room,
-    pub jobs: Jobs,
-    pub repairs: Repairs,
-    pub encoding: Encoding,
-    pub squeezing: Squeezing,
-    pub conversions: Conversions,
-    pub optional_pace: OptionalPace,
-    pub rebalancing: Rebalancing,
-    pub scrubbing: Scrubbing,
-    /// The sum of what nodes and gateways have reported, and of the controller's own.
-    pub counters: Counters,
-    pub latencies: Latencies,
-    pub expiries: Expiries,
+    sessions: Sessions,
+    volumes: Volumes,
+    versions: Versions,
+    tenants: Tenants,
+    trash: Trash,
 
-    pub changes: Vec<Change>,
-    pub commands: Vec<(NodeId, NodeCommand)>,
-    /// A renewal or a claim that is being held may now have its answer.
-    pub wake: bool,
+    extents: Extents,
+    space: SpaceAccounts,
+
+    jobs: Jobs,
+    repairs: Repairs,
+    rewrites: Rewrites,
+    rebalancing: Rebalancing,
+    scrubbing: Scrubbing,
+
+    /// The sum of what nodes and gateways have reported, and of what the controller has counted itself.
+    counters: Counters,
+    latencies: Latencies,
+    expiries: Expiries,
 }
 
 impl ControllerState {
-    /// Begins a term. The records must have passed [`records::Records::check`].
+    /// Begins a term. The records must have passed [`Records::check`](crate::records::Records::check).
     pub fn new(
         config: Config,
         standby_state: StandbyState,
         start: TermStart,
         now: Instant,
-        mut rng: SmallRng,
+        rng: SmallRng,
     ) -> Self {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
         let TermStart { term, metadata_version, history, leaderless_interval } = start;
-        let is_new = records.cell.is_none();
-        let mut record = records.cell.unwrap_or(CellRecord {
-            id: config.cell,
-            cluster_version: ClusterVersion::OF_THIS_RELEASE,
-            ..CellRecord::default()
-        });
-        // A history that the store has lost may have given out the next numbers, to gateways that still use them.
-        // A term's name is random.
-        record.next_session += metadata_version.term_nonce.0 % (1 << 32);
-        let lease_of = |id| Lease::inherited(records.leases.get(&id).copied(), leaderless_interval, now);
-        let sessions =
-            records.sessions.into_iter().map(|(id, record)| (id, Session::new(record, lease_of(id), now)));
-        let mut cell = Self {
-            piece_ids: PieceIds::new(records.issued, record.piece_floor, &mut rng),
-            trust: Trust::new(history),
-            rollback_quorum: RollbackQuorum::new(
+        let mut cx = Context::new(config, term, now, metadata_version, rng);
+        let piece_floor = records.cell.as_ref().map(|cell| cell.piece_floor).unwrap_or_default();
+        let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
+        let nodes = records.nodes.into_values().zip(pieces);
+        let mut state = Self {
+            cell: CellInfo::new(&mut cx, records.cell, history),
+            nodes: Membership::new(
+                &cx,
+                nodes,
                 records.rollback_quorum.unwrap_or(0),
                 !records.volumes.is_empty(),
-                now,
             ),
-            sessions: sessions.collect(),
-            config,
-            term,
-            now,
-            metadata_version,
-            rng,
-            record,
-            nodes: Nodes::default(),
+            cx,
+            sessions: Sessions::new(now, records.sessions, &records.leases, leaderless_interval),
             volumes: Volumes::default(),
             versions: Versions::new(&records.versions, &records.volumes),
             tenants: Tenants::new(records.quotas),
             trash: Trash::new(records.trash_clock, &records.volumes, now),
-            extents: Extents::default(),
-            space_map,
-            room: Room::default(),
+            extents: Extents::new(records.extents),
+            space: SpaceAccounts::new(space_map, piece_ids),
             jobs: Jobs::default(),
             repairs: Repairs::default(),
-            encoding: Encoding::default(),
-            squeezing: Squeezing::default(),
-            conversions: Conversions::default(),
-            optional_pace: OptionalPace::default(),
+            rewrites: Rewrites::default(),
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent),
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
-            changes: Vec::new(),
-            commands: Vec::new(),
-            wake: false,
         };
-        if is_new {
-            cell.save_cell();
-        }
-        records.nodes.into_values().zip(pieces).for_each(|(node, pieces)| cell.inherit_node(node, pieces));
-        records.volumes.into_values().for_each(|volume| cell.add_volume(volume));
-        cell.work_out_shared_policies();
-        cell.evaluate_stripes();
-        cell.inherit_extents(records.extents);
-        cell.measure_members();
-        cell.room.note_fault(now);
-        cell.dispatch();
-        cell
+        state.resume(records.volumes);
+        state
+    }
+
+    /// Works out all that follows from the records, and starts the work that is due.
+    fn resume(&mut self, volumes: BTreeMap<VolumeId, VolumeRecord>) {
+        self.nodes.ids().for_each(|id| self.describe_node(id));
+        volumes
+            .into_values()
+            .for_each(|volume| self.volumes.add_volume(self.cx.now, &mut self.sessions, volume));
+        self.versions.work_out_shared_policies(&self.volumes);
+        self.space.evaluate_stripes(&self.volumes, &self.versions);
+        self.inherit_extents();
+        self.measure_members();
+        self.space.note_fault(self.cx.now);
+        self.dispatch();
     }
 
     /// Comes before every call. Nobody is blamed for a silence that was our own.
     pub fn advance(&mut self, now: Instant, metadata_version: MetadataVersion) {
-        let gap = now - self.now;
+        let gap = now - self.cx.now;
         if gap > OWN_PAUSE {
             self.nodes.discount_pause(gap);
             // Not all of it, or a controller that only ever runs in bursts would never find a gateway silent.
-            self.sessions.values_mut().for_each(|session| session.discount_pause(gap - OWN_PAUSE));
+            self.sessions.discount_pause(gap - OWN_PAUSE);
         }
-        self.now = now;
-        self.metadata_version = metadata_version;
+        self.cx.now = now;
+        self.cx.metadata_version = metadata_version;
     }
 
     pub fn tick(&mut self) {
         self.watch_nodes();
-        self.watch_quorum();
-        self.pace_inventories();
-        self.watch_sessions();
-        self.enforce_fences();
-        self.offer_ownerless_volumes();
-        self.remind_owners_of_garbage();
+        self.nodes.watch_quorum(&mut self.cx, &self.cell);
+        self.nodes.pace_inventories();
+        self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
+        self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);
+        self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, &self.space, &self.repairs);
+        self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);
         self.watch_versions();
         self.watch_trash();
-        self.watch_repairs();
-        self.watch_room();
-        self.watch_balance();
-        self.rebalance_if_stuck();
+        self.repairs.observe_clients(self.cx.now, &self.jobs, &self.counters, &self.latencies);
+        self.with_repairs(|repairs, env| repairs.watch_repairs(env));
+        self.space.watch_room(self.cx.now, &mut self.volumes);
+        self.rebalance();
         self.dispatch();
     }
 
-    /// Starts whatever has become possible. Costs a glance at each node when nothing has.
-    pub fn dispatch(&mut self) {
-        self.plan_repairs();
-        self.update_admission();
-        self.start_inventories();
-        if self.may_change_disks() {
-            self.send_batches();
-            self.start_repairs();
-            self.start_squeezes();
-            self.start_encodings();
-            self.start_conversions();
-            self.start_scrubs();
-        }
+    /// Returns the effects of the steps since the last call.
+    pub fn take_effects(&mut self) -> Effects {
+        self.space.save_piece_ids(&mut self.cx);
+        self.cx.take_effects()
     }
 
-    /// The changes since the last time, which must be committed together.
-    pub fn take_changes(&mut self) -> Vec<Change> {
-        self.changes.extend(self.piece_ids.take_change());
-        take(&mut self.changes)
-    }
-
-    pub fn save_cell(&mut self) {
-        self.changes.push(records::put(Key::Cell, &self.record));
-    }
-
-    /// Adds what a process has counted since `last`. An old report that arrives late adds nothing.
-    pub fn add_counters(total: &mut Counters, last: &mut Counters, reported: Counters) {
-        let risen = reported.since(*last);
-        *last = last.plus(risen);
-        // The controller counts these itself, when they are committed.
-        *total = total.plus(Counters {
-            extents_opened: 0,
-            extents_encoded: 0,
-            extents_squeezed: 0,
-            squeezed_bytes: 0,
-            pieces_rebuilt: 0,
-            ..risen
-        });
+    pub fn has_changes(&self) -> bool {
+        !self.cx.effects().changes.is_empty()
     }
 }

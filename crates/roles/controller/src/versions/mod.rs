@@ -22,13 +22,16 @@ use std::collections::BTreeMap;
 
 use policies::SharedPolicies;
 use requests::Requests;
-pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 use weir_core::{ExtentId, Policy, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::WriteAdmission;
 
-use crate::records::{self, Key, VolumeRecord};
-use crate::state::ControllerState;
+use crate::context::Context;
+use crate::ownership::{Sessions, Volumes};
+use crate::records::{Key, VolumeRecord};
+
+pub use clones::Branch;
+pub use cuts::TakenCut;
+pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 
 /// Only the tree is durable.
 pub struct Versions {
@@ -68,47 +71,32 @@ impl Versions {
     pub fn tree(&self) -> &VersionTree {
         &self.tree
     }
-}
-
-impl ControllerState {
-    pub fn watch_versions(&mut self) {
-        self.watch_snapshot_requests();
-        self.delete_unwanted_snapshots();
-        self.ask_for_reviews();
-        self.watch_shared_policies();
+    /// Returns the snapshots that no request wants any more, if there are any. The caller deletes them.
+    pub fn take_unwanted(&mut self) -> Option<Vec<VolumeId>> {
+        Some(std::mem::take(&mut self.unwanted)).filter(|unwanted| !unwanted.is_empty())
     }
 
     /// Returns the version that decides what is live in an extent. Its creator may be gone.
     pub fn keeper_of(&self, extent: ExtentId) -> VolumeId {
-        self.versions.tree.keeper_of(extent).expect("every extent has a keeper")
-    }
-
-    pub fn keeper_record(&self, extent: ExtentId) -> &VolumeRecord {
-        &self.volumes[self.keeper_of(extent)].record
+        self.tree.keeper_of(extent).expect("every extent has a keeper")
     }
 
     /// Adds a volume that begins empty.
-    pub fn add_empty_volume(&mut self, record: VolumeRecord) {
+    pub fn add_empty_volume(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        volumes: &mut Volumes,
+        record: VolumeRecord,
+    ) {
         let id = record.info.id;
-        self.versions.tree.create(id);
-        self.add_volume(record);
-        self.save_version(id);
+        self.tree.create(id);
+        volumes.add_volume(cx.now, sessions, record);
+        self.save_version(cx, volumes, id);
     }
 
-    fn save_version(&mut self, id: VolumeId) {
-        self.changes.push(records::put(Key::Version(id), &self.versions.tree[id]));
-        self.save_volume(id);
-    }
-
-    /// Sharing makes the next write to each block need new space. On a full cell, overwrites would begin to fail.
-    fn check_has_room_to_share(&self, id: VolumeId) -> Result<(), String> {
-        let info = &self.volumes[id].record.info;
-        match self.room.level(info.policy.copies()).write_admission {
-            WriteAdmission::Everything | WriteAdmission::Paused => Ok(()),
-            WriteAdmission::Overwrites | WriteAdmission::Nothing => Err(format!(
-                "the cell is full, and data shared with '{}' could not be overwritten: delete something, or add a node",
-                info.name
-            )),
-        }
+    fn save_version(&self, cx: &mut Context, volumes: &Volumes, id: VolumeId) {
+        cx.put(Key::Version(id), &self.tree[id]);
+        volumes.save_volume(cx, id);
     }
 }

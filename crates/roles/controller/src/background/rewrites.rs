@@ -1,0 +1,142 @@
+//! The queues of extents that are to get a whole new layout: by encoding, by squeezing, or for a new policy.
+
+use weir_core::{ExtentId, NodeId};
+use weir_host::Instant;
+use weir_placement::Nodes;
+
+use super::conversion::Conversions;
+use super::encoding::Encoding;
+use super::optional_pace::OptionalPace;
+use super::squeezing::Squeezing;
+use super::{FailureCause, Job, Jobs, Kind, Repairs, Resources};
+use crate::cell_info::CellInfo;
+use crate::context::Context;
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::Volumes;
+use crate::space::{Backlog, SpaceAccounts};
+use crate::versions::Versions;
+
+const JOBS_PER_NODE: (usize, usize) = (2, 8);
+
+/// The three kinds of rewrite share the nodes' time, and an extent that leaves the table leaves their queues.
+#[derive(Default)]
+pub struct Rewrites {
+    pub(super) encoding: Encoding,
+    pub(super) squeezing: Squeezing,
+    pub(super) conversions: Conversions,
+    pub(super) optional_pace: OptionalPace,
+}
+
+impl Rewrites {
+    pub fn conversions(&self) -> &Conversions {
+        &self.conversions
+    }
+
+    /// Queues an extent for whichever rewrite its policy calls for.
+    pub fn consider_for_rewrite(
+        &mut self,
+        cx: &Context,
+        volumes: &Volumes,
+        versions: &Versions,
+        extents: &Extents,
+        space: &SpaceAccounts,
+        id: ExtentId,
+    ) {
+        self.consider_for_encoding(cx, volumes, versions, extents, id, cx.now);
+        self.consider_for_conversion(cx, volumes, versions, extents, space, id);
+    }
+
+    /// Call this before the extent leaves the table.
+    pub fn withdraw(&mut self, extents: &Extents, id: ExtentId) {
+        self.withdraw_from_encoding(extents, id);
+        self.conversions.withdraw(id);
+    }
+
+    pub fn start_rewrites(&mut self, env: &mut Resources, repairs: &Repairs) {
+        self.start_squeezes(env, repairs);
+        self.start_encodings(env, repairs);
+        self.start_conversions(env, repairs);
+    }
+
+    pub fn rewrite_failed(
+        &mut self,
+        cx: &Context,
+        volumes: &Volumes,
+        versions: &Versions,
+        extents: &Extents,
+        job: &Job,
+        cause: FailureCause,
+    ) {
+        match job.kind {
+            Kind::Encode => self.encoding_failed(cx.now, job.extent, cause != FailureCause::Sources),
+            Kind::Convert => self.conversions.note_failure(cx.now),
+            // The snapshot's owner will ask again.
+            Kind::Squeeze => self.consider_for_encoding(cx, volumes, versions, extents, job.extent, cx.now),
+            Kind::Repair | Kind::Move => unreachable!("a repair is not a rewrite"),
+        }
+    }
+
+    /// Sums up the outstanding rewrites and repairs, for the admission of writes.
+    pub fn backlog(
+        &self,
+        now: Instant,
+        cell: &CellInfo,
+        nodes: &Membership,
+        space: &SpaceAccounts,
+        jobs: &Jobs,
+        repairs: &Repairs,
+    ) -> Backlog {
+        Backlog {
+            is_halted: cell.stale_store(now).is_some(),
+            degraded_bytes: repairs.degraded_bytes,
+            awaits_nodes: repairs.repairs_await_nodes(nodes),
+            encoding_gain_bytes: self.encoding.gain_bytes(space),
+            is_encoding_likely: self.is_encoding_likely(nodes, jobs),
+            conversion_bytes: self.conversions.reserved_bytes(),
+        }
+    }
+
+    /// A rewrite that has just started has taken room, which the next one must not count on.
+    pub(super) fn recheck_room(&self, env: &mut Resources, repairs: &Repairs) {
+        let backlog = self.backlog(env.cx.now, env.cell, env.nodes, env.space, env.jobs, repairs);
+        env.space.update_admission(backlog, env.cx, env.nodes, env.volumes, env.extents);
+    }
+}
+
+impl Jobs {
+    /// Whether another rewrite may run. Each takes room before it gives any, so the lower the level, the
+    /// fewer at once.
+    pub(super) fn may_start_rewrite(&self, nodes: &Membership, space: &SpaceAccounts, copies: u8) -> bool {
+        let level = space.level(copies);
+        let running: usize = Kind::REWRITES.map(|kind| self.running(kind)).iter().sum();
+        let has_room = running == 0 || level.free_bytes > level.last_bytes() || space.deficit_bytes() > 0;
+        let concurrency =
+            nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| encode_concurrency(nodes, id));
+        has_room && 2 * running < concurrency.sum()
+    }
+
+    /// A node with an old piece reads it locally. Failing that, one of the `targets` at least writes a piece locally.
+    pub(super) fn worker_for_rewrite(
+        &self,
+        nodes: &Membership,
+        extents: &Extents,
+        id: ExtentId,
+        targets: &[NodeId],
+    ) -> Option<NodeId> {
+        let load = |node| {
+            let running: usize = Kind::REWRITES.map(|kind| self.running_on(node, kind)).iter().sum();
+            running * 100 / encode_concurrency(nodes, node)
+        };
+        let idlest = |nodes: &[NodeId]| {
+            nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
+        };
+        let old_nodes: Nodes = extents[&id].layout.nodes().collect();
+        idlest(&old_nodes).or_else(|| idlest(targets))
+    }
+}
+
+/// How many rewrites a node runs at once.
+fn encode_concurrency(nodes: &Membership, node: NodeId) -> usize {
+    nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
+}

@@ -1,0 +1,165 @@
+//! The cell's own record, and whether the store that holds it can be trusted.
+//!
+//! An empty, foreign or rolled-back store would take live pieces for garbage. Nodes and gateways remember how far the real
+//! store had come. If one of them has seen more than this store holds, all grants, repairs and deletions stop.
+
+use std::time::Duration;
+
+use weir_core::compat::{ClusterVersion, Software};
+use weir_core::{CellId, MetadataVersion, SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::Refusal;
+use weir_wire::directory::Permit;
+
+use crate::context::Context;
+use crate::records::{CellRecord, Key};
+
+/// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
+const FOREIGN_CALLER_COUNTS_FOR: Duration = Duration::from_secs(10);
+const MAX_NAME_CHARS: usize = 64;
+const MAX_RELEASE_BYTES: usize = 64;
+
+/// Says whether the store holds all that a metadata version stands for.
+pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
+
+/// It never gives out an identifier twice, and saves its record whenever that changes.
+pub struct CellInfo {
+    record: CellRecord,
+    history: History,
+    /// The last caller that knew another store, and when it called.
+    foreign_caller: Option<(Instant, String)>,
+}
+
+impl CellInfo {
+    /// Begins a term. If the store is empty, this creates the cell.
+    pub fn new(cx: &mut Context, stored: Option<CellRecord>, history: History) -> Self {
+        let is_new = stored.is_none();
+        let mut record = stored.unwrap_or(CellRecord {
+            id: cx.config.cell,
+            cluster_version: ClusterVersion::OF_THIS_RELEASE,
+            ..CellRecord::default()
+        });
+        // A history that the store has lost may have given the next numbers to gateways that still use them. The
+        // term's nonce is random, so this skips over them.
+        record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
+        let cell = Self { record, history, foreign_caller: None };
+        if is_new {
+            cell.save(cx);
+        }
+        cell
+    }
+
+    pub fn id(&self) -> CellId {
+        self.record.id
+    }
+
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.record.cluster_version
+    }
+
+    pub fn has_never_had_volumes(&self) -> bool {
+        self.record.next_volume == 0
+    }
+
+    pub fn save(&self, cx: &mut Context) {
+        cx.put(Key::Cell, &self.record);
+    }
+
+    pub fn take_session_id(&mut self, cx: &mut Context) -> SessionId {
+        self.record.next_session += 1;
+        self.save(cx);
+        SessionId(self.record.next_session)
+    }
+
+    /// Raises the cell's version to that of this release.
+    pub fn raise_version(&mut self, cx: &mut Context) {
+        self.record.cluster_version = ClusterVersion::OF_THIS_RELEASE;
+        self.save(cx);
+    }
+
+    /// A controller that has been deposed is behind too. Its verdict is never committed, and the server confirms
+    /// the term before the refusal goes out.
+    pub fn validate_store(
+        &mut self,
+        cx: &mut Context,
+        caller: &str,
+        seen: Option<MetadataVersion>,
+    ) -> Result<(), Refusal> {
+        let Some(seen) = seen.filter(|&seen| !(self.history)(seen)) else { return Ok(()) };
+        let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
+        if seen.store != cx.metadata_version.store {
+            self.foreign_caller = Some((cx.now, caller));
+        } else if self.record.rolled_back.is_none() {
+            // Recorded, because the witness may not live to tell the next controller.
+            self.record.rolled_back = Some(caller);
+            self.save(cx);
+        }
+        Err(Refusal::StaleStore)
+    }
+
+    /// Why the store is not believed, and what would help.
+    pub fn stale_store(&self, now: Instant) -> Option<String> {
+        const STOPPED: &str = "Nothing is granted, repaired or deleted.";
+        if let Some(caller) = &self.record.rolled_back {
+            return Some(format!(
+                "The metadata store is older than one that {caller} has seen. {STOPPED} \
+                 Bring back the newer store, or accept the loss by restoring a backup."
+            ));
+        }
+        let (at, caller) = self.foreign_caller.as_ref()?;
+        (now - *at < FOREIGN_CALLER_COUNTS_FOR).then(|| {
+            format!(
+                "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
+                 Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere."
+            )
+        })
+    }
+
+    pub fn take_volume_ids(
+        &mut self,
+        cx: &mut Context,
+        count: usize,
+    ) -> Result<impl Iterator<Item = VolumeId> + use<>, String> {
+        let (cell, first) = (self.record.id, self.record.next_volume);
+        let end = u32::try_from(count).ok().and_then(|count| first.checked_add(count));
+        self.record.next_volume = end.ok_or("the cell has run out of volume numbers")?;
+        self.save(cx);
+        Ok((first..self.record.next_volume).map(move |serial| VolumeId { cell, serial }))
+    }
+
+    /// Since nobody who is behind gets in, all have the cell's version from when it is switched on.
+    pub fn admit_software(&self, software: &Software) -> Result<(), String> {
+        if software.release.len() > MAX_RELEASE_BYTES {
+            return Err(format!("the name of a release has at most {MAX_RELEASE_BYTES} bytes"));
+        }
+        self.cluster_version().admit(software.version).map_err(|mismatch| mismatch.to_string())
+    }
+
+    /// Names are unique only if nobody goes round the directory.
+    pub fn check_stands_alone(&self, cx: &Context) -> Result<(), String> {
+        match cx.config.has_directory {
+            true => Err(format!("this is only cell {}: ask the cluster's directory", self.id())),
+            false => Ok(()),
+        }
+    }
+
+    pub fn check_answers_as(&self, cx: &Context, cell: CellId) -> Result<(), String> {
+        if !cx.config.has_directory || cell != self.id() {
+            return Err(format!("{} was not started with --cell {cell}", cx.config.name));
+        }
+        self.check_store(cx.now)
+    }
+
+    pub fn permit(&self) -> Permit {
+        Permit(self.record.next_volume)
+    }
+
+    pub fn void_permit(&mut self, cx: &mut Context) -> Result<(), String> {
+        self.take_volume_ids(cx, 1).map(drop)
+    }
+
+    /// Fails with the reason if the store is not trusted.
+    pub fn check_store(&self, now: Instant) -> Result<(), String> {
+        self.stale_store(now).map_or(Ok(()), Err)
+    }
+}

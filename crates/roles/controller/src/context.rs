@@ -1,0 +1,101 @@
+//! What every owner of state is given: the settings, the time, random numbers, and a queue for its effects.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use serde::Serialize;
+use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
+use weir_host::Instant;
+use weir_wire::node::{Build, CheckParity, Scrub};
+
+use crate::background::JobId;
+use crate::records::{Change, Key};
+use crate::space::SealDeleteBatch;
+use crate::{Config, records};
+
+/// How often the server calls the state machine's `tick`.
+pub const TICK: Duration = Duration::from_millis(100);
+/// A longer gap between two events means that this process was not running, and heard nobody.
+pub const OWN_PAUSE: Duration = Duration::from_millis(400);
+
+/// A call to make to a node. The server adds the metadata version, and reports the outcome.
+#[derive(Clone, Debug)]
+pub enum NodeCommand {
+    RecordMetadataVersion,
+    Inventory { serial: u64 },
+    SealAndDelete(SealDeleteBatch),
+    Build(JobId, Build),
+    Scrub { pass: Option<u64>, call: Scrub },
+    CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
+}
+
+/// The public fields are inputs. Effects can only be added, and the server takes them after each step.
+pub struct Context {
+    pub config: Config,
+    pub term: Term,
+    pub now: Instant,
+    /// How far the store is known to have come.
+    pub metadata_version: MetadataVersion,
+    pub rng: SmallRng,
+    effects: Effects,
+}
+
+/// What the server has to do after a step of the state machine.
+#[derive(Default)]
+pub struct Effects {
+    /// These must be committed to the store together.
+    pub changes: Vec<Change>,
+    /// These must not be sent before the changes are durable.
+    pub commands: Vec<(NodeId, NodeCommand)>,
+    /// Whether a call that is being held, such as a renewal or a claim, may now have its answer.
+    pub wake: bool,
+}
+
+impl Context {
+    pub fn new(
+        config: Config,
+        term: Term,
+        now: Instant,
+        metadata_version: MetadataVersion,
+        rng: SmallRng,
+    ) -> Self {
+        Self { config, term, now, metadata_version, rng, effects: Effects::default() }
+    }
+
+    pub fn put(&mut self, key: Key, record: &impl Serialize) {
+        self.effects.changes.push(records::put(key, record));
+    }
+
+    pub fn delete(&mut self, key: Key) {
+        self.effects.changes.push(records::delete(key));
+    }
+
+    pub fn send(&mut self, node: NodeId, command: NodeCommand) {
+        self.effects.commands.push((node, command));
+    }
+
+    pub fn send_all(&mut self, commands: impl IntoIterator<Item = (NodeId, NodeCommand)>) {
+        self.effects.commands.extend(commands);
+    }
+
+    /// Makes the calls that are being held look again for their answers.
+    pub fn wake(&mut self) {
+        self.effects.wake = true;
+    }
+
+    pub fn wake_if(&mut self, condition: bool) {
+        self.effects.wake |= condition;
+    }
+
+    pub fn effects(&self) -> &Effects {
+        &self.effects
+    }
+
+    pub fn take_effects(&mut self) -> Effects {
+        std::mem::take(&mut self.effects)
+    }
+    #[cfg(test)]
+    pub fn take_commands(&mut self) -> Vec<(NodeId, NodeCommand)> {
+        std::mem::take(&mut self.effects.commands)
+    }
+}

@@ -1,0 +1,140 @@
+//! The table of extents, and their sizes.
+
+use std::collections::BTreeMap;
+use std::ops::{Bound, Deref};
+
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId, slot};
+use weir_wire::admin::{ExtentReport, ListExtents};
+use weir_wire::control::{Extent, ExtentState};
+
+use crate::membership::Membership;
+
+/// It dereferences to the table for reading. The sums are kept in step with every change.
+#[derive(Default)]
+pub struct Extents {
+    all: BTreeMap<ExtentId, Extent>,
+    raw_bytes: u64,
+    open_raw_bytes: u64,
+}
+
+/// The sum of the extents that one version keeps.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct ExtentTotals {
+    pub extents: u64,
+    pub open_extents: u64,
+    pub striped_extents: u64,
+    pub slots: u64,
+    pub raw_bytes: u64,
+}
+
+impl ExtentTotals {
+    pub fn of(extent: &Extent) -> Self {
+        let scheme = extent.layout.scheme();
+        Self {
+            extents: 1,
+            open_extents: is_open(extent).into(),
+            striped_extents: matches!(scheme, Scheme::Stripe(_)).into(),
+            slots: slots(extent).into(),
+            raw_bytes: raw_bytes(scheme, slots(extent)),
+        }
+    }
+
+    pub fn combine(&mut self, other: Self, change: impl Fn(&mut u64, u64)) {
+        change(&mut self.extents, other.extents);
+        change(&mut self.open_extents, other.open_extents);
+        change(&mut self.striped_extents, other.striped_extents);
+        change(&mut self.slots, other.slots);
+        change(&mut self.raw_bytes, other.raw_bytes);
+    }
+}
+
+impl Deref for Extents {
+    type Target = BTreeMap<ExtentId, Extent>;
+
+    fn deref(&self) -> &Self::Target {
+        &self.all
+    }
+}
+
+impl Extents {
+    pub fn new(all: BTreeMap<ExtentId, Extent>) -> Self {
+        let mut extents = Self::default();
+        all.values().for_each(|extent| extents.count(extent, |total, amount| *total += amount));
+        Self { all, ..extents }
+    }
+
+    pub fn within(&self, span: ExtentSpan) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        self.all.range(span.ids())
+    }
+
+    /// Returns those that the volume created, whoever keeps them now.
+    pub fn of(&self, volume: VolumeId) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        let id = |number| ExtentId { volume, number: ExtentNumber(number) };
+        self.all.range(id(0)..=id(u64::MAX))
+    }
+
+    pub fn after(&self, last: Option<ExtentId>) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+        self.all.range((last.map_or(Bound::Unbounded, Bound::Excluded), Bound::Unbounded))
+    }
+
+    pub fn raw_bytes(&self) -> u64 {
+        self.raw_bytes
+    }
+
+    /// Open extents count at their full capacity.
+    pub fn open_raw_bytes(&self) -> u64 {
+        self.open_raw_bytes
+    }
+
+    pub fn insert(&mut self, id: ExtentId, extent: Extent) {
+        self.count(&extent, |total, amount| *total += amount);
+        assert!(self.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
+    }
+
+    pub fn remove(&mut self, id: ExtentId) -> Extent {
+        let extent = self.all.remove(&id).expect("the extent exists");
+        self.count(&extent, |total, amount| *total -= amount);
+        extent
+    }
+
+    fn count(&mut self, extent: &Extent, change: impl Fn(&mut u64, u64)) {
+        let raw_bytes = raw_bytes(extent.layout.scheme(), slots(extent));
+        change(&mut self.raw_bytes, raw_bytes);
+        if is_open(extent) {
+            change(&mut self.open_raw_bytes, raw_bytes);
+        }
+    }
+
+    pub fn list_extents(&self, nodes: &Membership, after: Option<ExtentId>) -> Vec<ExtentReport> {
+        let report = |(&id, extent): (&ExtentId, &Extent)| ExtentReport {
+            id,
+            piece_bytes: piece_bytes(extent),
+            nodes: extent.layout.nodes().map(|node| nodes[node].name().into()).collect(),
+        };
+        self.after(after).take(ListExtents::PER_PAGE).map(report).collect()
+    }
+}
+
+/// Its length, or while it is open, its capacity.
+pub fn slots(extent: &Extent) -> u32 {
+    match extent.state {
+        ExtentState::Open { capacity_slots: slots, .. } | ExtentState::Sealed { slots } => slots,
+    }
+}
+
+pub fn is_open(extent: &Extent) -> bool {
+    matches!(extent.state, ExtentState::Open { .. })
+}
+
+pub fn piece_bytes(extent: &Extent) -> u64 {
+    slot::piece_bytes(extent.layout.scheme().piece_slots(slots(extent)))
+}
+
+pub fn raw_bytes(scheme: Scheme, slots: u32) -> u64 {
+    slot::piece_bytes(scheme.piece_slots(slots)) * scheme.width() as u64
+}
+
+/// `bytes` times `part` over `whole`, where the part is no more than the whole.
+pub fn share_of(bytes: u64, part: u64, whole: u64) -> u64 {
+    (u128::from(bytes) * u128::from(part) / u128::from(whole.max(1))) as u64
+}

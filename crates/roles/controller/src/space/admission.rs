@@ -1,0 +1,452 @@
+//! How full the cell is, and who must therefore stop. `journal/space-accounting.md` has the reasons.
+//!
+//! ```text
+//!   free bytes
+//!     |  everything
+//!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
+//!     |  overwrites
+//!     +- GC reserve    client writes wait
+//!     |  upkeep and trims
+//!     +- half of it        the last reserve, which `reserve.rs` lends to one volume at a time
+//!     0
+//! ```
+
+use std::time::Duration;
+
+use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
+use weir_core::{Policy, Scheme, Stripe, VolumeId, slot};
+use weir_host::Instant;
+use weir_placement::{less_block_maps, less_copied_leaves};
+use weir_wire::control::{Space, WriteAdmission};
+
+use super::SpaceAccounts;
+use super::settings::derive_settings;
+use crate::cell_info::CellInfo;
+use crate::context::Context;
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::Volumes;
+use crate::versions::Versions;
+
+/// Writes wait this long before they are refused, in case the shortage is only the moment's.
+const TIMEOUT: Duration = Duration::from_secs(3);
+/// And this long after the last progress, if cleaning or encoding could make it up.
+const TIMEOUT_WHILE_RECOVERING: Duration = Duration::from_secs(60);
+/// Longer than it takes for idle extents to be sealed, and for nodes to confirm it.
+const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
+/// A writer that was told to wait is taken to be waiting for this long.
+const WAITING_FOR: Duration = Duration::from_millis(300);
+/// An extent that is larger takes much longer to read than to seek to, even as a stripe.
+const SEEK_BOUND_SLOTS: u32 = 4096;
+/// A controller holds this many extents in under 2 GiB, and a standby loads them in seconds.
+const AMPLE_EXTENTS: usize = 2 << 20;
+/// What a volume may come to hold in garbage that is too little to clean, or to report.
+const GC_FLOOR_SLOTS: u32 = 16;
+
+/// The background work that is outstanding, as far as it bears on which writes can be admitted.
+#[derive(Clone, Copy)]
+pub struct Backlog {
+    /// Whether all of it has stopped, because the store is not trusted.
+    pub is_halted: bool,
+    pub degraded_bytes: u64,
+    /// Whether a shortage may be no more than the absence of nodes that are expected back.
+    pub awaits_nodes: bool,
+    /// The raw bytes that encoding everything now would free.
+    pub encoding_gain_bytes: u64,
+    /// Whether stripes are being built, or may lack only a node that is expected back.
+    pub is_encoding_likely: bool,
+    /// The raw bytes that conversions to a new policy will take.
+    pub conversion_bytes: u64,
+}
+
+/// The answer to a volume that wants to write new blocks.
+#[derive(PartialEq, Eq)]
+pub enum Growth {
+    NotRefused,
+    /// It would be refused, but space may be about to come back, so the cleaners have been told to hurry.
+    AwaitsCleaning,
+    Refused,
+}
+
+/// The state of the cell for one number of copies. Bytes are those of one copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Level {
+    pub free_bytes: u64,
+    pub growth_bytes: u64,
+    pub gc_bytes: u64,
+    /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
+    pub(super) capacity_after_losses: [u64; 2],
+    pub write_admission: WriteAdmission,
+    /// Since when headroom has been short without getting better, and by how much.
+    shortage: Option<(Instant, u64)>,
+    /// Since when only encoding could make room for overwrites, and it has got nowhere.
+    stalled_at: Option<Instant>,
+    /// When there was a fault, if the last reserve has not been whole since.
+    fault_at: Option<Instant>,
+    /// New blocks would be taken if all the room in open extents turned out to be unwritten.
+    could_grow: bool,
+    /// Since when new blocks have been asked for, without the write admission ever allowing them.
+    growth_wanted_since: Option<Instant>,
+    /// It could grow at some time since then. The estimate dips while a cleaner's victims are not yet garbage.
+    growth_was_in_sight: bool,
+}
+
+impl Default for Level {
+    fn default() -> Self {
+        Self {
+            free_bytes: 0,
+            growth_bytes: 0,
+            gc_bytes: 0,
+            capacity_after_losses: [0; 2],
+            write_admission: WriteAdmission::Paused,
+            shortage: None,
+            stalled_at: None,
+            fault_at: None,
+            could_grow: false,
+            growth_wanted_since: None,
+            growth_was_in_sight: false,
+        }
+    }
+}
+
+impl Level {
+    pub(super) fn note_fault(&mut self, now: Instant) {
+        self.fault_at.get_or_insert(now);
+    }
+
+    pub fn last_bytes(&self) -> u64 {
+        self.gc_bytes / 2
+    }
+
+    /// The part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
+    pub(super) fn checkpoint_bytes(&self) -> u64 {
+        self.gc_bytes / 8
+    }
+
+    /// A fault has taken the last reserve, and what was under way has not brought it back.
+    pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
+        self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+    }
+
+    fn has_stalled_for(&self, time: Duration, now: Instant) -> bool {
+        self.stalled_at.is_some_and(|at| now - at >= time)
+    }
+
+    /// Nothing that is under way or could be done is sure to make room for overwrites.
+    pub(super) fn is_short(&self) -> bool {
+        self.shortage.is_some()
+    }
+
+    fn writable_bytes(&self, volumes: usize, extent_slots: u32) -> u64 {
+        let gc_floor_bytes = (volumes as u64 * slot::bytes_of(GC_FLOOR_SLOTS)).min(self.growth_bytes / 8);
+        let slots =
+            slot::slots_in(self.free_bytes.saturating_sub(self.growth_bytes + gc_floor_bytes), extent_slots);
+        if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
+    }
+
+    pub(super) fn tight_bytes(&self) -> u64 {
+        self.growth_bytes + self.growth_bytes / 2
+    }
+
+    /// New blocks are about to be refused, so all that can be encoded should be.
+    pub fn is_tight(&self) -> bool {
+        self.free_bytes < self.tight_bytes()
+    }
+
+    fn is_under_pressure(&self) -> bool {
+        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
+    }
+}
+
+impl SpaceAccounts {
+    pub fn check_has_domains_for(&self, policy: Policy) -> Result<(), String> {
+        let (copies, domains) = (policy.copies(), self.domains);
+        if domains <= copies.into() {
+            return Err(format!(
+                "{copies} copies need {} failure domains, one of them to rebuild on, and there are {domains}",
+                copies + 1
+            ));
+        }
+        Ok(())
+    }
+
+    /// Sharing makes the next write to each block need new space. On a full cell, overwrites would begin to fail.
+    pub fn check_has_room_to_share(&self, volumes: &Volumes, id: VolumeId) -> Result<(), String> {
+        let info = &volumes[id].record.info;
+        match self.level(info.policy.copies()).write_admission {
+            WriteAdmission::Everything | WriteAdmission::Paused => Ok(()),
+            WriteAdmission::Overwrites | WriteAdmission::Nothing => Err(format!(
+                "the cell is full, and data shared with '{}' could not be overwritten: delete something, or add a node",
+                info.name
+            )),
+        }
+    }
+
+    /// Works out what follows from the members' sizes alone.
+    pub fn measure_members(
+        &mut self,
+        cx: &Context,
+        cell: &CellInfo,
+        nodes: &Membership,
+        volumes: &Volumes,
+        versions: &Versions,
+    ) {
+        let reserves = self.map.reserves();
+        let max_slots = cx.config.max_extent_slots.unwrap_or(reserves.largest_extent_slots());
+        self.settings = derive_settings(cx, cell, nodes, max_slots.clamp(1, MAX_EXTENT_SLOTS));
+        let reserves = reserves.with_largest_extent(self.settings.max_extent_slots);
+        self.map.set_largest_piece(slot::piece_bytes(self.settings.max_extent_slots));
+        self.domains = self.map.domain_capacities().len();
+        for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
+            level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
+            level.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
+            level.capacity_after_losses =
+                [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
+        }
+        self.note_change(u64::MAX);
+        self.evaluate_stripes(volumes, versions);
+    }
+
+    pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
+        self.watch_garbage(now, volumes, now < self.waiting_until);
+        self.read_levels();
+    }
+
+    /// Asks the space map, which searches.
+    pub fn read_levels(&mut self) {
+        if std::mem::take(&mut self.changed_bytes) > 0 {
+            self.deficit_bytes = self.map.deficit_bytes();
+            for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
+                level.free_bytes = self.map.free_bytes(Scheme::Copies(copies));
+            }
+        }
+    }
+
+    /// Decides what is taken in. Far from the reserves, levels that are a tick old will do.
+    pub fn update_admission(
+        &mut self,
+        backlog: Backlog,
+        cx: &mut Context,
+        nodes: &Membership,
+        volumes: &Volumes,
+        extents: &Extents,
+    ) {
+        let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
+        let margin_bytes = in_use.map(|level| level.free_bytes.saturating_sub(level.growth_bytes)).min();
+        if self.changed_bytes > margin_bytes.unwrap_or(0) / 4 {
+            self.read_levels();
+        }
+        for (index, copies) in Policy::COPIES.into_iter().enumerate() {
+            self.levels[index] = self.updated_level(backlog, cx.now, nodes, volumes, extents, copies);
+        }
+
+        if let Some(&wider) = self.wider_level(volumes, Policy::COPIES[0]) {
+            let narrow = &mut self.levels[0];
+            narrow.could_grow &= wider.could_grow;
+            if wider.write_admission != WriteAdmission::Everything
+                && narrow.write_admission == WriteAdmission::Everything
+            {
+                narrow.write_admission = WriteAdmission::Overwrites;
+            }
+        }
+        for level in
+            self.levels.iter_mut().filter(|level| level.write_admission == WriteAdmission::Everything)
+        {
+            (level.growth_wanted_since, level.growth_was_in_sight) = (None, false);
+        }
+
+        let levels_in_use = || volumes.copies_in_use().map(|copies| self.level(copies));
+        let is_tight = levels_in_use().any(Level::is_tight);
+        // A controller that hears few nodes sees little room. Cleaning by that view would rewrite the cell's stripes
+        // as copies on those few nodes, so it leaves the cleaners as they are.
+        let (under_pressure, garbage_allowance) = if nodes.misses_most_nodes(cx.now) {
+            (false, self.summary.garbage_allowance)
+        } else {
+            let under_pressure = cx.now < self.waiting_until || levels_in_use().any(Level::is_under_pressure);
+            (
+                under_pressure,
+                self.decide_garbage_allowance(
+                    backlog,
+                    cx.now,
+                    nodes,
+                    volumes,
+                    extents,
+                    under_pressure || is_tight,
+                ) as f32,
+            )
+        };
+        let small_extent_slots = self.small_extent_slots(extents);
+
+        let write_admission = self.levels.map(|level| level.write_admission);
+        cx.wake_if(
+            (write_admission, under_pressure) != (self.summary.write_admission, self.summary.under_pressure),
+        );
+        self.summary = Space { write_admission, garbage_allowance, small_extent_slots, under_pressure };
+        self.is_tight = is_tight;
+        self.reserve_grant = self.reserve_grant.filter(|_| is_tight);
+    }
+
+    /// Merging extents moves data that may never be written again, so it is done only where it saves seeks, or as
+    /// far as the number of extents has become a burden to the controller.
+    fn small_extent_slots(&self, extents: &Extents) -> u32 {
+        let most = self.settings.max_extent_slots / 4;
+        let for_the_controller = most as usize * extents.len() / AMPLE_EXTENTS;
+        (for_the_controller as u32).max(SEEK_BOUND_SLOTS).min(most)
+    }
+
+    /// The level of the volumes that have more copies, if any can be written. On unequal nodes their room runs
+    /// out first, and their reserves are not for others to grow into.
+    fn wider_level(&self, volumes: &Volumes, copies: u8) -> Option<&Level> {
+        let wider = volumes.copies_in_use().find(|&wider| wider > copies && self.domains > wider.into());
+        wider.map(|wider| self.level(wider))
+    }
+
+    /// New user data that will be accepted.
+    pub fn writable_bytes(&self, backlog: Backlog, volumes: &Volumes, copies: u8) -> u64 {
+        let shared_bytes = volumes.inherited_bytes();
+        let converting_bytes = backlog.conversion_bytes / u64::from(copies);
+        let writable = |level: &Level| {
+            let bytes = level.writable_bytes(volumes.heads(), self.settings.max_extent_slots);
+            less_copied_leaves(bytes, shared_bytes).saturating_sub(converting_bytes)
+        };
+        let level = self.level(copies);
+        let Some(wider) = self.wider_level(volumes, copies) else { return writable(level) };
+        // While the same raw bytes set both levels, three for two, they fall in step. Otherwise all that is sure
+        // is that a new extent lowers the wider level by no more than its two pieces.
+        let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
+        writable(level).min(writable(wider) / 2 * if are_in_step { 3 } else { 1 })
+    }
+
+    /// An estimate of the new user data that will fit, if it and all that is stored already is striped as it goes cold.
+    /// It is for the most compact stripe that a volume with these copies has, or else for the usual one.
+    pub fn writable_once_striped_bytes(&self, backlog: Backlog, volumes: &Volumes, copies: u8) -> u64 {
+        let in_use = volumes.policies().filter(|policy| policy.copies() == copies).filter_map(Policy::stripe);
+        let usual = || Policy::with_usual_stripe(copies).ok()?.stripe();
+        let stripe = in_use.min_by_key(|stripe| 1000 * stripe.width() / stripe.data()).or_else(usual);
+        let (level, promised_bytes) = (self.level(copies), self.writable_bytes(backlog, volumes, copies));
+        let is_useful = |&stripe: &Stripe| self.map.stripe_gain(stripe, copies).is_ok() && !level.is_short();
+        let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
+        // New data arrives as copies, so it is their reserve that stays free.
+        let kept_bytes = level.growth_bytes * u64::from(copies) + backlog.conversion_bytes;
+        let gained_bytes = backlog.encoding_gain_bytes as f64 - kept_bytes as f64;
+        let room_bytes = self.map.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
+        let piece_slots = scheme.piece_slots(self.settings.max_extent_slots);
+        let block_bytes = slot::slots_in(room_bytes as u64, piece_slots) * BLOCK_BYTES as u64;
+        less_block_maps(block_bytes).max(promised_bytes)
+    }
+
+    /// Raw bytes that are in use, and will be free without any data being given up or encoded.
+    pub(super) fn returning_bytes(&self, volumes: &Volumes) -> u64 {
+        volumes.garbage_bytes() + self.pending_free_bytes + self.building_bytes
+    }
+
+    /// What encoding might gain does not count: its stripes may never find a place.
+    pub(super) fn is_room_on_its_way(&self, volumes: &Volumes, extents: &Extents) -> bool {
+        self.returning_bytes(volumes) + extents.open_raw_bytes() > 0
+    }
+
+    /// Room that is about to return to nodes that have plenty. It is the other nodes that set the level.
+    fn pending_frees_on_roomy_nodes(&self, nodes: &Membership) -> u64 {
+        let free_bytes = |id| nodes[id].record.profile.usable_bytes.saturating_sub(self.map.used_bytes(id));
+        let mut frees: Vec<u64> = nodes.ids().map(free_bytes).collect();
+        let middle = frees.len() / 2;
+        let ample_bytes = 2 * *frees.select_nth_unstable(middle).1;
+        nodes
+            .iter()
+            .filter(|&(id, _)| free_bytes(id) > ample_bytes)
+            .map(|(id, _)| self.pending_free_bytes_on(id))
+            .sum()
+    }
+
+    fn updated_level(
+        &self,
+        backlog: Backlog,
+        now: Instant,
+        nodes: &Membership,
+        volumes: &Volumes,
+        extents: &Extents,
+        copies: u8,
+    ) -> Level {
+        let mut level = *self.level(copies);
+        let deficit_bytes = self.deficit_bytes;
+        let is_harmed = deficit_bytes > 0 || backlog.degraded_bytes > 0;
+        let fault_at = level.fault_at.or(is_harmed.then_some(now));
+        level.fault_at = fault_at.filter(|_| level.free_bytes < level.last_bytes());
+
+        let returning_bytes = self.returning_bytes(volumes);
+        let likely_bytes = returning_bytes + extents.open_raw_bytes();
+        let hoped_for_bytes = likely_bytes + backlog.encoding_gain_bytes;
+        let with = |raw_bytes: u64| level.free_bytes + raw_bytes / u64::from(copies);
+        let has_domains = self.domains > copies.into();
+        let has_headroom = has_domains && deficit_bytes == 0;
+        let is_stalled = has_headroom && with(likely_bytes) <= level.gc_bytes && !backlog.is_encoding_likely;
+        level.stalled_at = is_stalled.then(|| level.stalled_at.unwrap_or(now));
+        let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
+        // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
+        if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
+            let may_grow = level.free_bytes > level.growth_bytes
+                || with(returning_bytes - self.pending_frees_on_roomy_nodes(nodes)) > level.growth_bytes;
+            level.write_admission =
+                if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
+            level.could_grow = with(likely_bytes) > level.growth_bytes;
+            level.shortage = None;
+            return level;
+        }
+
+        let (since, least_bytes) = match level.shortage {
+            Some((_, least_bytes))
+                if deficit_bytes < least_bytes && level.write_admission == WriteAdmission::Paused =>
+            {
+                (now, deficit_bytes)
+            }
+            shortage => shortage.unwrap_or((now, deficit_bytes)),
+        };
+        let is_recoverable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
+        let may_wait = now - since < if is_recoverable { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
+        let must_wait = may_wait || backlog.awaits_nodes || backlog.is_halted;
+        level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
+        level.shortage = Some((since, least_bytes));
+        level.could_grow = false;
+        level
+    }
+
+    /// Whether writes that the write admission rules out must be refused now. Open extents count at their full size, and
+    /// may have taken room that status had just offered. So their owners are first pressed to seal the idle ones.
+    pub fn check_growth(&mut self, now: Instant, policy: Policy) -> Growth {
+        let level = &mut self.levels[Self::index_of(policy.copies())];
+        match level.write_admission {
+            WriteAdmission::Everything | WriteAdmission::Paused => Growth::NotRefused,
+            WriteAdmission::Nothing => Growth::Refused,
+            WriteAdmission::Overwrites => {
+                let since = *level.growth_wanted_since.get_or_insert(now);
+                level.growth_was_in_sight |= level.could_grow;
+                if !level.growth_was_in_sight || now - since >= TIMEOUT {
+                    return Growth::Refused;
+                }
+                self.waiting_until = now + WAITING_FOR;
+                Growth::AwaitsCleaning
+            }
+        }
+    }
+
+    /// Notes that an extent could not be opened. Returns whether it was space that was lacking, and not nodes, in
+    /// which case the cleaners are told to hurry.
+    pub fn note_waiting(&mut self, now: Instant, policy: Policy) -> bool {
+        let is_tight = self.level(policy.copies()).is_tight();
+        if is_tight {
+            self.waiting_until = now + WAITING_FOR;
+        }
+        is_tight
+    }
+
+    /// Whether, for some policy that a volume has, writes are refused or wait in vain, or a fault has taken the last
+    /// reserve.
+    pub fn is_stuck(&self, now: Instant, volumes: &Volumes) -> bool {
+        let is_stuck = |level: &Level| {
+            level.write_admission == WriteAdmission::Nothing
+                || level.has_stalled_for(TIMEOUT, now)
+                || level.has_lost_its_reserve(now)
+        };
+        volumes.copies_in_use().map(|copies| self.level(copies)).any(is_stuck)
+    }
+}

@@ -1,0 +1,103 @@
+//! How much garbage the cell keeps, and which volumes keep it. `journal/garbage-allowance.md` has the measurements.
+//!
+//! More garbage makes cleaning cheaper, but garbage must not take the room that a rebuild would need. So the
+//! [`allowance`] is sized for the cell as it would be after the worst loss that its policies survive. It is then
+//! divided into [`shares`], of which the hot volumes get the larger part.
+//!
+//! Nothing here is durable. A new controller starts by treating all volumes alike.
+
+mod allowance;
+mod shares;
+
+use std::time::Duration;
+
+use allowance::{CellCondition, GarbageAllowance, SpareRoom};
+use shares::GarbageShares;
+use smallvec::SmallVec;
+use weir_core::VolumeId;
+use weir_host::Instant;
+use weir_wire::status::NodeState;
+
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::{Volume, Volumes};
+use crate::space::{Backlog, SpaceAccounts};
+
+pub use shares::WriteHistory;
+
+/// How often the allowance is divided among the volumes anew.
+const DIVIDE_EVERY: Duration = Duration::from_secs(1);
+
+#[derive(Default)]
+pub struct GarbagePlan {
+    allowance: GarbageAllowance,
+    shares: GarbageShares,
+    divide_at: Instant,
+}
+
+impl SpaceAccounts {
+    pub(super) fn watch_garbage(&mut self, now: Instant, volumes: &mut Volumes, writers_are_waiting: bool) {
+        let plan = &mut self.garbage;
+        plan.allowance.tick(writers_are_waiting);
+        if now >= plan.divide_at {
+            plan.divide_at = now + DIVIDE_EVERY;
+            volumes.age_write_histories();
+            let histories: Vec<_> =
+                volumes.iter().map(|(_, volume)| volume).map(Volume::write_history).collect();
+            plan.shares = GarbageShares::among(&histories, self.summary.garbage_allowance.into());
+        }
+    }
+
+    /// The factor by which the volume's owner multiplies the cell's allowance.
+    pub fn garbage_weight(&self, volumes: &Volumes, volume: VolumeId) -> f32 {
+        self.garbage.shares.weight_of(volumes[volume].write_history())
+    }
+
+    pub(super) fn decide_garbage_allowance(
+        &mut self,
+        backlog: Backlog,
+        now: Instant,
+        nodes: &Membership,
+        volumes: &Volumes,
+        extents: &Extents,
+        mut is_short_of_room: bool,
+    ) -> f64 {
+        // An owner reports its garbage late, so the figure may still count extents that have shrunk or gone.
+        let live_bytes = extents.raw_bytes().saturating_sub(volumes.garbage_bytes());
+        let suspect_bytes = at_risk_bytes(nodes);
+        let mut rooms = SmallVec::<[_; 2]>::new();
+        for copies in volumes.copies_in_use() {
+            let level = self.level(copies);
+            let raw = |bytes: u64| bytes.saturating_mul(copies.into());
+            let mut kept_bytes = raw(level.gc_bytes);
+            // If losing the suspects would make writes wait for the cleaners, the cleaners begin now.
+            if suspect_bytes > 0 && raw(level.free_bytes) < raw(level.tight_bytes()) + suspect_bytes {
+                is_short_of_room = true;
+                kept_bytes += suspect_bytes;
+            }
+            let reachable_bytes = raw(level.free_bytes).saturating_add(self.returning_bytes(volumes));
+            let tolerated_losses = usize::from(copies) - 1;
+            let mut capacities = level.capacity_after_losses[..tolerated_losses].iter().rev();
+            rooms.push(SpareRoom {
+                now_bytes: reachable_bytes.saturating_sub(kept_bytes),
+                after_loss_bytes: capacities.find_map(|&bytes| raw(bytes).checked_sub(live_bytes)),
+            });
+        }
+        let condition = match (is_short_of_room, backlog.degraded_bytes) {
+            (true, _) => CellCondition::ShortOfRoom,
+            (false, 1..) => CellCondition::Repairing,
+            (false, 0) => CellCondition::Healthy,
+        };
+        // Owners apply the allowance to what is live in their sealed extents.
+        let sealed_live_bytes = live_bytes.saturating_sub(extents.open_raw_bytes());
+        self.garbage.allowance.decide(now, &rooms, sealed_live_bytes, condition)
+    }
+}
+
+/// The capacity of the suspects. None counts if they are many, since that is probably the network.
+fn at_risk_bytes(nodes: &Membership) -> u64 {
+    let suspects = nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
+    let (count, bytes) = suspects
+        .fold((0, 0), |(count, bytes), (_, node)| (count + 1, bytes + node.record.profile.usable_bytes));
+    if 3 * count > nodes.ids().count() { 0 } else { bytes }
+}

@@ -1,0 +1,219 @@
+//! The cell's space: what is used on each node, which writes are admitted, and where new pieces go.
+//!
+//! - `admission` decides how full the cell is, and `reserve` how far each kind of work may draw on what is left.
+//! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
+//! - `pending_frees` counts the space that nodes have yet to give back.
+//! - `garbage` decides how much garbage volumes may keep.
+
+mod admission;
+mod garbage;
+mod pending_frees;
+mod piece_ids;
+mod placement;
+mod reserve;
+mod rewrites;
+mod settings;
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use admission::Level;
+use garbage::GarbagePlan;
+use pending_frees::PendingFrees;
+use reserve::ReserveGrant;
+use weir_core::compat::ClusterVersion;
+use weir_core::{NodeId, Piece, PieceId, Policy, Scheme};
+use weir_host::Instant;
+use weir_placement::{Guarded, Movable, NoGain, NodeSpec, Nodes, PieceMove, SpaceMap};
+use weir_wire::control::{Extent, Settings, Space, WriteAdmission};
+
+use crate::background::{Move, planned_node};
+use crate::context::Context;
+use crate::extents::{piece_bytes, raw_bytes, slots};
+use crate::membership::Membership;
+
+pub use admission::{Backlog, Growth};
+pub use garbage::WriteHistory;
+pub use pending_frees::SealDeleteBatch;
+pub use piece_ids::PieceIds;
+pub use reserve::Limits;
+pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
+
+/// Only these methods change the space map. Each notes by how much, so the levels are read again before they mislead.
+pub struct SpaceAccounts {
+    map: SpaceMap,
+    piece_ids: PieceIds,
+    /// What gateways are told about space.
+    summary: Space,
+    settings: Settings,
+    /// The number of failure domains that have members.
+    domains: usize,
+    /// By how much the headroom falls short.
+    deficit_bytes: u64,
+    /// What each node has yet to seal or delete, in the order of the nodes' identifiers.
+    pending_frees: Vec<PendingFrees>,
+    /// The raw bytes that will be free as soon as nodes have confirmed all that.
+    pending_free_bytes: u64,
+    /// The raw bytes of the new pieces of the extents that are being rewritten.
+    building_bytes: u64,
+    /// The policies in use whose stripes would gain nothing on the present members.
+    useless_stripes: BTreeMap<Policy, NoGain>,
+    /// There is one level for each number of copies.
+    levels: [Level; 2],
+    reserve_grant: Option<ReserveGrant>,
+    /// The raw bytes that have entered or left the space map since the levels were read from it.
+    changed_bytes: u64,
+    is_tight: bool,
+    /// Until when some writer is taken to be waiting for space.
+    waiting_until: Instant,
+    garbage: GarbagePlan,
+}
+
+impl SpaceAccounts {
+    /// Begins a term, with a `map` that has every extent.
+    pub fn new(map: SpaceMap, piece_ids: PieceIds) -> Self {
+        Self {
+            map,
+            piece_ids,
+            pending_frees: Vec::new(),
+            building_bytes: 0,
+            useless_stripes: BTreeMap::new(),
+            summary: Space {
+                write_admission: [WriteAdmission::Paused; 2],
+                garbage_allowance: 0.0,
+                small_extent_slots: 0,
+                under_pressure: false,
+            },
+            settings: Settings {
+                cluster_version: ClusterVersion::default(),
+                encode_after: Duration::ZERO,
+                heat_half_life: Duration::ZERO,
+                max_extent_slots: 1,
+            },
+            domains: 0,
+            deficit_bytes: 0,
+            pending_free_bytes: 0,
+            levels: [Level::default(); 2],
+            reserve_grant: None,
+            changed_bytes: 0,
+            is_tight: false,
+            waiting_until: Instant::default(),
+            garbage: GarbagePlan::default(),
+        }
+    }
+
+    pub fn level(&self, copies: u8) -> &Level {
+        &self.levels[Self::index_of(copies)]
+    }
+
+    fn index_of(copies: u8) -> usize {
+        usize::from(copies - Policy::COPIES[0])
+    }
+
+    /// For any policy that a volume has.
+    pub fn is_tight(&self) -> bool {
+        self.is_tight
+    }
+
+    /// There has been a fault, or a change of members. It is forgotten as soon as the last reserve is seen whole.
+    pub fn note_fault(&mut self, now: Instant) {
+        self.levels.iter_mut().for_each(|level| level.note_fault(now));
+    }
+
+    fn note_change(&mut self, bytes: u64) {
+        self.changed_bytes = self.changed_bytes.saturating_add(bytes);
+    }
+
+    pub fn map(&self) -> &SpaceMap {
+        &self.map
+    }
+
+    pub fn summary(&self) -> Space {
+        self.summary
+    }
+
+    pub fn settings(&self) -> Settings {
+        self.settings
+    }
+
+    pub fn domains(&self) -> usize {
+        self.domains
+    }
+
+    pub fn deficit_bytes(&self) -> u64 {
+        self.deficit_bytes
+    }
+
+    pub fn useless_stripes(&self) -> &BTreeMap<Policy, NoGain> {
+        &self.useless_stripes
+    }
+
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.settings.cluster_version = version;
+    }
+
+    pub fn set_node(&mut self, id: NodeId, spec: NodeSpec) {
+        self.map.set_node(id, spec);
+        let count = self.pending_frees.len().max(id.0 as usize + 1);
+        self.pending_frees.resize_with(count, PendingFrees::default);
+    }
+
+    pub fn add_extent(&mut self, extent: &Extent) {
+        self.map.add(extent.layout.nodes(), piece_bytes(extent));
+        self.note_change(raw_bytes(extent.layout.scheme(), slots(extent)));
+    }
+
+    pub fn remove_extent(&mut self, extent: &Extent) {
+        self.map.remove(extent.layout.nodes(), piece_bytes(extent));
+        self.note_change(raw_bytes(extent.layout.scheme(), slots(extent)));
+    }
+
+    /// Counts an extent at the targets of its `new` moves, instead of those of its `old` ones. A piece that is to
+    /// leave its node goes on taking room there.
+    pub fn replan_extent(&mut self, extent: &Extent, old: &[Move], new: &[Move]) {
+        let bytes = piece_bytes(extent);
+        let planned_nodes =
+            |moves| extent.layout.pieces().iter().map(|&piece| planned_node(piece, moves)).collect::<Nodes>();
+        self.map.remove(planned_nodes(old), bytes);
+        self.map.add(planned_nodes(new), bytes);
+        self.note_change(bytes * (old.len() + new.len()) as u64);
+        let leaves = |planned: &&Move| planned.to != planned.piece.node;
+        old.iter().filter(leaves).for_each(|dropped| self.map.remove_loose(dropped.piece.node, bytes));
+        new.iter().filter(leaves).for_each(|planned| self.map.add_loose(planned.piece.node, bytes));
+    }
+
+    /// This tries moves out on the space map, and leaves it as it was.
+    pub fn plan_rebalancing(
+        &mut self,
+        scheme: Scheme,
+        guarded: &[Guarded],
+        movable: &[Movable],
+        most: usize,
+    ) -> Vec<PieceMove> {
+        self.map.plan_rebalancing(scheme, guarded, movable, most)
+    }
+
+    pub fn issue_piece(&mut self, node: NodeId) -> Piece {
+        Piece { id: self.piece_ids.issue(), node }
+    }
+
+    /// Returns an identifier above those of all pieces so far.
+    pub fn next_piece_id(&self) -> PieceId {
+        self.piece_ids.next()
+    }
+
+    /// Records how far pieces have been issued. That must be committed together with whatever uses them.
+    pub fn save_piece_ids(&mut self, cx: &mut Context) {
+        self.piece_ids.save(cx);
+    }
+
+    #[cfg(test)]
+    pub fn pending_free_bytes(&self) -> u64 {
+        self.pending_free_bytes
+    }
+
+    /// The node is owed more pieces than its remaining disks can hold.
+    pub fn is_overfull(&self, nodes: &Membership, id: NodeId) -> bool {
+        self.map.used_bytes(id) > nodes[id].record.profile.usable_bytes
+    }
+}

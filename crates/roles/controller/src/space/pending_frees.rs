@@ -1,0 +1,192 @@
+//! Bringing disks into line with the records: sealing pieces at their final lengths, and deleting them.
+//!
+//! The room that this gives back stays in the space map, as loose bytes, until the node has confirmed it. None of
+//! it is durable: what a term leaves undone, the next term's inventories find.
+
+use std::collections::btree_map::Entry;
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::{replace, take};
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::{NodeId, Piece, PieceId, slot};
+use weir_host::Instant;
+use weir_wire::node::Holding;
+use weir_wire::status::NodeState;
+
+use super::SpaceAccounts;
+use crate::background::Jobs;
+use crate::context::{Context, NodeCommand};
+use crate::membership::{Membership, slots_taken};
+
+const MAX_BATCH_PIECES: usize = 4096;
+/// Each batch may cost its node a sync, so they are spaced out unless room is tight.
+const PACE: Duration = Duration::from_millis(80);
+const RETRY: Duration = Duration::from_millis(200);
+
+#[derive(Clone, Debug)]
+pub struct SealDeleteBatch {
+    pub seal: Vec<(PieceId, u32)>,
+    pub delete: Vec<PieceId>,
+}
+
+/// What one node has yet to confirm.
+#[derive(Default)]
+pub struct PendingFrees {
+    /// Final lengths, and the bytes beyond them.
+    seals: BTreeMap<PieceId, (u32, u64)>,
+    /// Pieces that nothing refers to, and their bytes.
+    deletes: FxHashMap<PieceId, u64>,
+    /// Those of them that nobody is reading or writing any more.
+    deletable: BTreeSet<PieceId>,
+    /// The room that all of this will give back.
+    bytes: u64,
+    /// The room that pieces take which this store never issued, and so never deletes.
+    foreign_bytes: u64,
+    under_way: bool,
+    not_before: Instant,
+    paced_until: Instant,
+}
+
+impl SpaceAccounts {
+    fn frees_on(&self, id: NodeId) -> &PendingFrees {
+        &self.pending_frees[id.0 as usize]
+    }
+
+    fn frees_on_mut(&mut self, id: NodeId) -> &mut PendingFrees {
+        &mut self.pending_frees[id.0 as usize]
+    }
+
+    pub fn pending_free_bytes_on(&self, id: NodeId) -> u64 {
+        self.frees_on(id).bytes
+    }
+
+    pub fn foreign_bytes_on(&self, id: NodeId) -> u64 {
+        self.frees_on(id).foreign_bytes
+    }
+
+    /// Lets a pending delete be sent, since nobody is reading or writing the piece any more.
+    pub fn allow_delete(&mut self, piece: Piece) {
+        let frees = self.frees_on_mut(piece.node);
+        if frees.deletes.contains_key(&piece.id) {
+            frees.deletable.insert(piece.id);
+        }
+    }
+
+    /// A piece that neither a layout nor a job has will never be referred to again, however old the list is.
+    pub fn collect_orphans(&mut self, nodes: &Membership, jobs: &Jobs, id: NodeId, held: &[Holding]) {
+        let mut foreign_bytes = 0;
+        for holding in held {
+            let piece = holding.piece;
+            if nodes[id].pieces.contains_key(&piece)
+                || jobs.is_building(id, piece)
+                || self.frees_on(id).deletes.contains_key(&piece)
+            {
+                continue;
+            }
+            let bytes = slot::piece_bytes(slots_taken(holding));
+            if self.piece_ids.was_issued(piece) {
+                self.count_pending_delete(id, piece, bytes);
+                self.allow_delete(Piece { id: piece, node: id });
+            } else {
+                foreign_bytes += bytes;
+            }
+        }
+        let before = replace(&mut self.frees_on_mut(id).foreign_bytes, foreign_bytes);
+        self.map.remove_loose(id, before);
+        self.map.add_loose(id, foreign_bytes);
+        self.note_change(before.abs_diff(foreign_bytes));
+    }
+
+    pub fn seal_piece(&mut self, id: NodeId, piece: PieceId, slots: u32, spare_bytes: u64) {
+        if let Entry::Vacant(entry) = self.frees_on_mut(id).seals.entry(piece) {
+            entry.insert((slots, spare_bytes));
+            self.hold(id, spare_bytes);
+        }
+    }
+
+    /// Counts a piece that has just lost its last reference. It stays until [`Self::allow_delete`].
+    pub fn add_pending_delete(&mut self, nodes: &Membership, piece: Piece, bytes: u64) {
+        let is_lost = nodes[piece.node].state == NodeState::Lost;
+        let spare_bytes =
+            self.frees_on_mut(piece.node).seals.remove(&piece.id).map_or(0, |(_, spare_bytes)| spare_bytes);
+        self.give_back(piece.node, spare_bytes);
+        // If a lost node returns, its inventory will show the piece.
+        if !is_lost {
+            self.count_pending_delete(piece.node, piece.id, bytes + spare_bytes);
+        }
+    }
+
+    fn count_pending_delete(&mut self, id: NodeId, piece: PieceId, bytes: u64) {
+        let earlier = self.frees_on_mut(id).deletes.insert(piece, bytes);
+        assert!(earlier.is_none(), "a piece loses its last reference once");
+        self.hold(id, bytes);
+    }
+
+    pub fn write_off_deletions(&mut self, id: NodeId) {
+        let frees = self.frees_on_mut(id);
+        frees.deletable.clear();
+        let bytes = take(&mut frees.deletes).values().sum();
+        self.give_back(id, bytes);
+    }
+
+    pub fn send_batches(&mut self, cx: &mut Context, nodes: &Membership, jobs: &Jobs) {
+        let (now, is_tight) = (cx.now, self.is_tight());
+        for id in nodes.ids() {
+            let node = &nodes[id];
+            let is_ready = node.answers(now) && node.inventory.is_current();
+            let work = self.frees_on_mut(id);
+            let is_idle = work.seals.is_empty() && work.deletable.is_empty();
+            let must_wait = work.under_way || now < work.not_before || (now < work.paced_until && !is_tight);
+            if is_idle || must_wait || !is_ready {
+                continue;
+            }
+            work.under_way = true;
+            work.paced_until = now + PACE;
+            let seal = work.seals.iter().take(MAX_BATCH_PIECES).map(|(&piece, &(slots, _))| (piece, slots));
+            let delete: Vec<PieceId> = work.deletable.iter().take(MAX_BATCH_PIECES).copied().collect();
+            let is_referred_to = |piece| node.pieces.contains_key(piece) || jobs.is_building(id, *piece);
+            assert!(
+                !delete.iter().any(is_referred_to),
+                "a piece is deleted only once no layout or job has it"
+            );
+            cx.send(id, NodeCommand::SealAndDelete(SealDeleteBatch { seal: seal.collect(), delete }));
+        }
+    }
+
+    /// The node has not answered a batch, which is sent again after a pause.
+    pub fn retry_batch(&mut self, now: Instant, id: NodeId) {
+        let work = self.frees_on_mut(id);
+        (work.under_way, work.not_before) = (false, now + RETRY);
+    }
+
+    /// The node has carried out a batch, so its space is free.
+    pub fn confirm_batch(&mut self, id: NodeId, batch: SealDeleteBatch) {
+        let work = self.frees_on_mut(id);
+        work.under_way = false;
+        let mut bytes = 0;
+        for (piece, _) in batch.seal {
+            bytes += work.seals.remove(&piece).map_or(0, |(_, spare_bytes)| spare_bytes);
+        }
+        for piece in batch.delete {
+            work.deletable.remove(&piece);
+            // It is not there if the node has been lost meanwhile, and its deletions written off.
+            bytes += work.deletes.remove(&piece).unwrap_or(0);
+        }
+        self.give_back(id, bytes);
+    }
+
+    fn hold(&mut self, id: NodeId, bytes: u64) {
+        self.map.add_loose(id, bytes);
+        self.frees_on_mut(id).bytes += bytes;
+        self.pending_free_bytes += bytes;
+        self.note_change(bytes);
+    }
+
+    fn give_back(&mut self, id: NodeId, bytes: u64) {
+        self.map.remove_loose(id, bytes);
+        self.frees_on_mut(id).bytes -= bytes;
+        self.pending_free_bytes -= bytes;
+        self.note_change(bytes);
+    }
+}

@@ -1,0 +1,240 @@
+//! Placing a new extent: how large it may be, out of which reserve, and where it goes.
+
+use rand::seq::IndexedRandom;
+use weir_core::slot::SLOT_BYTES;
+use weir_core::{Layout, NodeId, Piece, Policy, Scheme, slot};
+use weir_placement::{Nodes, Request};
+use weir_wire::control::{Extent, ExtentState, Grade, Open, Origin, Purpose, WriteAdmission};
+
+use super::{Limits, SpaceAccounts};
+
+use crate::context::Context;
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::Volumes;
+
+/// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
+const MIN_SLOTS: u32 = 16;
+/// Out of the GC reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
+const SMALL_WISH_SLOTS: u32 = 64;
+
+const QUIET_WAITING_SLOTS: u32 = 8;
+
+struct Placement {
+    scheme: Scheme,
+    slots: u32,
+    nodes: Nodes,
+}
+
+impl Placement {
+    fn piece_bytes(&self) -> u64 {
+        slot::piece_bytes(self.scheme.piece_slots(self.slots))
+    }
+}
+
+fn least_grade(purpose: Purpose) -> Grade {
+    match purpose {
+        Purpose::Growth | Purpose::CopyingOut => Grade::NewBlocks,
+        Purpose::Writes => Grade::Overwrites,
+        Purpose::Trims => Grade::Trims,
+        Purpose::Gc | Purpose::Cleaning { .. } => Grade::Gc,
+    }
+}
+
+impl SpaceAccounts {
+    /// Chooses the size and the nodes of a new extent, and says which writes it may take. Returns None if it must wait.
+    pub fn allocate(
+        &mut self,
+        cx: &mut Context,
+
+        nodes: &Membership,
+        volumes: &Volumes,
+        extents: &Extents,
+        policy: Policy,
+        open: &Open,
+    ) -> Option<(Extent, Grade)> {
+        let grade = self.grade(policy, open);
+        let allowed = self.allowed_slots(volumes, policy, grade, open)?;
+        let (placement, grade) = match self.find_placement(cx, nodes, volumes, policy, allowed, open) {
+            Some(placement) => (placement, grade),
+            None => (self.place_in_last_reserve(cx, nodes, volumes, extents, allowed, open)?, Grade::Gc),
+        };
+        let incarnations = placement.nodes.iter().map(|&node| nodes[node].record.incarnation).collect();
+        let extent = Extent {
+            number: open.number,
+            origin: match open.purpose {
+                Purpose::Cleaning { .. } | Purpose::CopyingOut => Origin::Cleaner,
+                _ => Origin::Log,
+            },
+            state: ExtentState::Open { capacity_slots: placement.slots, incarnations },
+            version: 0,
+            layout: self.new_layout(placement.scheme, &placement.nodes),
+            squeezed_from: None,
+        };
+        Some((extent, grade.max(least_grade(open.purpose))))
+    }
+
+    /// Returns the grade for a repeated call. If the extent may have come out of the last reserve, it takes no more
+    /// than it was asked for.
+    pub fn grade_of_repeat(&self, policy: Policy, open: &Open) -> Grade {
+        let grade = Some(self.grade(policy, open)).filter(|&grade| grade > Grade::Trims);
+        grade.unwrap_or(Grade::Gc).max(least_grade(open.purpose))
+    }
+
+    /// The best that a new log extent could be, unless it comes out of the last reserve.
+    fn grade(&self, policy: Policy, open: &Open) -> Grade {
+        let level = self.level(policy.copies());
+        // While busy writers wait for the cleaners, a quiet one need not queue with them.
+        let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
+        let floor_bytes = level.gc_bytes - if is_quiet { level.gc_bytes / 8 } else { 0 };
+        match level.write_admission {
+            _ if level.free_bytes <= floor_bytes => Grade::Trims,
+            WriteAdmission::Everything => Grade::NewBlocks,
+            WriteAdmission::Overwrites => Grade::Overwrites,
+            WriteAdmission::Paused | WriteAdmission::Nothing => Grade::Trims,
+        }
+    }
+
+    fn allowed_slots(&self, volumes: &Volumes, policy: Policy, grade: Grade, open: &Open) -> Option<u32> {
+        let level = self.level(policy.copies());
+        let wish = open.slots.min(self.settings.max_extent_slots);
+        let part_of = |bytes: u64, parts: u64| {
+            (bytes / parts / SLOT_BYTES as u64).max(MIN_SLOTS.into()).min(wish.into()) as u32
+        };
+        match (open.purpose, grade) {
+            (Purpose::Cleaning { .. }, _) if self.is_broken(policy) => Some(wish),
+            (Purpose::Cleaning { .. }, _) => {
+                Some(part_of(level.free_bytes.saturating_sub(level.checkpoint_bytes()), 2))
+            }
+            _ if grade < least_grade(open.purpose) => None,
+            // Nobody is waiting for it, so it does not count on garbage that has yet to come back.
+            (Purpose::CopyingOut, _) => {
+                let spare_bytes = level.free_bytes.saturating_sub(level.growth_bytes);
+                (spare_bytes >= slot::bytes_of(MIN_SLOTS)).then(|| part_of(spare_bytes, 2))
+            }
+            (_, Grade::Trims) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),
+            // If every volume opened one now, they would take no more than what is there for them.
+            _ => {
+                let writers = volumes.heads() as u64;
+                // Not less when the cleaners are behind: data would stay in those slivers for good.
+                let share_bytes = level.free_bytes.max(level.growth_bytes) - level.gc_bytes;
+                Some(part_of(share_bytes, writers + 2).max(open.waiting_slots.min(wish)))
+            }
+        }
+    }
+
+    /// Gives way on the nodes to avoid, then on the stripe, then on the size.
+    fn find_placement(
+        &self,
+        cx: &mut Context,
+        nodes: &Membership,
+        volumes: &Volumes,
+        policy: Policy,
+        most_slots: u32,
+        open: &Open,
+    ) -> Option<Placement> {
+        let limits = self.common_limits(volumes, policy, open.purpose);
+        let smaller = (most_slots > MIN_SLOTS).then_some(MIN_SLOTS);
+        [most_slots]
+            .into_iter()
+            .chain(smaller)
+            .find_map(|slots| self.best_placement(cx, nodes, volumes, slots, open, &limits))
+    }
+
+    /// In the last reserve, any size is better than none.
+    fn place_in_last_reserve(
+        &mut self,
+        cx: &mut Context,
+        nodes: &Membership,
+        volumes: &Volumes,
+        extents: &Extents,
+        most_slots: u32,
+        open: &Open,
+    ) -> Option<Placement> {
+        let policy = volumes[open.volume].record.info.policy;
+        let sizes = std::iter::successors(Some(most_slots), |&slots| (slots > 1).then_some(slots / 2));
+        let placement =
+            self.last_reserve_limits(cx.now, volumes, extents, policy, open).iter().find_map(|limits| {
+                sizes.clone().find_map(|slots| self.best_placement(cx, nodes, volumes, slots, open, limits))
+            })?;
+        self.grant_reserve(cx.now, volumes, open.volume);
+        Some(placement)
+    }
+
+    /// Cold data goes into a stripe, unless room is tight and copies would leave more of it.
+    fn best_placement(
+        &self,
+        cx: &mut Context,
+        nodes: &Membership,
+        volumes: &Volumes,
+        slots: u32,
+        open: &Open,
+        limits: &Limits,
+    ) -> Option<Placement> {
+        let policy = volumes[open.volume].record.info.policy;
+        let is_cold = matches!(open.purpose, Purpose::Cleaning { cold } if cold || self.is_tight())
+            || open.purpose == Purpose::CopyingOut;
+        let stripe = self.stripe_for(cx, policy, slots).filter(|_| is_cold);
+        let striped = stripe.and_then(|stripe| self.place(cx, volumes, stripe, slots, open, limits));
+        if striped.is_some() && !self.is_tight() {
+            return striped;
+        }
+        let mut copied = self.place(cx, volumes, Scheme::Copies(policy.copies()), slots, open, limits);
+        copied.iter_mut().for_each(|placement| self.choose_first_copy(cx, nodes, &mut placement.nodes));
+        let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).collect();
+        let room_after =
+            |placement: &Placement| self.map.room_after(&placement.nodes, placement.piece_bytes(), &in_use);
+        match (striped, copied) {
+            (Some(striped), Some(copied)) if room_after(&copied) > room_after(&striped) => Some(copied),
+            (striped, copied) => striped.or(copied),
+        }
+    }
+
+    fn place(
+        &self,
+        cx: &mut Context,
+        volumes: &Volumes,
+        scheme: Scheme,
+        slots: u32,
+        open: &Open,
+        limits: &Limits,
+    ) -> Option<Placement> {
+        let (piece_bytes, Limits { mode, guarded }) = (slot::piece_bytes(scheme.piece_slots(slots)), limits);
+        let mut place = |avoid: &[NodeId]| {
+            self.map.place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut cx.rng).ok()
+        };
+        let chosen = match place(&open.avoid) {
+            None if !open.avoid.is_empty() => place(&[])?,
+            placed => placed?,
+        };
+        if !chosen.iter().any(|node| open.lagging.contains(node)) {
+            return Some(Placement { scheme, slots, nodes: chosen });
+        }
+        // Where a few nodes are much larger than the rest, they must take a piece of every extent, and so they are
+        // the ones that lag. Going around them would use up the small nodes, and with them space that was offered.
+        let elsewhere = place(&[open.avoid.as_slice(), &open.lagging].concat());
+        let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
+        let room_after = |chosen: &Nodes| self.map.room_after(chosen, piece_bytes, &in_use);
+        let elsewhere = elsewhere.filter(|elsewhere| room_after(elsewhere) >= room_after(&chosen));
+        Some(Placement { scheme, slots, nodes: elsewhere.unwrap_or(chosen) })
+    }
+
+    /// Equally near readers use the first copy, so hot data should fall on nodes in proportion to their flash,
+    /// whatever share of the copies each has been given.
+    fn choose_first_copy(&self, cx: &mut Context, nodes: &Membership, chosen: &mut Nodes) {
+        let weight = |&node: &NodeId| {
+            let profile = &nodes[node].record.profile;
+            let placed_bytes = self.map.used_bytes(node) + profile.usable_bytes / 100;
+            (profile.flash_bytes + 1) as f64 / (placed_bytes + 1) as f64
+        };
+        if let Ok(&first) = chosen.choose_weighted(&mut cx.rng, weight) {
+            chosen.sort_by_key(|&node| node != first);
+        }
+    }
+
+    /// Issues a piece on each of the nodes that admission has chosen.
+    pub fn new_layout(&mut self, scheme: Scheme, nodes: &[NodeId]) -> Layout {
+        let pieces: Vec<Piece> = nodes.iter().map(|&node| self.issue_piece(node)).collect();
+        Layout::new(scheme, pieces).expect("admission chooses distinct nodes")
+    }
+}

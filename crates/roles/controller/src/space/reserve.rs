@@ -1,0 +1,141 @@
+//! How far down each kind of work may take the free room. `journal/space-accounting.md` has the reasons.
+//!
+//! Freeing room takes room: a cleaner needs an extent for the survivors, and then a checkpoint. If volumes shared the
+//! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is lent to
+//! one volume at a time, until its checkpoint. Floors are checked by admission, against what would be left, and for
+//! every number of copies in use.
+//!
+//! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
+
+use std::time::Duration;
+
+use smallvec::SmallVec;
+use weir_core::{Policy, Scheme, VolumeId};
+use weir_host::Instant;
+use weir_placement::{Guarded, Mode};
+use weir_wire::control::{Open, Purpose};
+
+use super::SpaceAccounts;
+use super::admission::Level;
+use crate::extents::Extents;
+use crate::ownership::Volumes;
+
+/// A borrower that has had nothing open for this long is taken to have died, or to have nothing to commit.
+const IDLE_GRANT: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Copy)]
+pub struct ReserveGrant {
+    to: VolumeId,
+    drawn_at: Instant,
+}
+
+/// What a new extent may take.
+pub struct Limits {
+    pub mode: Mode,
+    pub guarded: Vec<Guarded>,
+}
+
+impl SpaceAccounts {
+    /// For whoever has not borrowed the last reserve.
+    pub(super) fn common_limits(&self, volumes: &Volumes, policy: Policy, purpose: Purpose) -> Limits {
+        let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
+        if is_for_clients || !self.is_broken(policy) {
+            Limits { mode: Mode::KeepHeadroom, guarded: self.floors(volumes, Level::last_bytes) }
+        } else {
+            Limits { mode: Mode::RoomOnly, guarded: Vec::new() }
+        }
+    }
+
+    /// What to try in turn, for an extent that the common limits keep out. Empty if it must wait.
+    pub(super) fn last_reserve_limits(
+        &self,
+        now: Instant,
+        volumes: &Volumes,
+        extents: &Extents,
+        policy: Policy,
+        open: &Open,
+    ) -> SmallVec<[Limits; 2]> {
+        let level = self.level(policy.copies());
+        let floor: fn(&Level) -> u64 = match open.purpose {
+            _ if !self.is_tight() || self.is_reserve_granted_to_another(now, volumes, open.volume) => {
+                return SmallVec::new();
+            }
+            Purpose::Gc => |_| 0,
+            Purpose::Cleaning { .. } => Level::checkpoint_bytes,
+            // Otherwise they can wait, as overwrites do, for the room that is on its way.
+            Purpose::Trims if level.is_short() || !self.is_room_on_its_way(volumes, extents) => {
+                Level::checkpoint_bytes
+            }
+            Purpose::Trims | Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => {
+                return SmallVec::new();
+            }
+        };
+        let within = Limits { mode: Mode::KeepHeadroom, guarded: self.floors(volumes, floor) };
+        let beyond =
+            level.has_lost_its_reserve(now).then(|| Limits { mode: Mode::RoomOnly, guarded: Vec::new() });
+        [within].into_iter().chain(beyond).collect()
+    }
+
+    /// A stripe is built in the last reserve too, since it needs no checkpoint to give it back. But where room is
+    /// tight, it must give back all that it takes.
+    pub fn encoding_limits(&self, volumes: &Volumes, policy: Policy) -> Limits {
+        let mode = if self.is_broken(policy) { Mode::RoomOnly } else { Mode::KeepHeadroom };
+        Limits { mode, guarded: self.floors(volumes, Level::tight_bytes) }
+    }
+
+    /// A conversion that `grows` is held to what new blocks may take.
+    pub fn conversion_limits(&self, volumes: &Volumes, policy: Policy, grows: bool) -> Limits {
+        let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(volumes, policy).mode };
+        Limits { mode, guarded: self.floors(volumes, |level| level.growth_bytes) }
+    }
+
+    pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {
+        self.reserve_grant = Some(ReserveGrant { to, drawn_at: now });
+        // No reserve is sized for what a log must write again.
+        if volumes[to].is_recovering_log {
+            self.note_fault(now);
+        }
+    }
+
+    pub fn end_reserve_grant(&mut self, volume: VolumeId) {
+        self.reserve_grant.take_if(|reserve_grant| reserve_grant.to == volume);
+    }
+
+    fn is_reserve_granted_to_another(&self, now: Instant, volumes: &Volumes, asker: VolumeId) -> bool {
+        let is_in_use = |reserve_grant: ReserveGrant| {
+            let holder = volumes.get(reserve_grant.to);
+            holder.is_some_and(|volume| {
+                volume.kept.open_extents > 0 || now - reserve_grant.drawn_at < IDLE_GRANT
+            })
+        };
+        self.reserve_grant.is_some_and(|reserve_grant| reserve_grant.to != asker && is_in_use(reserve_grant))
+    }
+
+    /// Once headroom is broken, refusing upkeep would only keep it broken.
+    pub(super) fn is_broken(&self, policy: Policy) -> bool {
+        self.deficit_bytes > 0 || self.domains <= policy.copies().into()
+    }
+
+    /// Only a fault allows it.
+    pub(super) fn may_enter_headroom(&self, now: Instant, volumes: &Volumes) -> bool {
+        let has_lost_its_reserve = |copies| self.level(copies).has_lost_its_reserve(now);
+        self.deficit_bytes > 0 || volumes.copies_in_use().any(has_lost_its_reserve)
+    }
+
+    /// None while room is ample: each costs a search, and no one extent could reach it.
+    fn floors(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<Guarded> {
+        let mut guarded = if self.is_tight() { self.schemes_in_use(volumes, floor) } else { Vec::new() };
+        guarded.retain(|guarded| self.domains > guarded.scheme.width());
+        guarded
+    }
+
+    /// Copies first, since they are what new writes need. Stripes have no reserve, but their room must not be wasted.
+    pub fn schemes_in_use(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<Guarded> {
+        let copies = volumes
+            .copies_in_use()
+            .map(|copies| Guarded { scheme: Scheme::Copies(copies), floor_bytes: floor(self.level(copies)) });
+        let encoded = volumes.policies().filter(|policy| !self.useless_stripes.contains_key(policy));
+        let stripes = encoded.filter_map(|policy| policy.stripe()).map(Scheme::Stripe);
+        copies.chain(stripes.map(|scheme| Guarded { scheme, floor_bytes: 0 })).collect()
+    }
+}

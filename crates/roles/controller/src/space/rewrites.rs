@@ -1,0 +1,136 @@
+//! Space for jobs that move or rewrite sealed extents, and whether a stripe would save any.
+
+use std::cmp::Reverse;
+
+use weir_core::{ExtentId, Layout, NodeId, Policy, Scheme, slot};
+use weir_host::Instant;
+use weir_placement::{Nodes, Refusal, Request, SpaceMap};
+
+use super::{Limits, SpaceAccounts};
+use crate::Config;
+use crate::background::Move;
+use crate::context::Context;
+use crate::extents::{Extents, piece_bytes, raw_bytes};
+use crate::ownership::Volumes;
+use crate::versions::Versions;
+
+/// A smaller extent costs more in seeks and records than its stripe would save.
+const MIN_SLOTS: u32 = 32;
+
+/// Why an extent whose turn has come is not being encoded.
+pub enum NotStarted {
+    /// There is no room for any stripe, or no node is free for another job.
+    NoRoom,
+    /// Room is tight, and this extent's copies leave more of it than its stripe would.
+    NoGain,
+}
+
+impl SpaceAccounts {
+    /// Where several nodes are equally full, no one move gains anything, so it is enough that none loses.
+    pub fn does_no_harm(
+        &mut self,
+        now: Instant,
+        volumes: &Volumes,
+        extents: &Extents,
+        id: ExtentId,
+        planned: Move,
+    ) -> bool {
+        let extent = &extents[&id];
+        let (before, bytes): (Nodes, _) = (extent.layout.nodes().collect(), piece_bytes(extent));
+        let after = before.iter().map(|&node| if node == planned.piece.node { planned.to } else { node });
+        let widest = Scheme::Copies(volumes.copies_in_use().max().unwrap_or_default());
+        let space = |space_map: &SpaceMap| (Reverse(space_map.deficit_bytes()), space_map.free_bytes(widest));
+
+        let space_before = space(&self.map);
+        self.map.remove(before.iter().copied(), bytes);
+        self.map.add(after.clone(), bytes);
+        let space_after = space(&self.map);
+        // Until the old piece is deleted, it takes room twice.
+        self.map.add_loose(planned.piece.node, bytes);
+        let keeps_headroom = self.map.deficit_bytes() == 0;
+        self.map.remove_loose(planned.piece.node, bytes);
+        self.map.remove(after, bytes);
+        self.map.add(before.iter().copied(), bytes);
+        space_after >= space_before && (keeps_headroom || self.may_enter_headroom(now, volumes))
+    }
+
+    pub fn evaluate_stripes(&mut self, volumes: &Volumes, versions: &Versions) {
+        let verdict =
+            |policy: Policy| Some((policy, self.map.stripe_gain(policy.stripe()?, policy.copies()).err()?));
+        self.useless_stripes =
+            volumes.policies().chain(versions.shared_policies()).filter_map(verdict).collect();
+    }
+
+    /// The stripe that cold data of this length should be written as, if any.
+    pub fn stripe_for(&self, cx: &Context, policy: Policy, slots: u32) -> Option<Scheme> {
+        let is_worthwhile = slots >= min_striped_slots(&cx.config) && gain_bytes(policy, slots) > 0;
+        let stripe = policy.stripe().filter(|_| is_worthwhile && !self.useless_stripes.contains_key(&policy));
+        stripe.map(Scheme::Stripe)
+    }
+
+    /// Chooses the nodes for pieces that will replace all of an extent's, and will hold `slots` slots between them.
+    pub fn place_rewrite(
+        &self,
+        cx: &mut Context,
+        extents: &Extents,
+        limits: &Limits,
+        id: ExtentId,
+        scheme: Scheme,
+        slots: u32,
+    ) -> Result<Nodes, NotStarted> {
+        let extent = &extents[&id];
+        let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
+        let request = Request {
+            mode: limits.mode,
+            guarded: &limits.guarded,
+            ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots)))
+        };
+        match self.map.place_replacing(request, &old_nodes, piece_bytes(extent), &mut cx.rng) {
+            Ok(nodes) => Ok(nodes),
+            Err(Refusal::UnderFloor) => Err(NotStarted::NoGain),
+            Err(_) => Err(NotStarted::NoRoom),
+        }
+    }
+
+    pub fn reserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
+        let raw_bytes = piece_bytes * layout.pieces().len() as u64;
+        self.map.add(layout.nodes(), piece_bytes);
+        self.building_bytes += raw_bytes;
+        self.note_change(raw_bytes);
+    }
+
+    pub fn unreserve_rewrite(&mut self, layout: &Layout, piece_bytes: u64) {
+        let raw_bytes = piece_bytes * layout.pieces().len() as u64;
+        self.map.remove(layout.nodes(), piece_bytes);
+        self.building_bytes -= raw_bytes;
+        self.note_change(raw_bytes);
+    }
+
+    /// At the brim, any other nodes may be scarcer than those that the extent would leave. Shorter pieces on the same
+    /// nodes give every one of them room.
+    pub fn place_on_same_nodes(
+        &self,
+        volumes: &Volumes,
+        extents: &Extents,
+        policy: Policy,
+        id: ExtentId,
+        new_slots: u32,
+    ) -> Option<(Scheme, Nodes)> {
+        let layout = &extents[&id].layout;
+        let (same, scheme): (Nodes, _) = (layout.nodes().collect(), layout.scheme());
+        let piece_bytes = slot::piece_bytes(scheme.piece_slots(new_slots));
+        self.map.admit(&same, piece_bytes, self.encoding_limits(volumes, policy).mode).ok()?;
+        Some((scheme, same))
+    }
+}
+
+/// The raw bytes that a stripe saves over copies.
+pub fn gain_bytes(policy: Policy, slots: u32) -> u64 {
+    let copied_bytes = raw_bytes(Scheme::Copies(policy.copies()), slots);
+    policy.stripe().map_or(0, |stripe| copied_bytes.saturating_sub(raw_bytes(Scheme::Stripe(stripe), slots)))
+}
+
+/// Returns the length below which an extent stays as copies.
+pub fn min_striped_slots(config: &Config) -> u32 {
+    config.max_extent_slots.map_or(MIN_SLOTS, |most| MIN_SLOTS.min(most / 2))
+}

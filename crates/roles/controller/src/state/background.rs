@@ -1,0 +1,250 @@
+//! Starting the background work that has become possible, and taking in its results.
+
+use weir_core::{ExtentId, NodeId, PieceId, slot};
+use weir_host::Instant;
+use weir_wire::control::Refusal;
+use weir_wire::node::{JobError, Scrubbed};
+use weir_wire::versions::{Squeeze, Squeezed};
+
+use crate::background::{Job, JobId, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites};
+use crate::extents::piece_bytes;
+use crate::membership::PieceFault;
+use crate::space::Backlog;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    /// Starts whatever has become possible. When nothing has, this costs one look at each node.
+    ///
+    /// Every tick calls it. The steps that usually make more work possible call it too, so that it need not wait.
+    pub(super) fn dispatch(&mut self) {
+        self.with_repairs(|repairs, env| repairs.plan_repairs(env));
+        self.update_admission();
+        self.nodes.start_inventories(&mut self.cx, &self.cell);
+        if self.nodes.may_change_disks(self.cx.now, &self.cell) {
+            self.jobs.release_replaced_pieces(self.cx.now, &self.sessions, &mut self.space);
+            self.space.send_batches(&mut self.cx, &self.nodes, &self.jobs);
+            self.with_repairs(|repairs, env| repairs.start_repairs(env));
+            let (rewrites, _, repairs, mut env) = self.background();
+            rewrites.start_rewrites(&mut env, repairs);
+            self.scrubbing.start_scrubs(&mut self.cx, &self.nodes, &self.extents, &self.jobs, &self.repairs);
+        }
+    }
+
+    pub(super) fn rebalance(&mut self) {
+        let may_change_disks = self.nodes.may_change_disks(self.cx.now, &self.cell);
+        let (_, rebalancing, repairs, mut env) = self.background();
+        for (id, planned) in rebalancing.next_round(&mut env, repairs, may_change_disks) {
+            self.with_repairs(|repairs, env| repairs.move_good_piece(env, id, planned));
+        }
+        let (_, rebalancing, repairs, mut env) = self.background();
+        if let Some((id, planned)) = rebalancing.next_emergency_move(&mut env, repairs, may_change_disks) {
+            self.with_repairs(|repairs, env| repairs.move_good_piece(env, id, planned));
+        }
+    }
+
+    /// This is the only way to change the repairs, so their effects on encoding are never left unapplied.
+    pub(super) fn with_repairs<T>(&mut self, step: impl FnOnce(&mut Repairs, &mut Resources) -> T) -> T {
+        let (_, _, repairs, mut env) = self.background();
+        let result = step(repairs, &mut env);
+        for effect in self.repairs.take_effects() {
+            match effect {
+                RepairEffect::RewriteAbandoned(id) => self.consider_for_encoding(id, Instant::default()),
+                RepairEffect::Recovered(id) => {
+                    self.rewrites.resume_encoding(&self.cx, &self.volumes, &self.versions, &self.extents, id)
+                }
+            }
+        }
+        result
+    }
+
+    /// Splits the state into those who start jobs and what they work with.
+    fn background(&mut self) -> (&mut Rewrites, &mut Rebalancing, &mut Repairs, Resources<'_>) {
+        let Self { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs, .. } = self;
+        let env = Resources { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs };
+        (&mut self.rewrites, &mut self.rebalancing, &mut self.repairs, env)
+    }
+
+    pub fn squeeze(&mut self, call: Squeeze) -> Result<Squeezed, Refusal> {
+        self.check_owner(call.volume, call.epoch)?;
+        let (answer, is_queued) = self.rewrites.queue_squeeze(
+            &self.cx,
+            &self.volumes,
+            &self.versions,
+            &self.extents,
+            &self.space,
+            call,
+        )?;
+        if is_queued {
+            self.dispatch();
+        }
+        Ok(answer)
+    }
+
+    /// Begins a pass over all data, and returns its number.
+    pub fn start_scrub(&mut self) -> u64 {
+        let pass = self.scrubbing.begin_pass(&self.nodes, &self.extents, &self.space);
+        self.dispatch();
+        pass
+    }
+
+    /// `outcome` is the node's answer, if there was one.
+    pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, outcome: Option<Scrubbed>) {
+        self.scrubbing.note_scrubbed(self.cx.now, &self.nodes, id, pass, outcome.as_ref());
+        for piece in outcome.into_iter().flat_map(|scrubbed| scrubbed.damaged) {
+            self.mark_faulty(id, piece, PieceFault::Damaged);
+        }
+        self.dispatch();
+    }
+
+    /// `outcome` is the worker's answer, if there was one.
+    pub fn parity_checked(
+        &mut self,
+        pass: Option<u64>,
+        extent: ExtentId,
+        outcome: Option<Result<Vec<PieceId>, JobError>>,
+    ) {
+        for piece in self.scrubbing.note_parity_checked(
+            &mut self.cx,
+            &self.nodes,
+            &self.extents,
+            pass,
+            extent,
+            outcome,
+        ) {
+            self.mark_faulty(piece.node, piece.id, PieceFault::Wrong);
+        }
+        self.dispatch();
+    }
+
+    /// `outcome` is the worker's answer, if there was one.
+    pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
+        let (job, is_wanted) = self.jobs.finish(&mut self.space, job_id);
+        let has_succeeded = outcome == Some(Ok(()));
+        self.repairs.note_job_ended(&job, has_succeeded);
+        let is_unchanged = self.extents.get(&job.extent).is_some_and(|extent| extent.version == job.version);
+        if is_wanted && is_unchanged && has_succeeded && self.cell.stale_store(self.cx.now).is_none() {
+            self.switch(&job);
+        } else {
+            self.discard_new_pieces(&job, is_wanted, has_succeeded);
+            if is_wanted {
+                self.job_failed(&job, outcome.and_then(Result::err));
+            }
+        }
+        self.dispatch();
+    }
+
+    fn discard_new_pieces(&mut self, job: &Job, is_wanted: bool, has_succeeded: bool) {
+        for &piece in &job.new_pieces {
+            // Those of an abandoned job have been pending deletes since it was abandoned.
+            if is_wanted {
+                self.space.add_pending_delete(&self.nodes, piece, job.piece_bytes);
+            }
+            self.space.allow_delete(piece);
+            if !has_succeeded {
+                self.nodes.expect_orphan(self.cx.now, piece.node);
+            }
+        }
+    }
+
+    fn job_failed(&mut self, job: &Job, error: Option<JobError>) {
+        tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
+        let cause = job.cause_of(error.as_ref());
+        if job.kind.is_rewrite() {
+            self.rewrites.rewrite_failed(&self.cx, &self.volumes, &self.versions, &self.extents, job, cause);
+        } else {
+            let description = job.describe_failure(&self.nodes, error);
+            self.with_repairs(|repairs, env| repairs.repair_failed(env, job.extent, cause, description));
+        }
+    }
+
+    /// Gives an extent the layout that a job has built, and tells the gateways that read it.
+    fn switch(&mut self, job: &Job) {
+        let id = job.extent;
+        let is_rebalancing = self.repairs.is_optional(id);
+        let keeper = self.versions.keeper_of(id);
+        let raw_bytes_before = self.volumes[keeper].kept.raw_bytes;
+        let old = self.take_extent(id);
+        let (new, replaced) = job.switched(&old);
+        for &piece in &replaced {
+            self.nodes.clear_fault(piece);
+            self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&old));
+        }
+        job.new_pieces.iter().for_each(|&piece| self.nodes.note_final_piece(piece));
+        match job.kind {
+            Kind::Move if is_rebalancing => self.rebalancing.note_moved(job.piece_bytes),
+            Kind::Repair | Kind::Move => {
+                self.counters.pieces_rebuilt += job.new_pieces.len() as u64;
+                self.repairs.note_repaired(slot::bytes_of(job.slots));
+            }
+            Kind::Encode => {
+                self.counters.extents_encoded += 1;
+                self.rewrites.encoding_succeeded();
+            }
+            Kind::Convert => {}
+            Kind::Squeeze => {
+                self.counters.extents_squeezed += 1;
+                self.counters.squeezed_bytes += slot::bytes_of(job.slots);
+            }
+        }
+        self.put_extent(id, new);
+        match job.kind {
+            Kind::Squeeze => self.volumes.discount_squeezed_garbage(keeper, raw_bytes_before),
+            _ => {
+                self.volumes.shrink_unreported_garbage(&mut self.cx, &self.sessions, keeper, raw_bytes_before)
+            }
+        }
+        let told = self.versions.tell_readers_of_move(
+            &mut self.cx,
+            &mut self.sessions,
+            &self.volumes,
+            &self.extents,
+            id,
+        );
+        self.jobs.keep_replaced(self.cx.now, &self.sessions, told, replaced);
+    }
+
+    pub(super) fn abandon_job_on(&mut self, extent: ExtentId) {
+        if self.jobs.abandon(&self.nodes, &mut self.space, extent) {
+            self.consider_for_encoding(extent, Instant::default());
+        }
+    }
+
+    /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
+    pub(super) fn abandon_jobs_of(&mut self, node: NodeId) {
+        self.jobs.involving(node).into_iter().for_each(|extent| self.abandon_job_on(extent));
+    }
+
+    /// Abandons a rewrite that would give the extent a scheme that its policy no longer allows.
+    pub(super) fn abandon_outdated_rewrite(&mut self, extent: ExtentId) {
+        if self
+            .jobs
+            .scheme_being_built(extent)
+            .is_some_and(|scheme| !self.versions.policy_of(&self.volumes, extent).allows(scheme))
+        {
+            self.abandon_job_on(extent);
+        }
+    }
+
+    pub(super) fn consider_for_encoding(&mut self, id: ExtentId, sealed_at: Instant) {
+        self.rewrites.consider_for_encoding(
+            &self.cx,
+            &self.volumes,
+            &self.versions,
+            &self.extents,
+            id,
+            sealed_at,
+        )
+    }
+
+    pub(super) fn update_health_and_retry(&mut self, ids: Vec<ExtentId>) {
+        self.with_repairs(|repairs, env| repairs.update_health_and_retry(env, ids))
+    }
+
+    pub(super) fn update_health(&mut self, id: ExtentId) {
+        self.with_repairs(|repairs, env| repairs.update_health(env, id))
+    }
+
+    pub(super) fn backlog(&self) -> Backlog {
+        self.rewrites.backlog(self.cx.now, &self.cell, &self.nodes, &self.space, &self.jobs, &self.repairs)
+    }
+}

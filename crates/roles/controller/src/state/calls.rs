@@ -1,0 +1,252 @@
+//! The calls that concern one owner. Each only hands it what it needs of the others.
+
+use weir_core::compat::ClusterVersion;
+use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::admin::{CapVolume, ChangeAttachments, CommandDisk, ExtentReport, GrowVolume};
+use weir_wire::control::{
+    Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
+};
+use weir_wire::names::{DeletedVolume, UndeleteVolume};
+use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
+use weir_wire::tenants::{Allocations, SetQuota};
+use weir_wire::versions::{Meet, Met};
+use weir_wire::writers::{AttachmentId, ClientList, Whom};
+
+use crate::extents::Extents;
+use crate::membership::Membership;
+use crate::ownership::{Priority, Sessions, Tenants, Volumes};
+use crate::records::{Key, Reach};
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub fn now(&self) -> Instant {
+        self.cx.now
+    }
+
+    pub fn cluster_version(&self) -> ClusterVersion {
+        self.cell.cluster_version()
+    }
+
+    pub fn nodes(&self) -> &Membership {
+        &self.nodes
+    }
+
+    pub fn sessions(&self) -> &Sessions {
+        &self.sessions
+    }
+
+    pub fn volumes(&self) -> &Volumes {
+        &self.volumes
+    }
+
+    pub fn extents(&self) -> &Extents {
+        &self.extents
+    }
+
+    pub fn tenants(&self) -> &Tenants {
+        &self.tenants
+    }
+
+    pub fn record_reach(&mut self, reach: Reach) {
+        self.cx.put(Key::Reach, &(self.cx.term, reach));
+    }
+
+    pub fn note_expiries(&mut self, report: ReportExpiries) {
+        self.expiries.hear(self.cx.now, report);
+    }
+
+    pub fn expect_failover(&mut self, node: &str) {
+        self.nodes.expect_failover(node, self.cx.now);
+    }
+
+    pub fn hurry_encoding(&mut self) {
+        self.rewrites.hurry_encoding(&self.cx, &self.volumes, &self.versions, &self.extents)
+    }
+
+    pub fn check_stands_alone(&self) -> Result<(), String> {
+        self.cell.check_stands_alone(&self.cx)
+    }
+
+    pub fn list_extents(&self, after: Option<ExtentId>) -> Vec<ExtentReport> {
+        self.extents.list_extents(&self.nodes, after)
+    }
+
+    pub fn admit_disk_command(&self, call: &CommandDisk) -> Result<NodeId, String> {
+        self.nodes.admit_disk_command(&self.volumes, &self.space, call)
+    }
+
+    pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {
+        self.nodes.note_path_of_node(self.cx.now, name, is_relayed)
+    }
+
+    pub fn is_recorded_by_quorum(&self, revision: u64) -> bool {
+        self.nodes.is_recorded_by_quorum(revision)
+    }
+
+    pub fn ask_quorum_to_record(&mut self) -> u64 {
+        self.nodes.ask_quorum_to_record(&mut self.cx)
+    }
+
+    pub fn note_recorded(&mut self, id: NodeId, revision: u64) {
+        self.nodes.note_recorded(id, revision)
+    }
+
+    pub fn wait_for_grace_period(&mut self) -> bool {
+        self.nodes.wait_for_grace_period()
+    }
+
+    pub fn wants_gateway(&self, besides: Option<SessionId>) -> bool {
+        self.sessions.wants_gateway(self.cx.now, besides)
+    }
+
+    pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), String> {
+        self.volumes.change_attachments(&mut self.cx, &self.cell, &mut self.sessions, call)
+    }
+
+    pub fn is_fenced(&self, id: VolumeId) -> bool {
+        self.volumes.is_fenced(&self.sessions, id)
+    }
+
+    pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
+        self.volumes.lookup(&self.cx, call)
+    }
+
+    pub fn live_owner_of(&self, volume: VolumeId) -> Option<SessionId> {
+        self.volumes.live_owner_of(self.cx.now, &self.sessions, volume)
+    }
+
+    pub fn check_owner(&self, volume: VolumeId, epoch: Epoch) -> Result<SessionId, Refusal> {
+        self.volumes.check_owner(&self.sessions, volume, epoch)
+    }
+
+    pub fn release(&mut self, call: Release) {
+        self.volumes.release(&mut self.cx, &mut self.sessions, call)
+    }
+
+    pub fn begin_client_poll(&mut self, volumes: Vec<VolumeId>) -> PollId {
+        self.volumes.begin_client_poll(&mut self.cx, &mut self.sessions, volumes)
+    }
+
+    pub fn begin_eviction(&mut self, volumes: Vec<VolumeId>, whom: Whom) -> PollId {
+        self.volumes.begin_eviction(&mut self.cx, &mut self.sessions, volumes, whom)
+    }
+
+    pub fn note_clients(&mut self, call: ReportClients) {
+        self.volumes.note_clients(&mut self.cx, &self.sessions, call)
+    }
+
+    pub fn is_client_poll_answered(&self, id: PollId) -> bool {
+        self.volumes.is_client_poll_answered(id)
+    }
+
+    pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
+        self.volumes.end_client_poll(self.cx.now, &self.sessions, id)
+    }
+
+    pub fn check_unused(&mut self, poll: PollId, advice: &str) -> Result<(), String> {
+        self.volumes.check_unused(self.cx.now, &self.sessions, poll, advice)
+    }
+
+    pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), String> {
+        self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)
+    }
+
+    pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), String> {
+        self.volumes.cap_volume(&mut self.cx, &self.cell, &mut self.sessions, call)
+    }
+
+    pub fn stop_flattening(&mut self, name: &str) -> Result<(), String> {
+        self.volumes.stop_flattening(&mut self.cx, &self.cell, &mut self.sessions, name)
+    }
+
+    pub fn priority(&self, id: SessionId, cursor: Option<Cursor>) -> Priority {
+        self.sessions.priority(&self.cx, &self.nodes, &self.space, id, cursor)
+    }
+
+    pub fn name_of_attached(&self, attachment: AttachmentId) -> Option<String> {
+        self.volumes.name_of_attached(attachment)
+    }
+
+    pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
+        self.sessions.join(&mut self.cx, &mut self.cell, join)
+    }
+
+    pub fn client_address_of(&self, gateway: &str) -> Option<String> {
+        self.sessions.client_address_of(gateway)
+    }
+
+    pub fn note_path_of_session(&mut self, id: SessionId, is_relayed: bool) {
+        self.sessions.note_path_of_session(self.cx.now, id, is_relayed)
+    }
+
+    pub fn set_quota(&mut self, call: SetQuota) -> Result<(), String> {
+        self.tenants.set_quota(&mut self.cx, &self.cell, call)
+    }
+
+    pub fn allocations(&self) -> Allocations {
+        self.volumes.allocations()
+    }
+
+    pub fn undelete_volume(&mut self, call: &UndeleteVolume) -> Result<(), String> {
+        self.trash.undelete_volume(
+            &mut self.cx,
+            &self.cell,
+            &mut self.sessions,
+            &mut self.volumes,
+            &self.tenants,
+            call,
+        )
+    }
+
+    pub fn list_deleted(&self) -> Vec<DeletedVolume> {
+        self.trash.list_deleted(&self.volumes)
+    }
+
+    pub fn find_volumes(&self, names: &[String]) -> Result<Vec<VolumeId>, String> {
+        self.volumes.find_volumes(names)
+    }
+
+    pub fn snapshot_names_of(&self, volume: &str) -> Vec<String> {
+        self.volumes.snapshot_names_of(volume)
+    }
+
+    pub fn check_have_no_snapshots(&self, ids: &[VolumeId]) -> Result<(), String> {
+        self.volumes.check_have_no_snapshots(ids)
+    }
+
+    pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, String> {
+        self.versions.create_snapshots(
+            &mut self.cx,
+            &mut self.cell,
+            &mut self.sessions,
+            &mut self.volumes,
+            &self.space,
+            call,
+        )
+    }
+
+    pub fn is_taking_snapshots(&self, request: u64) -> bool {
+        self.versions.is_taking_snapshots(request)
+    }
+
+    pub fn meet(&mut self, call: Meet) -> Result<(), Refusal> {
+        self.versions.meet(&mut self.cx, &mut self.cell, &self.sessions, &self.volumes, call)
+    }
+
+    pub fn meeting(&self, call: Meet) -> Met {
+        self.versions.meeting(call)
+    }
+
+    pub fn list_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, String> {
+        self.versions.list_snapshots(&self.volumes, names)
+    }
+
+    pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, String> {
+        self.versions.find_snapshots(&self.volumes, names)
+    }
+
+    pub fn are_all_measured(&self) -> bool {
+        self.versions.are_all_measured(&self.volumes)
+    }
+}

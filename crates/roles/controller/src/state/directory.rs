@@ -1,0 +1,84 @@
+//! A cell among several: volumes come and go only at the directory's word.
+//!
+//! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
+
+use weir_core::{CellId, Policy, VolumeId};
+use weir_wire::directory::{ChangeVolumes, Declined, GetRoom, Marking, Permit, Room, VolumeList};
+
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, String> {
+        self.cell.check_answers_as(&self.cx, cell)?;
+        self.space.check_has_domains_for(Policy::new(copies, None).map_err(|error| error.to_string())?)?;
+        self.space.read_levels();
+        self.update_admission();
+        let unwritten = self.volumes.listed_heads().map(|volume| &volume.record).map(|record| {
+            let own_bytes = record.stored_bytes.saturating_sub(record.holding.inherited_bytes);
+            record.info.size_bytes.saturating_sub(own_bytes)
+        });
+        Ok(Room {
+            free_bytes: self.writable_bytes(copies),
+            promised_bytes: unwritten.fold(0, u64::saturating_add),
+        })
+    }
+
+    pub fn get_volume_list(&mut self, cell: CellId) -> Result<VolumeList, String> {
+        self.cell.check_answers_as(&self.cx, cell)?;
+        self.cell.void_permit(&mut self.cx)?;
+        let records = self.volumes.iter().map(|(_, volume)| volume).map(|volume| &volume.record);
+        let marked =
+            records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
+        Ok(VolumeList {
+            cluster_version: self.cell.cluster_version(),
+            permit: self.cell.permit(),
+            names: self.volumes.names(),
+            marked: marked.collect(),
+        })
+    }
+
+    pub fn change_volumes(
+        &mut self,
+        ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark }: ChangeVolumes,
+    ) -> Result<Declined, String> {
+        if !self.cx.config.has_directory || permit != self.cell.permit() {
+            return Err("there has been another volume list".into());
+        }
+        self.cell.void_permit(&mut self.cx)?;
+        self.find_volumes(&unmark)?
+            .into_iter()
+            .for_each(|id| self.volumes.set_marked(&mut self.cx, id, false));
+        let (delete, spared): (Vec<_>, _) =
+            delete.into_iter().partition(|name| self.volumes.snapshots_of(name).next().is_none());
+        self.delete_volumes(&delete)?;
+        create.into_iter().try_for_each(|call| self.create_volumes(call))?;
+        rename.iter().try_for_each(|call| self.rename_volume(call))?;
+        let mut missing = Vec::new();
+        for call in undelete {
+            match self.volumes.is_kept_as_deleted(call.volume) {
+                true => self.undelete_volume(&call)?,
+                false => missing.push(call.volume),
+            }
+        }
+        for (snapshot, call) in clone {
+            match self.volumes.listed_snapshot(snapshot) {
+                Some(_) => self.add_clones(snapshot, call)?,
+                None => missing.push(snapshot),
+            }
+        }
+        Ok(Declined { missing, spared })
+    }
+
+    /// The volumes have just been found unused.
+    pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, String> {
+        self.cell.check_answers_as(&self.cx, self.cell.id())?;
+        if permit != self.cell.permit() {
+            return Ok(Marking::TryAgain);
+        }
+        self.check_have_no_snapshots(volumes)?;
+        self.cell.void_permit(&mut self.cx)?;
+        volumes.iter().for_each(|&id| self.versions.cancel_snapshots_of(&mut self.cx, id));
+        volumes.iter().for_each(|&id| self.volumes.set_marked(&mut self.cx, id, true));
+        Ok(Marking::Done)
+    }
+}

@@ -1,0 +1,89 @@
+//! Adding an extent to the table, and taking it out.
+//!
+//! An extent enters only through `put_extent` and leaves only through `take_extent`, and a change is one of each. That keeps
+//! the space map, the nodes' lists of pieces, the volumes' totals and the queues in step with the table.
+
+use weir_core::{ExtentId, Scheme, VolumeId};
+use weir_wire::control::Extent;
+
+use crate::extents::piece_bytes;
+use crate::records::Key;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    /// Begins a term. The space map and the nodes know of these already, and most need no second look.
+    pub(super) fn inherit_extents(&mut self) {
+        let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
+        let keepers = self.extents.keys().copied().map(self.versions.tree().keepers_in_order());
+        let keepers: Vec<VolumeId> =
+            keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
+        for ((&id, extent), keeper) in self.extents.iter().zip(keepers) {
+            self.volumes.add_extent(keeper, id, extent);
+            self.nodes.count_striped_bytes(extent);
+            let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
+            let policy = self.versions.policy_of_keeper(&self.volumes, keeper);
+            if !policy.allows(extent.layout.scheme()) {
+                convertible.push(id);
+            } else if is_replicated && policy.stripe().is_some() {
+                encodable.push(id);
+            }
+            if !self.nodes.is_sound(extent) {
+                unsound.push(id);
+            }
+        }
+
+        encodable.into_iter().for_each(|id| self.consider_for_encoding(id, self.cx.now));
+        convertible.into_iter().for_each(|id| {
+            self.rewrites.consider_for_conversion(
+                &self.cx,
+                &self.volumes,
+                &self.versions,
+                &self.extents,
+                &self.space,
+                id,
+            )
+        });
+        unsound.into_iter().for_each(|id| self.update_health(id));
+    }
+
+    pub(super) fn put_extent(&mut self, id: ExtentId, extent: Extent) {
+        self.cx.put(Key::Extent(id), &extent);
+        self.space.add_extent(&extent);
+        self.nodes.add_pieces(id, &extent);
+        self.volumes.add_extent(self.versions.keeper_of(id), id, &extent);
+        self.extents.insert(id, extent);
+        self.rewrites.consider_for_rewrite(
+            &self.cx,
+            &self.volumes,
+            &self.versions,
+            &self.extents,
+            &self.space,
+            id,
+        );
+        self.update_health(id);
+    }
+
+    /// Takes an extent out of every account, and abandons the job on it, if there is one.
+    pub(super) fn take_extent(&mut self, id: ExtentId) -> Extent {
+        self.abandon_job_on(id);
+        self.with_repairs(|repairs, env| repairs.remove_pending_repair(env, id));
+        self.rewrites.withdraw(&self.extents, id);
+        let extent = self.extents.remove(id);
+        self.space.remove_extent(&extent);
+        self.nodes.remove_pieces(&extent);
+        self.volumes.remove_extent(self.versions.keeper_of(id), &extent);
+        extent
+    }
+
+    /// The caller saves the volume, whose next number must stay above this extent's.
+    pub(super) fn delete_extent(&mut self, id: ExtentId) {
+        let extent = self.take_extent(id);
+        self.cx.delete(Key::Extent(id));
+        self.scrubbing.forget_inconsistency(&mut self.cx, id);
+        for &piece in extent.layout.pieces() {
+            self.nodes.clear_fault(piece);
+            self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&extent));
+            self.space.allow_delete(piece);
+        }
+    }
+}

@@ -1,0 +1,156 @@
+//! The calls with which a volume's owner opens and seals extents and commits checkpoints. Each checks its epoch.
+
+use weir_core::{ExtentId, ExtentNumber, VolumeId, slot};
+use weir_wire::control::{Commit, ExtentState, Open, Opened, Origin, Purpose, Refusal, Seal};
+
+use crate::extents::{is_open, piece_bytes, raw_bytes, slots};
+use crate::records::MAX_NUMBER;
+use crate::space::Growth;
+use crate::state::ControllerState;
+
+const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
+
+impl ControllerState {
+    pub fn open(&mut self, open: Open) -> Result<Opened, Refusal> {
+        self.volumes.check_writer(&self.sessions, open.volume, open.epoch)?;
+        let id = ExtentId { volume: open.volume, number: open.number };
+        if open.slots == 0 || open.number.0 >= MAX_NUMBER {
+            return Err(Refusal::Invalid(format!("extent {id} is empty or out of range")));
+        }
+        let policy = self.volumes[id.volume].record.info.policy;
+        let garbage_weight = self.space.garbage_weight(&self.volumes, id.volume);
+        let opened = |state: &Self, extent, grade| Opened::Extent {
+            extent,
+            grade,
+            space: state.space.summary(),
+            garbage_weight,
+            metadata_version: state.cx.metadata_version,
+        };
+        if let Some(extent) = self.extents.get(&id) {
+            return Ok(opened(self, extent.clone(), self.space.grade_of_repeat(policy, &open)));
+        }
+        if !self.volumes.take_extent_number(&open) {
+            return Ok(Opened::Wait { space: self.space.summary() });
+        }
+        self.update_admission();
+
+        if open.purpose == Purpose::Growth {
+            match self.space.check_growth(self.cx.now, policy) {
+                Growth::Refused => return Ok(Opened::Full { space: self.space.summary() }),
+                Growth::AwaitsCleaning => self.dispatch(),
+                Growth::NotRefused => {}
+            }
+        }
+        let allocated = match self.cell.stale_store(self.cx.now) {
+            Some(_) => None,
+            None => {
+                self.space.allocate(&mut self.cx, &self.nodes, &self.volumes, &self.extents, policy, &open)
+            }
+        };
+        let Some((extent, grade)) = allocated else {
+            tracing::debug!(?open, level = ?self.space.level(policy.copies()), "no room for an extent");
+            if self.space.note_waiting(self.cx.now, policy) {
+                self.dispatch();
+            }
+            return Ok(Opened::Wait { space: self.space.summary() });
+        };
+        self.put_extent(id, extent.clone());
+        self.counters.extents_opened += 1;
+        self.update_admission();
+        tracing::debug!(%id, purpose = ?open.purpose, slots = slots(&extent), waiting = open.waiting_slots, ?grade, "opened an extent");
+        Ok(opened(self, extent, grade))
+    }
+
+    pub fn seal(&mut self, Seal { volume, epoch, lengths, garbage }: Seal) -> Result<(), Refusal> {
+        self.check_owner(volume, epoch)?;
+        let capacity_of = |state: &Self, number| {
+            state.extents.get(&ExtentId { volume, number }).filter(|extent| is_open(extent)).map(slots)
+        };
+        let is_too_long =
+            |&&(number, length): &&_| capacity_of(self, number).is_some_and(|most| length > most);
+        if let Some((number, length)) = lengths.iter().find(is_too_long) {
+            return Err(Refusal::Invalid(format!("extent {volume}.{number} cannot hold {length} slots")));
+        }
+        let (mut is_repeat, mut has_deleted) = (true, false);
+        for (number, length) in lengths {
+            if capacity_of(self, number).is_none() {
+                continue;
+            }
+            is_repeat = false;
+            if length == 0 {
+                self.delete_extent(ExtentId { volume, number });
+                has_deleted = true;
+            } else {
+                self.seal_extent(ExtentId { volume, number }, length);
+            }
+        }
+        if !is_repeat {
+            self.volumes.set_garbage(volume, garbage);
+        }
+        if has_deleted {
+            self.volumes.save_volume(&mut self.cx, volume);
+        }
+        self.dispatch();
+        Ok(())
+    }
+
+    fn seal_extent(&mut self, id: ExtentId, slots: u32) {
+        let mut extent = self.take_extent(id);
+        let reserved_bytes = piece_bytes(&extent);
+        extent.state = ExtentState::Sealed { slots };
+        let piece_slots = extent.layout.scheme().piece_slots(slots);
+        for piece in extent.layout.pieces() {
+            self.nodes.note_final_piece(*piece);
+            self.space.seal_piece(
+                piece.node,
+                piece.id,
+                piece_slots,
+                reserved_bytes - slot::piece_bytes(piece_slots),
+            );
+        }
+        if extent.origin == Origin::Log {
+            self.volumes.note_written(id.volume, raw_bytes(extent.layout.scheme(), slots));
+        }
+        self.put_extent(id, extent);
+    }
+
+    pub fn commit(&mut self, commit: Commit) -> Result<(), Refusal> {
+        let volume = commit.volume;
+        self.volumes.check_writer(&self.sessions, volume, commit.epoch)?;
+        if commit.checkpoint.len() > MAX_CHECKPOINT_BYTES {
+            return Err(Refusal::Invalid(format!("a checkpoint has at most {MAX_CHECKPOINT_BYTES} bytes")));
+        }
+        if Some(commit.serial) <= self.volumes[volume].record.committed {
+            return Ok(());
+        }
+        self.delete_kept_extents(volume, &commit.delete)?;
+        self.versions.note_holding(&mut self.cx, &mut self.volumes, volume, commit.holding);
+        self.volumes.set_checkpoint(commit);
+        self.space.end_reserve_grant(volume);
+        self.volumes.save_volume(&mut self.cx, volume);
+        self.dispatch();
+        Ok(())
+    }
+
+    /// Deletes nothing unless the version keeps all of these. Extents that are gone or still open are skipped.
+    pub(super) fn delete_kept_extents(
+        &mut self,
+        keeper: VolumeId,
+        numbers: &[ExtentNumber],
+    ) -> Result<(), Refusal> {
+        let version = &self.versions.tree()[keeper];
+        if let Some(number) =
+            numbers.iter().find(|number| !(version.kept_from()..version.cut()).contains(number))
+        {
+            return Err(Refusal::Invalid(format!("volume {keeper} does not keep extent {number}")));
+        }
+        let ids: Vec<ExtentId> =
+            numbers.iter().filter_map(|&number| version.lineage().id_of(number)).collect();
+        for id in ids {
+            if self.extents.get(&id).is_some_and(|extent| !is_open(extent)) {
+                self.delete_extent(id);
+            }
+        }
+        Ok(())
+    }
+}

@@ -1,0 +1,196 @@
+//! What a change in a node means for the rest of the state.
+//!
+//! [`Membership`](crate::membership::Membership) decides what a node's state is, and returns what has changed. The steps here pass that on to the
+//! space accounts, the jobs and the repairs.
+
+use weir_core::{ExtentId, NodeId, Piece, PieceId};
+use weir_wire::admin::MaintainNode;
+use weir_wire::control::{Heartbeat, HeartbeatReply, Refusal};
+use weir_wire::node::PieceList;
+
+use crate::membership::{Finding, NodeChange, PieceFault, Registration};
+use crate::space::SealDeleteBatch;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    /// `faulty` is the node's answer, if there was one. It lists the pieces that could not be sealed.
+    pub fn batch_finished(&mut self, id: NodeId, batch: SealDeleteBatch, faulty: Option<Vec<PieceId>>) {
+        let Some(faulty) = faulty else { return self.space.retry_batch(self.cx.now, id) };
+        self.space.confirm_batch(id, batch);
+        faulty.into_iter().for_each(|piece| self.mark_faulty(id, piece, PieceFault::Missing));
+        self.dispatch();
+    }
+
+    pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
+        for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
+            self.cell.validate_store(&mut self.cx, &beat.profile.name, Some(metadata_version))?;
+        }
+        let is_repair_target = |id| self.repairs.planned_for(id).next().is_some();
+        self.nodes.admit_node(&self.cx, &self.cell, &beat, is_repair_target).map_err(Refusal::Invalid)?;
+        let Some((id, registration)) = self.nodes.register(&mut self.cx, &beat) else {
+            return Ok(self.heartbeat_reply(false));
+        };
+        self.follow_registration(id, registration);
+
+        self.nodes.note_ack(&mut self.cx, id, &beat);
+        let change = self.nodes.note_heartbeat(&mut self.cx, &mut self.counters, id, &beat);
+        self.follow_node_change(id, change);
+        let disks = self.nodes.update_disks(&mut self.cx, id, beat.disks);
+        self.update_health_and_retry(disks.extents);
+        if disks.affects_node {
+            self.abandon_jobs_of(id);
+            self.node_has_changed(id);
+        }
+        for piece in beat.damaged {
+            self.mark_faulty(id, piece, PieceFault::Damaged);
+        }
+        self.nodes.start_inventory(&mut self.cx, &self.cell, id);
+        Ok(self.heartbeat_reply(self.nodes[id].inventory.compared == Some(beat.incarnation)))
+    }
+
+    fn heartbeat_reply(&self, reconciled: bool) -> HeartbeatReply {
+        HeartbeatReply {
+            metadata_version: self.cx.metadata_version,
+            settings: self.space.settings(),
+            reconciled,
+        }
+    }
+
+    fn follow_registration(&mut self, id: NodeId, registration: Registration) {
+        match registration {
+            Registration::Unchanged => {}
+            Registration::New => {
+                self.describe_node(id);
+                self.measure_members();
+                self.nodes.watch_quorum(&mut self.cx, &self.cell);
+            }
+            Registration::Restarted(change) => {
+                self.follow_node_change(id, change);
+                self.describe_node(id);
+                self.measure_members();
+            }
+            Registration::Resized { has_shrunk } => {
+                // A job's piece may have been on the disk that is gone, and no inventory checks a piece that is being built.
+                self.abandon_jobs_of(id);
+                if has_shrunk {
+                    self.with_repairs(|repairs, env| repairs.forget_plans_for(env, id));
+                }
+                self.node_has_changed(id);
+            }
+        }
+    }
+
+    pub(super) fn watch_nodes(&mut self) {
+        let elapsed = self.nodes.begin_watch(self.cx.now);
+        // Nodes that refuse this store have not failed, and nothing may be rebuilt from it.
+        let may_give_up = self.cell.stale_store(self.cx.now).is_none();
+        for id in self.nodes.ids() {
+            let change = self.nodes.count_down_maintenance(&mut self.cx, id, elapsed);
+            self.follow_node_change(id, change);
+            let change = self.nodes.check_silence(&mut self.cx, id, elapsed, may_give_up);
+            self.follow_node_change(id, change);
+        }
+    }
+
+    /// `piece_list` is the node's answer, if there was one.
+    pub fn inventory_taken(&mut self, id: NodeId, serial: u64, piece_list: Option<PieceList>) {
+        let Some((held, too_new)) =
+            self.nodes.accept_inventory(self.cx.now, &self.cell, id, serial, piece_list)
+        else {
+            return;
+        };
+        for (piece, finding) in self.nodes.compare_pieces(&self.extents, id, &held, &too_new) {
+            match finding {
+                Finding::Faulty(fault) => self.mark_faulty(id, piece, fault),
+                Finding::Unsealed { slots, spare_bytes } => {
+                    self.space.seal_piece(id, piece, slots, spare_bytes)
+                }
+                Finding::Found(extent) => {
+                    self.nodes.clear_fault(Piece { id: piece, node: id });
+                    self.update_health(extent);
+                }
+            }
+        }
+        let change = self.nodes.finish_inventory(&mut self.cx, id);
+        self.follow_node_change(id, change);
+        self.space.collect_orphans(&self.nodes, &self.jobs, id, &held);
+        self.dispatch();
+    }
+
+    fn follow_node_change(&mut self, id: NodeId, change: NodeChange) {
+        if change == NodeChange::Lost {
+            self.space.write_off_deletions(id);
+        }
+        if change != NodeChange::None {
+            self.node_has_changed(id);
+        }
+    }
+
+    /// Draws the consequences of a change in the node's state or record, for everything that it holds.
+    fn node_has_changed(&mut self, id: NodeId) {
+        self.describe_node(id);
+        self.measure_members();
+        self.space.note_fault(self.cx.now);
+        if !self.nodes[id].is_up() {
+            self.abandon_jobs_of(id);
+        }
+        let node = &self.nodes[id];
+        let concerned: Vec<ExtentId> =
+            node.pieces.values().copied().chain(self.repairs.planned_for(id)).collect();
+        self.update_health_and_retry(concerned);
+    }
+
+    /// Tells the space map and the gateways what the node is now.
+    pub(super) fn describe_node(&mut self, id: NodeId) {
+        let spec = self.nodes.publish(&mut self.cx, id);
+        self.space.set_node(id, spec);
+    }
+
+    /// Notes a fault in a piece, unless no layout names the piece any more.
+    pub(super) fn mark_faulty(&mut self, id: NodeId, piece: PieceId, fault: PieceFault) {
+        if let Some(extent) = self.nodes.note_fault(id, piece, fault) {
+            self.update_health_and_retry(vec![extent]);
+        }
+    }
+
+    pub fn maintain_node(&mut self, call: MaintainNode) -> Result<(), String> {
+        self.nodes
+            .start_maintenance(&mut self.cx, &self.volumes, &self.extents, call)
+            .map(|id| self.follow_cordon(id))
+    }
+
+    pub fn drain_node(&mut self, name: &str) -> Result<(), String> {
+        if let Some(id) = self.nodes.start_drain(&mut self.cx, &self.volumes, &self.space, name)? {
+            // Otherwise it could look empty, and be taken away just as a layout is switched to a piece on it.
+            self.abandon_jobs_of(id);
+            self.follow_cordon(id);
+        }
+        Ok(())
+    }
+
+    pub fn resume_node(&mut self, name: &str) -> Result<(), String> {
+        self.nodes.uncordon(&mut self.cx, name).map(|id| self.follow_cordon(id))
+    }
+
+    /// An operator has cordoned the node, or has ended that.
+    fn follow_cordon(&mut self, id: NodeId) {
+        self.node_has_changed(id);
+        self.dispatch();
+    }
+
+    pub fn forget_node(&mut self, name: &str) -> Result<(), String> {
+        let (id, change) = self.nodes.forget(&mut self.cx, name)?;
+        self.follow_node_change(id, change);
+        self.describe_node(id);
+        self.dispatch();
+        Ok(())
+    }
+
+    /// This is for a term that knows no more than a new one would about what has happened to its store.
+    pub fn restart_grace_period(&mut self) {
+        self.nodes.reset_quorum(&self.cx);
+        // The write makes sure that there is a revision from after this moment.
+        self.cell.save(&mut self.cx);
+        self.sessions.withhold_leases(self.cx.now);
+    }
+}

@@ -1,0 +1,139 @@
+//! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
+
+use weir_core::{MetadataVersion, Policy, SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::{
+    Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Origin, Refusal, Renew, Renewal,
+};
+
+use crate::ownership::{ClaimDecision, Writers};
+use crate::state::ControllerState;
+
+impl ControllerState {
+    /// Takes in a renewal as it arrives. The term must be confirmed after this, and before [`Self::renewal`] goes out.
+    pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseGrant, Refusal> {
+        let id = renew.session;
+        self.validate_store_for(id, renew.seen)?;
+        let revives = Policy::COPIES.map(|copies| {
+            self.sessions.is_surely_not_replaced(
+                self.cx.now,
+                &self.cell,
+                &self.nodes,
+                &self.volumes,
+                id,
+                copies,
+            )
+        });
+        let lease = self.sessions.renew_lease(&mut self.cx, &self.nodes, &renew, revives)?;
+        self.sessions.note_report(self.cx.now, &mut self.counters, &mut self.latencies, &mut renew);
+        for (volume, garbage) in renew.garbage {
+            if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
+                self.volumes.set_garbage(volume, garbage);
+            }
+        }
+        for activity in renew.activity {
+            if self.volumes.owner_of(&self.sessions, activity.volume) == Some(id) {
+                self.volumes.note_activity(&mut self.cx, &mut self.sessions, activity);
+            }
+        }
+        for extent in renew.dying {
+            if self
+                .versions
+                .tree()
+                .keeper_of(extent)
+                .and_then(|keeper| self.volumes.owner_of(&self.sessions, keeper))
+                == Some(id)
+            {
+                self.rewrites.withdraw_from_encoding(&self.extents, extent);
+            }
+        }
+        Ok(lease)
+    }
+
+    /// Returns the lease that was `granted` when the renewal arrived, or less if the confirmation has cast doubt on it.
+    pub fn confirm_renewal(&mut self, id: SessionId, arrived: Instant, granted: LeaseGrant) -> LeaseGrant {
+        let Some(lease) = self.sessions.note_confirmed(&self.cx, id, arrived) else { return granted };
+        let lasts = granted.lasts.min(lease.lasts());
+        if lease.awaited_revision().is_some() {
+            self.ask_quorum_to_record();
+        }
+        LeaseGrant { lasts, ..granted }
+    }
+
+    /// Returns the answer to a renewal that came with `cursor`.
+    pub fn renewal(
+        &mut self,
+        session: SessionId,
+        cursor: Option<Cursor>,
+        lease: LeaseGrant,
+    ) -> Result<Renewal, Refusal> {
+        let space = self.space.summary();
+        let (notifications, end) =
+            self.sessions.next_notifications(session, space).ok_or(Refusal::SessionEnded)?;
+        let next = Cursor { term: self.cx.term, notifications: end, nodes: self.nodes.version() };
+        let knows_nodes = cursor.is_some_and(|cursor| (cursor.term, cursor.nodes) == (next.term, next.nodes));
+        Ok(Renewal {
+            lease,
+            cell: self.cell.id(),
+            metadata_version: self.cx.metadata_version,
+            cursor: next,
+            settings: self.space.settings(),
+            space,
+            nodes: (!knows_nodes).then(|| self.nodes.views()),
+            notifications,
+        })
+    }
+
+    /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
+    fn validate_store_for(&mut self, id: SessionId, seen: Option<MetadataVersion>) -> Result<(), Refusal> {
+        let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
+        self.cell.validate_store(&mut self.cx, &name, seen)
+    }
+
+    pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
+        self.validate_store_for(claim.session, claim.seen)?;
+        if !self.sessions.contains_key(&claim.session) {
+            return Err(Refusal::SessionEnded);
+        }
+        if self.cell.stale_store(self.cx.now).is_some() {
+            return Ok(Claimed::Wait);
+        }
+        let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
+            ClaimDecision::Answer(answer) => return Ok(answer),
+            ClaimDecision::Grant(new_writers) => new_writers,
+        };
+        let copies = self.volumes[claim.volume].record.info.policy.copies();
+        if self.wait_for_grace_period() || !self.nodes.has_heard_enough_nodes(self.cx.now, copies) {
+            return Ok(Claimed::Wait);
+        }
+        Ok(Claimed::Granted(self.grant(claim.volume, claim.session, new_writers)))
+    }
+
+    fn grant(&mut self, id: VolumeId, session: SessionId, new_writers: Option<Writers>) -> Grant {
+        // No checkpoint can refer to these, and nobody knows how much of them was written.
+        let unfinished = self.extents.of(id).filter(|(_, extent)| {
+            extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
+        });
+        for extent in unfinished.map(|(&extent, _)| extent).collect::<Vec<_>>() {
+            for node in self.extents[&extent].layout.nodes() {
+                self.nodes.expect_orphan(self.cx.now, node);
+            }
+            self.delete_extent(extent);
+        }
+
+        self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, new_writers);
+        self.versions.forget_readers();
+        let record = &self.volumes[id].record;
+        let lineage = self.versions.tree()[id].lineage();
+        let extents = lineage.spans().flat_map(|span| self.extents.within(span));
+        Grant {
+            metadata_version: self.cx.metadata_version,
+            info: record.info.clone(),
+            epoch: record.epoch,
+            checkpoint: record.checkpoint.clone(),
+            lineage: lineage.clone(),
+            extents: extents.map(|(_, extent)| extent.clone()).collect(),
+            next_extent: record.next_extent,
+        }
+    }
+}

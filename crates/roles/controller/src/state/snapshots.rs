@@ -1,0 +1,236 @@
+//! The steps of snapshots, clones and policies that delete extents, commit checkpoints or queue rewrites.
+
+use weir_core::size::Size;
+use weir_core::{Policy, VolumeId};
+use weir_wire::admin::ChangePolicy;
+use weir_wire::control::{Garbage, Refusal, VolumeInfo};
+use weir_wire::snapshots::{CloneSnapshot, RollBack, RollbackTarget};
+use weir_wire::tenants::Allocation;
+use weir_wire::usage::Caps;
+use weir_wire::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
+
+use crate::records::{MAX_NUMBER, VolumeRecord};
+use crate::state::ControllerState;
+use crate::versions::{Branch, TakenCut};
+
+impl ControllerState {
+    /// Describes the snapshot, if it could be cloned now.
+    pub fn check_clone(&self, name: &str) -> Result<VolumeInfo, String> {
+        self.cell.check_store(self.cx.now)?;
+        let snapshot = self.volumes.find_snapshot(name)?;
+        self.space
+            .check_has_room_to_share(&self.volumes, snapshot)
+            .map(|()| self.volumes[snapshot].record.info.clone())
+    }
+
+    pub(super) fn watch_versions(&mut self) {
+        self.versions.watch_snapshot_requests(
+            &mut self.cx,
+            &mut self.cell,
+            &mut self.sessions,
+            &mut self.volumes,
+        );
+        self.delete_unwanted_snapshots();
+        self.versions.ask_for_reviews(&mut self.cx, &mut self.sessions, &mut self.volumes);
+        if let Some(changed) = self.versions.refresh_shared_policies(&self.volumes) {
+            self.space.evaluate_stripes(&self.volumes, &self.versions);
+            changed.into_iter().for_each(|keeper| self.apply_policy_of(keeper));
+        }
+    }
+
+    pub fn commit_cut(&mut self, call: CommitCut) -> Result<CutCommitted, Refusal> {
+        let CommitCut { mut commit, cut, at, snapshot_garbage } = call;
+        let (head, epoch, head_garbage) = (commit.volume, commit.epoch, commit.garbage);
+        self.volumes.check_writer(&self.sessions, head, epoch)?;
+        if Some(commit.serial) > self.volumes[head].record.committed {
+            if !(self.versions.tree().lowest_cut(head).0..=MAX_NUMBER).contains(&at.0) {
+                return Err(Refusal::Invalid(format!("volume {head} cannot be cut at extent {at}")));
+            }
+            let still_open = self.versions.open_extents_below(&self.extents, head, at);
+            if !still_open.is_empty() {
+                return Ok(CutCommitted::StillOpen(still_open));
+            }
+            // No extent may appear below the cut any more, whether or not it becomes a snapshot's.
+            self.volumes.skip_extents_below(head, at);
+            commit.garbage = Garbage(head_garbage.0.saturating_add(snapshot_garbage.0));
+            self.commit(commit)?;
+
+            // The head may have held some of these back from encoding, because it meant to clean them.
+            let taken = TakenCut { cut, head, epoch, at, head_garbage, snapshot_garbage };
+            for id in self.versions.record_cut(
+                &mut self.cx,
+                &mut self.sessions,
+                &mut self.volumes,
+                &self.extents,
+                taken,
+            ) {
+                self.consider_for_encoding(id, self.cx.now);
+            }
+        }
+        Ok(CutCommitted::Done(self.volumes[head].record.info.clone()))
+    }
+
+    pub fn review(
+        &mut self,
+        Review { volume, epoch, delete, garbage, holding }: Review,
+    ) -> Result<(), Refusal> {
+        self.check_owner(volume, epoch)?;
+        self.delete_kept_extents(volume, &delete)?;
+        self.versions.note_holding(&mut self.cx, &mut self.volumes, volume, holding);
+        self.volumes.set_garbage(volume, garbage);
+        self.volumes.save_volume(&mut self.cx, volume);
+        self.dispatch();
+        Ok(())
+    }
+
+    pub fn clone_snapshot(&mut self, call: CloneSnapshot) -> Result<(), String> {
+        match self.check_clone(&call.snapshot) {
+            Ok(snapshot) => self.add_clones(snapshot.id, call),
+            Err(_) if self.volumes.were_made_by(call.request, &call.names) == Ok(true) => Ok(()),
+            Err(refusal) => call.check().and(Err(refusal)),
+        }
+    }
+
+    /// The caller has decided that there is room.
+    pub(super) fn add_clones(&mut self, snapshot: VolumeId, call: CloneSnapshot) -> Result<(), String> {
+        call.check()?;
+        if self.volumes.were_made_by(call.request, &call.names)? {
+            return Ok(());
+        }
+        let CloneSnapshot { request, snapshot: origin, names, shared, tenant } = call;
+        let model = self.volumes[snapshot].record.info.clone();
+        let model = VolumeInfo { shared, caps: Caps::default(), tenant: tenant.or(model.tenant), ..model };
+        self.tenants.check_quota(
+            &self.volumes,
+            model.tenant.as_deref(),
+            Allocation::of(names.len(), model.size_bytes),
+        )?;
+        for (id, name) in self.cell.take_volume_ids(&mut self.cx, names.len())?.zip(names) {
+            let info = VolumeInfo { id, name, ..model.clone() };
+            self.add_branch(Branch { snapshot, info, request, origin: Some(origin.clone()) });
+        }
+        Ok(())
+    }
+
+    /// The volumes must have been found unused just now. Each is replaced by a head with a new identifier, so that no
+    /// connection to the old one, and no gateway that owned it, can touch the new one.
+    pub fn roll_back(&mut self, RollBack { request, targets }: &RollBack) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)?;
+        if self.volumes.is_repeated_rollback(*request, targets)? {
+            return Ok(());
+        }
+        for (id, &RollbackTarget { volume, snapshot }) in
+            self.cell.take_volume_ids(&mut self.cx, targets.len())?.zip(targets)
+        {
+            let (settings, then) = (self.volumes[volume].record.info.clone(), &self.volumes[snapshot].record);
+            let (size_bytes, origin) = (then.info.size_bytes, then.origin.clone());
+            self.delete_version(volume);
+            let info = VolumeInfo { id, size_bytes, ..settings };
+            self.add_branch(Branch { snapshot, info, request: *request, origin });
+        }
+        self.tidy_after_deletions();
+        Ok(())
+    }
+
+    fn add_branch(&mut self, branch: Branch) {
+        self.versions.add_branch(&mut self.cx, &mut self.sessions, &mut self.volumes, &self.extents, branch);
+    }
+
+    pub fn flatten_volume(&mut self, name: &str) -> Result<(), String> {
+        let id = self.volumes.find(name)?;
+        let VolumeRecord { info, holding, .. } = &self.volumes[id].record;
+        if info.is_flattening || self.versions.tree()[id].parent().is_none() {
+            return Ok(());
+        }
+        let (needed, free) = (holding.inherited_bytes, self.writable_bytes(info.policy.copies()));
+        if needed > free {
+            return Err(format!(
+                "flattening '{name}' needs {}, and the cell has {} free",
+                Size(needed),
+                Size(free)
+            ));
+        }
+        self.volumes.alter_volume(&mut self.cx, &self.cell, &mut self.sessions, name, |info| {
+            info.is_flattening = true;
+            Ok(())
+        })?;
+        self.versions.consider_for_review(&self.volumes, id);
+        self.versions.ask_for_reviews(&mut self.cx, &mut self.sessions, &mut self.volumes);
+        Ok(())
+    }
+
+    pub fn finish_flatten(&mut self, call: FinishFlatten) -> Result<VolumeInfo, Refusal> {
+        let id = call.volume;
+        self.volumes.check_writer(&self.sessions, id, call.epoch)?;
+        let info = &self.volumes[id].record.info;
+        if info.is_flattening
+            && call.refers_from >= info.keeping.from
+            && let Some(heir) = self.versions.detach(&mut self.cx, &mut self.sessions, &mut self.volumes, id)
+        {
+            self.apply_policy_of(heir);
+        }
+        Ok(self.volumes[id].record.info.clone())
+    }
+
+    /// The volume's snapshots change with it, and clones that have been made of them do not.
+    pub fn change_policy(&mut self, ChangePolicy { name, policy }: ChangePolicy) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)?;
+        let Some(change) = self.versions.plan_policy_change(&self.volumes, &name, policy)? else {
+            return Ok(());
+        };
+        self.space.check_has_domains_for(policy)?;
+        self.check_has_room_to_convert(&name, policy, &change.affected)?;
+        let affected =
+            self.versions.apply_policy_change(&mut self.cx, &mut self.sessions, &mut self.volumes, change);
+        self.measure_members();
+        affected.into_iter().for_each(|keeper| self.apply_policy_of(keeper));
+        self.dispatch();
+        Ok(())
+    }
+
+    fn check_has_room_to_convert(
+        &self,
+        name: &str,
+        policy: Policy,
+        affected: &[(VolumeId, Policy)],
+    ) -> Result<(), String> {
+        let growth_of = |&(keeper, policy): &(VolumeId, Policy)| {
+            let kept = self.versions.tree()[keeper].kept_spans().flat_map(|span| self.extents.within(span));
+            kept.map(|(&id, extent)| {
+                self.rewrites.further_growth_bytes(&self.cx, &self.space, id, extent, policy)
+            })
+            .sum::<i64>()
+        };
+        let copies = policy.copies();
+        let needed =
+            u64::try_from(affected.iter().map(growth_of).sum::<i64>()).unwrap_or(0) / u64::from(copies);
+        let free = self.writable_bytes(copies);
+        // A volume that could not be overwritten in its new number of copies would be worse off than it is.
+        let has_more_copies = copies > self.volumes[self.volumes.find(name)?].record.info.policy.copies();
+        if needed > free || (has_more_copies && free == 0) {
+            return Err(format!(
+                "giving '{name}' {policy} takes {} of the space that is free with {copies} copies, and there is {}",
+                Size(needed),
+                Size(free)
+            ));
+        }
+        Ok(())
+    }
+
+    /// Has the extents that a version keeps encoded or converted, as its policy now says.
+    pub(super) fn apply_policy_of(&mut self, keeper: VolumeId) {
+        let kept = self.versions.tree()[keeper].kept_spans().flat_map(|span| self.extents.within(span));
+        for id in Vec::from_iter(kept.map(|(&id, _)| id)) {
+            self.abandon_outdated_rewrite(id);
+            self.rewrites.withdraw_from_encoding(&self.extents, id);
+            self.rewrites.consider_for_rewrite(
+                &self.cx,
+                &self.volumes,
+                &self.versions,
+                &self.extents,
+                &self.space,
+                id,
+            );
+        }
+    }
+}

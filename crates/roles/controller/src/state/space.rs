@@ -1,0 +1,17 @@
+//! Gives the space accounts what they need of the other owners.
+
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub(super) fn measure_members(&mut self) {
+        self.space.measure_members(&self.cx, &self.cell, &self.nodes, &self.volumes, &self.versions)
+    }
+
+    pub(super) fn update_admission(&mut self) {
+        self.space.update_admission(self.backlog(), &mut self.cx, &self.nodes, &self.volumes, &self.extents)
+    }
+
+    pub(super) fn writable_bytes(&self, copies: u8) -> u64 {
+        self.space.writable_bytes(self.backlog(), &self.volumes, copies)
+    }
+}

@@ -1,0 +1,118 @@
+//! The cell as an operator sees it.
+
+mod dead_links;
+mod disks;
+mod expiries;
+mod node_space;
+mod shut_outs;
+mod volumes;
+mod warnings;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use weir_core::{NodeId, Policy, Scheme};
+use weir_wire::status::{
+    ClientLoad, NO_BOUND_SECONDS, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
+};
+
+use crate::extents::share_of;
+use crate::membership::Node;
+use crate::state::ControllerState;
+
+pub use expiries::Expiries;
+
+impl ControllerState {
+    pub fn status(&mut self) -> Status {
+        self.space.read_levels();
+        self.update_admission();
+        let forecast = self.with_repairs(|repairs, env| repairs.repair_forecast(env));
+        let live = self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
+        let load = live.clone().fold(ClientLoad::default(), |sum, session| sum.plus(&session.traffic.load));
+        let gateways: BTreeSet<&String> = live.map(|session| &session.record.name).collect();
+        let listed = self.nodes.iter().filter(|(_, node)| !node.record.forgotten || !node.pieces.is_empty());
+        let free = |copies: u8| (copies.to_string(), self.writable_bytes(copies));
+        let space = Policy::COPIES.map(|copies| (copies, self.space_report(copies)));
+        let node_spaces = space.map(|(copies, whole)| (copies, self.node_spaces(copies, &whole)));
+        let space_of = |id| node_spaces.iter().map(|(copies, all)| (copies.to_string(), all[&id])).collect();
+        Status {
+            active_controller: self.cx.config.name.clone(),
+            term: self.cx.term,
+            upgrade: self.upgrade_report(),
+            free_bytes: Policy::COPIES.map(free).into(),
+            free_once_striped_bytes: Policy::COPIES
+                .map(|copies| {
+                    (
+                        copies.to_string(),
+                        self.space.writable_once_striped_bytes(self.backlog(), &self.volumes, copies),
+                    )
+                })
+                .into(),
+            converting_bytes: self.rewrites.conversions().data_bytes(),
+            space: space.map(|(copies, whole)| (copies.to_string(), whole)).into(),
+            degraded_bytes: forecast.degraded_bytes,
+            redundancy_bound_seconds: forecast
+                .bound
+                .as_ref()
+                .map_or(NO_BOUND_SECONDS, |bound| bound.as_secs_f64().ceil() as u64),
+            redundancy_estimate_seconds: forecast.estimate.map(|time| time.as_secs_f64().ceil() as u64),
+            no_bound_reason: forecast.bound.err(),
+            repaired_bytes: self.repairs.repaired_bytes(),
+            rebalance: self.rebalancing.report(),
+            scrub: self.scrubbing.report(),
+            counters: self.counters,
+            latencies: self.latencies.clone(),
+            load,
+            volumes: self.volumes.heads() as u64,
+            snapshots: self.versions.snapshots_report(&self.volumes),
+            deleted: self.trash.deleted_report(&self.volumes),
+            extents: self.extents.len() as u64,
+            gateways: gateways.into_iter().cloned().collect(),
+            nodes: listed.map(|(id, node)| self.node_report(id, node, space_of(id))).collect(),
+            warnings: self.warnings(),
+        }
+    }
+
+    fn node_report(&self, id: NodeId, node: &Node, space: BTreeMap<String, NodeSpace>) -> NodeReport {
+        NodeReport {
+            name: node.name().into(),
+            domain: node.domain.clone(),
+            state: if node.is_unchecked() { NodeState::Suspect } else { node.state },
+            draining: node.record.draining,
+            maintenance_seconds: node.record.maintenance.map(|left| left.as_secs() + 1),
+            incarnation: node.record.incarnation,
+            spindles: node.record.profile.spindles,
+            capacity_bytes: node.record.profile.capacity_bytes,
+            used_bytes: self.space.map().used_bytes(id),
+            striped_bytes: node.striped_bytes,
+            flash_bytes: node.record.profile.flash_bytes,
+            load: if node.answers(self.cx.now) { node.load } else { NodeLoad::default() },
+            disks: node.disk_reports(),
+            space,
+        }
+    }
+
+    fn space_report(&self, copies: u8) -> SpaceReport {
+        let (mut used_bytes, mut pending_free_bytes, mut metadata_bytes) = (0, 0, 0);
+        for (id, node) in self.nodes.iter().filter(|(_, node)| !node.is_leaving()) {
+            let profile = &node.record.profile;
+            used_bytes += self.space.map().used_bytes(id).min(profile.usable_bytes);
+            pending_free_bytes += self.space.pending_free_bytes_on(id);
+            metadata_bytes += profile.capacity_bytes - profile.usable_bytes;
+        }
+        let free = self.space.map().breakdown(Scheme::Copies(copies));
+        let writable_bytes = self.writable_bytes(copies).min(free.usable_bytes);
+        // Owners count garbage on all of an extent's pieces, and some of those may be on nodes that have left.
+        let held_bytes = used_bytes.saturating_sub(pending_free_bytes).min(self.extents.raw_bytes());
+        let dead_bytes = share_of(self.volumes.garbage_bytes(), held_bytes, self.extents.raw_bytes());
+        let garbage_bytes = (dead_bytes + pending_free_bytes).min(used_bytes);
+        SpaceReport {
+            stored_bytes: used_bytes - garbage_bytes,
+            garbage_bytes,
+            writable_bytes,
+            redundancy_bytes: free.redundancy_bytes,
+            headroom_bytes: free.headroom_bytes,
+            stranded_bytes: free.stranded_bytes,
+            reserve_bytes: free.reserve_bytes + metadata_bytes + (free.usable_bytes - writable_bytes),
+        }
+    }
+}

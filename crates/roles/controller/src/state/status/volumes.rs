@@ -1,0 +1,40 @@
+//! What operators are told about each volume.
+
+use weir_core::VolumeId;
+use weir_wire::admin::VolumeReport;
+
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub fn list_volumes(&self) -> Vec<VolumeReport> {
+        self.volumes.heads_by_name().map(|id| self.report_on(id)).collect()
+    }
+
+    pub fn describe_volume(&self, name: &str) -> Option<VolumeReport> {
+        self.volumes.find(name).ok().map(|id| self.report_on(id))
+    }
+
+    fn report_on(&self, id: VolumeId) -> VolumeReport {
+        let volume = &self.volumes[id];
+        let snapshots = || self.volumes.snapshots_of(&volume.record.info.name);
+        VolumeReport {
+            info: volume.record.info.clone(),
+            owner: self
+                .volumes
+                .owner_of(&self.sessions, id)
+                .map(|owner| self.sessions[&owner].record.name.clone()),
+            attachments: volume.record.writers.attachments.clone(),
+            stored_bytes: volume.record.stored_bytes,
+            raw_bytes: volume.kept.raw_bytes,
+            garbage_bytes: volume.record.garbage.0,
+            extents: volume.kept.extents,
+            striped_extents: volume.kept.striped_extents,
+            inherited_bytes: volume.record.holding.inherited_bytes,
+            origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
+            snapshots: snapshots().count() as u64,
+            snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
+            converting_bytes: self.rewrites.conversions().data_bytes_in(self.versions.tree()[id].lineage()),
+            usage: self.volumes.usage_of(self.cx.now, id),
+        }
+    }
+}

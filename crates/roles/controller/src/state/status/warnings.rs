@@ -1,0 +1,246 @@
+//! What is wrong or being waited for, and what would help. The gravest comes first.
+
+use std::collections::BTreeSet;
+
+use weir_core::ExtentId;
+use weir_core::size::Size;
+use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
+
+use super::disks::has_lost_every_slow_disk;
+use crate::state::ControllerState;
+
+const MAX_NAMES: usize = 5;
+/// Of the extents that a warning is about, this many are searched for names.
+const MAX_EXAMPLES: usize = 256;
+const MAX_GATEWAY_WAITS: usize = 32;
+
+impl ControllerState {
+    pub(super) fn warnings(&self) -> Vec<String> {
+        let mut warnings: Vec<String> = self.cell.stale_store(self.cx.now).into_iter().collect();
+        self.warn_of_data(&mut warnings);
+        warnings.extend(self.shut_out_warnings());
+        self.warn_of_gateways(&mut warnings);
+        self.warn_of_room(&mut warnings);
+        let deleted = self.trash.deleted_report(&self.volumes);
+        if deleted.raw_bytes > 0 && self.space.is_tight() {
+            warnings.push(format!(
+                "Space is short, and deleted volumes still hold {} of raw space. `weir volume purge` frees it.",
+                Size(deleted.raw_bytes)
+            ));
+        }
+        warnings.extend(self.rewrites.conversion_warning(self.cx.now));
+        self.warn_of_nodes(&mut warnings);
+        warnings.extend(self.disk_warnings());
+        warnings.extend(self.dead_link_warning());
+        warnings.extend(self.expiries.warnings(self.cx.now));
+        warnings.extend(self.striping_warning());
+        warnings
+    }
+
+    fn warn_of_data(&self, warnings: &mut Vec<String>) {
+        let repairs = &self.repairs;
+        if !repairs.critical().is_empty() {
+            let pieces =
+                repairs.critical().iter().take(MAX_EXAMPLES).flat_map(|id| self.extents[id].layout.pieces());
+            let absent = pieces.map(|piece| &self.nodes[piece.node]).filter(|node| !node.is_up());
+            let help = match list(absent.map(|node| node.name())) {
+                nodes if nodes.is_empty() => "Their slots that are still sound can be read".into(),
+                nodes => format!("Bring back {nodes}"),
+            };
+            warnings.push(format!(
+                "{} extents of {} have too few good pieces left to be rebuilt, so no bound holds for them. {help}.",
+                repairs.critical().len(),
+                self.volumes_of(repairs.critical()),
+            ));
+        }
+        let inconsistent = self.scrubbing.inconsistent();
+        if !inconsistent.is_empty() {
+            warnings.push(format!(
+                "{} stripes of {} hold data that disagrees with all of their parity, though every checksum is \
+                 right. That is not repaired: check the data against a backup.",
+                inconsistent.len(),
+                self.volumes_of(inconsistent),
+            ));
+        }
+        if !repairs.unplaceable().is_empty() {
+            warnings.push(format!(
+                "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
+                 Bring back a node, add one, or delete data.",
+                repairs.unplaceable().len()
+            ));
+        }
+        let unchecked = self.nodes.iter().filter(|(_, node)| node.is_unchecked() && !node.pieces.is_empty());
+        let unchecked = list(unchecked.map(|(_, node)| node.name()));
+        if !unchecked.is_empty() {
+            warnings.push(format!(
+                "This controller has just taken over. Until it has checked {unchecked}, the data there counts as degraded."
+            ));
+        }
+        if let Some(until) = repairs.held_off_until() {
+            warnings.push(format!(
+                "Many nodes vanished at once, which is probably the network. \
+                 For {} s more, only data with no redundancy left is repaired.",
+                (until - self.cx.now).as_secs()
+            ));
+        }
+    }
+
+    fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
+        let missed = list(self.nodes.missing_quorum_members(self.cx.now).map(|node| node.name()));
+        if !missed.is_empty() {
+            warnings.push(format!(
+                "No volume can be attached, since too few nodes reach the controller to witness it. \
+                 Bring back some of {missed}, or forget those that are gone for good."
+            ));
+            let renewing = self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
+            let unleased = renewing.filter(|session| session.lease.lasts() < 2 * HEARTBEAT_INTERVAL);
+            let unleased = list(unleased.map(|session| session.record.name.as_str()));
+            if !unleased.is_empty() {
+                warnings.push(format!("The lease of {unleased} cannot be renewed, for the same reason."));
+            }
+        }
+        if let Some(left) = self.nodes.grace_period_left(self.cx.now) {
+            warnings.push(format!(
+                "This controller has just taken over, and too few nodes have vouched for its store. \
+                 No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
+                left.as_secs() + 1
+            ));
+        }
+        let unconfirmed = self
+            .volumes
+            .copies_in_use()
+            .filter(|&copies| !self.nodes.has_heard_enough_nodes(self.cx.now, copies));
+        if let Some(copies) = either(unconfirmed) {
+            let silent =
+                self.nodes.iter().filter(|(_, node)| !node.has_acknowledged_term() && !node.record.forgotten);
+            let advice = match self.nodes.longest_wait_for_nodes(self.cx.now).as_secs() {
+                seconds @ 1.. if self.nodes.iter().any(|(_, node)| node.heard) => {
+                    format!(" Otherwise the wait ends within {seconds} s.")
+                }
+                _ => String::new(),
+            };
+            warnings.push(format!(
+                "No volume with {copies} copies can be attached, or served again after a lapsed lease, until more nodes have confirmed that the metadata \
+                 store is current. Start {}, or let them reach the controller.{advice}",
+                list(silent.map(|(_, node)| node.name()))
+            ));
+        }
+        let live = || self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
+        let waits = live().flat_map(|session| session.waits.iter().map(|wait| (&session.record.name, wait)));
+        warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| format!("{gateway}: {wait}")));
+        if !self.repairs.open().is_empty() && live().next().is_none() {
+            warnings.push(format!(
+                "Open extents of {} cannot be repaired until a gateway seals them. Start a gateway.",
+                self.volumes_of(self.repairs.open().keys())
+            ));
+        }
+    }
+
+    fn warn_of_room(&self, warnings: &mut Vec<String>) {
+        let (domains, deficit_bytes) = (self.space.domains(), self.space.deficit_bytes());
+        let is_at_risk = |copies: u8| {
+            domains <= usize::from(copies) + 1 || !self.space.map().keeps_headroom_after_largest_loss()
+        };
+        // Volumes that are in the same position get one warning, however many copies they have.
+        for write_admission in [
+            WriteAdmission::Nothing,
+            WriteAdmission::Paused,
+            WriteAdmission::Overwrites,
+            WriteAdmission::Everything,
+        ] {
+            let concerned = self.volumes.copies_in_use().filter(|&copies| {
+                self.space.level(copies).write_admission == write_admission
+                    && (write_admission != WriteAdmission::Everything || is_at_risk(copies))
+            });
+            let concerned: Vec<u8> = concerned.collect();
+            let Some(copies) = either(concerned.iter().copied()) else { continue };
+            let too_many = concerned.iter().find(|&&copies| domains <= copies.into());
+            let shortage = || match (too_many, deficit_bytes) {
+                (Some(copies), _) => {
+                    format!("{copies} copies need {} failure domains, and there are {domains}", copies + 1)
+                }
+                (None, 0) => "there is no room left beside what a rebuild would need".into(),
+                (None, _) => format!(
+                    "there would be {} too little room to rebuild after a failure",
+                    Size(deficit_bytes)
+                ),
+            };
+            let volumes = format!("volumes with {copies} copies");
+            warnings.push(match write_admission {
+                WriteAdmission::Nothing => format!(
+                    "All writes to {volumes} are refused: {}. Bring back a node, add one, or delete data.",
+                    shortage()
+                ),
+                WriteAdmission::Paused => {
+                    format!("Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
+                }
+                WriteAdmission::Overwrites => format!(
+                    "Writes to new blocks of {volumes} are refused, or wait while cleaning may make room: the rest \
+                     of the space is needed to rebuild after a failure and to clean, or has no partner on other \
+                     nodes. Add nodes, or trim or delete data."
+                ),
+                WriteAdmission::Everything => format!(
+                    "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
+                     Add nodes to be sure that it will not."
+                ),
+            });
+        }
+    }
+
+    fn striping_warning(&self) -> Option<String> {
+        let is_used = |policy| self.volumes.policies().any(|used| used == policy);
+        let unstriped = || self.space.useless_stripes().iter().filter(|&(&policy, _)| is_used(policy));
+        let copies = either(unstriped().map(|(policy, _)| policy.copies()))?;
+        let reasons: Vec<_> = unstriped().map(|(_, why)| why.to_string()).collect();
+        Some(format!("Data stays as {copies} copies: {}. More nodes would help.", reasons.join("; ")))
+    }
+
+    fn warn_of_nodes(&self, warnings: &mut Vec<String>) {
+        for (name, why) in self.nodes.refusals() {
+            warnings.push(format!("A node named {name:?} is turned away: {why}."));
+        }
+        for (node, left) in self.nodes.iter().filter_map(|(_, node)| Some((node, node.record.maintenance?))) {
+            warnings.push(format!(
+                "{0} is in maintenance for up to {1} min more. It takes no new data, and while it is away only \
+                 data with no redundancy left is rebuilt. End that with `weir node resume {0}`.",
+                node.name(),
+                left.as_secs() / 60 + 1
+            ));
+        }
+        for (id, node) in self.nodes.iter().filter(|(_, node)| node.answers(self.cx.now)) {
+            // The warning about a disk that is lost says what follows from that.
+            if let Some(trouble) = node.trouble.as_ref().filter(|_| !has_lost_every_slow_disk(node)) {
+                warnings.push(format!("{} can store nothing: {trouble}.", node.name()));
+            }
+            if self.space.foreign_bytes_on(id) > 0 {
+                warnings.push(format!(
+                    "{} holds {} that this metadata store has no record of, as after a restore. \
+                     It is never deleted. To get the room back, drain the node and empty it.",
+                    node.name(),
+                    Size(self.space.foreign_bytes_on(id))
+                ));
+            }
+        }
+    }
+
+    fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> String {
+        list(
+            extents
+                .into_iter()
+                .take(MAX_EXAMPLES)
+                .map(|id| self.volumes.keeper_record(&self.versions, *id).info.name.as_str()),
+        )
+    }
+}
+
+pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
+    let names: Vec<&str> = names.collect::<BTreeSet<_>>().into_iter().collect();
+    let more = if names.len() > MAX_NAMES { " and more" } else { "" };
+    names[..names.len().min(MAX_NAMES)].join(", ") + more
+}
+
+/// Returns `2`, or `2 or 3`.
+fn either(copies: impl Iterator<Item = u8>) -> Option<String> {
+    let distinct = copies.collect::<BTreeSet<_>>().into_iter().map(|copies| copies.to_string());
+    distinct.reduce(|some, last| format!("{some} or {last}"))
+}

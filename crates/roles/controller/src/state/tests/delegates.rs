@@ -1,0 +1,25 @@
+//! Short ways for tests to call one owner, where the server has no need to.
+
+use weir_core::{SessionId, VolumeId};
+use weir_wire::control::Garbage;
+
+use crate::background::Forecast;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub fn repair_forecast(&mut self) -> Forecast {
+        self.with_repairs(|repairs, env| repairs.repair_forecast(env))
+    }
+
+    pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
+        self.nodes.has_heard_enough_nodes(self.cx.now, copies)
+    }
+
+    pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {
+        self.volumes.owner_of(&self.sessions, volume)
+    }
+
+    pub fn set_garbage(&mut self, id: VolumeId, garbage: Garbage) {
+        self.volumes.set_garbage(id, garbage)
+    }
+}

@@ -1,0 +1,105 @@
+//! Random histories of everything at once. The accounts assert as they go, and must all agree in the end.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use weir_core::{NodeId, SessionId};
+use weir_wire::admin::MaintainNode;
+use weir_wire::control::{Claimed, Purpose};
+
+use super::rig::*;
+use crate::extents::{is_open, slots};
+
+const NODES: usize = 10;
+
+/// The claim must wait while three of the nodes that `took_pieces` as the term began have not been heard since.
+/// Otherwise it must be granted.
+fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, took_pieces: &[NodeId]) -> Option<Owned> {
+    let may_hold_all_copies =
+        |rig: &Rig| took_pieces.iter().filter(|&&id| !rig.cell.nodes[id].heard).count() >= 3;
+    if may_hold_all_copies(rig) {
+        rig.hear_nodes();
+    }
+    if !may_hold_all_copies(rig) {
+        return Some(rig.take_over(session, owned.volume, None));
+    }
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+    None
+}
+
+#[test]
+fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
+    let (mut granted, mut put_off) = (0, 0);
+    // Maintenance also calls off drains, and takes turns from the passing of time. So each seed runs both ways.
+    for (seed, has_maintenance) in (0..100).flat_map(|seed| [(seed, false), (seed, true)]) {
+        println!("seed {seed}, with maintenance: {has_maintenance}");
+        let mut rng = SmallRng::seed_from_u64(seed);
+        let sizes: Vec<u64> = (0..NODES).map(|_| rng.random_range(24..96)).collect();
+        let mut rig = Rig::new(&sizes);
+        rig.cell.cx.config.encode_after /= 5;
+        let (session, mut owned) = rig.attach(striped(3));
+        // Only these two ever lose data, which the policy survives.
+        let fragile = [0, 1];
+        let mut took_pieces = Vec::new();
+        for _ in 0..400 {
+            let (node, any) =
+                (rng.random_range(0..NODES), rig.cell.extents.values().choose(&mut rng).cloned());
+            match (rng.random_range(0..100), any) {
+                (0..35, _) => {
+                    let purposes = [Purpose::Writes, Purpose::Gc, Purpose::Cleaning { cold: rng.random() }];
+                    let Some((extent, _)) = rig.open(owned, purposes[rng.random_range(0..3)]) else {
+                        continue;
+                    };
+                    if extent.layout.nodes().any(|node| !rig.nodes[node.0 as usize].is_alive) {
+                        rig.seal(owned, extent.number, 0).unwrap();
+                    } else if rng.random_bool(0.8) {
+                        rig.seal(owned, extent.number, rng.random_range(0..=slots(&extent))).unwrap();
+                    }
+                }
+                (35..45, Some(extent)) => rig.delete(owned, vec![extent.number]),
+                (45..49, _) => rig.kill(node),
+                (49..64, _) => rig.restart(node),
+                (64..66, _) => rig.wipe(fragile[node % 2]),
+                (66..68, _) => {
+                    rig.fail_over_without_grace_period();
+                    took_pieces =
+                        rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].takes_pieces()).collect();
+                }
+                (68..74, _) => rig.hold_builds = rng.random(),
+                (74, _) => match take_over(&mut rig, session, owned, &took_pieces) {
+                    Some(anew) => (owned, granted) = (anew, granted + 1),
+                    None => put_off += 1,
+                },
+                (75, _) => _ = rig.cell.start_scrub(),
+                (76, _) => _ = rig.cell.drain_node("n2"),
+                (77, _) if has_maintenance => {
+                    let period = Duration::from_secs(rng.random_range(1..20));
+                    _ = rig.cell.maintain_node(MaintainNode { name: format!("n{node}"), period });
+                }
+                (78, _) if has_maintenance => _ = rig.cell.resume_node(&format!("n{node}")),
+                _ => rig.run(rng.random_range(0.1..2.0)),
+            }
+        }
+        (0..NODES).for_each(|node| rig.restart(node));
+        rig.hold_builds = false;
+        let open: Vec<_> = rig.cell.extents.values().filter(|extent| is_open(extent)).cloned().collect();
+        open.iter().for_each(|extent| rig.seal(owned, extent.number, slots(extent)).unwrap());
+        rig.run(30.0);
+        rig.assert_at_rest();
+
+        rig.cell.delete_volumes(&["v".into()]).unwrap();
+        rig.run(1.0);
+        rig.assert_at_rest();
+        assert_eq!(
+            (
+                rig.pieces_on_disks(),
+                rig.cell.space.pending_free_bytes(),
+                rig.cell.backlog().encoding_gain_bytes
+            ),
+            (0, 0, 0)
+        );
+    }
+    assert!(granted > 0 && put_off > 0, "{granted} takeovers were granted, and {put_off} put off");
+}

@@ -1,0 +1,155 @@
+use weir_core::{ExtentNumber, Policy};
+use weir_wire::control::{Garbage, Grade, Notification, Purpose, WriteAdmission};
+
+use super::rig::*;
+use crate::extents::slots;
+
+const CLEANING: Purpose = Purpose::Cleaning { cold: false };
+
+fn another_volume(rig: &mut Rig, name: &str, policy: Policy) -> Owned {
+    let (session, volume) = (rig.join(name), rig.create(name, policy).unwrap());
+    rig.take_over(session, volume, None)
+}
+
+/// Writes and seals extents for as long as they are given.
+fn take_all(rig: &mut Rig, owned: Owned, purpose: Purpose) -> Vec<ExtentNumber> {
+    let take = || {
+        let (extent, _) = rig.open(owned, purpose)?;
+        rig.seal(owned, extent.number, slots(&extent)).unwrap();
+        Some(extent.number)
+    };
+    std::iter::from_fn(take).collect()
+}
+
+/// Two volumes, whose overwrites wait for the cleaners.
+fn overwritten() -> (Rig, [Owned; 2]) {
+    let mut rig = Rig::new(&[256; 4]);
+    let volumes = ["first", "second"].map(|name| another_volume(&mut rig, name, copies(2)));
+    rig.fill(volumes[0]);
+    rig.cell.set_garbage(volumes[0].volume, Garbage(u64::MAX));
+    take_all(&mut rig, volumes[0], Purpose::Writes);
+    (rig, volumes)
+}
+
+#[test]
+fn without_a_fault_upkeep_never_enters_the_headroom_however_long_it_waits() {
+    let (mut rig, volumes) = overwritten();
+    for _ in 0..3 {
+        for (owned, purpose) in volumes.into_iter().flat_map(|v| [(v, CLEANING), (v, Purpose::Gc)]) {
+            take_all(&mut rig, owned, purpose);
+            assert_eq!(rig.cell.space.map().deficit_bytes(), 0);
+        }
+        rig.run(5.0);
+    }
+}
+
+#[test]
+fn the_last_reserve_is_lent_to_one_volume_until_its_checkpoint_for_which_cleaning_leaves_room() {
+    let (mut rig, [first, second]) = overwritten();
+    let cleaned = take_all(&mut rig, first, CLEANING);
+    assert!([CLEANING, Purpose::Gc].into_iter().all(|purpose| rig.open(second, purpose).is_none()));
+    assert_eq!(rig.open(first, Purpose::Gc).unwrap().1, Grade::Gc);
+
+    rig.delete(first, cleaned[cleaned.len() - 1..].into());
+    assert!(rig.open(second, Purpose::Gc).is_some());
+    assert!(rig.open(first, Purpose::Gc).is_none());
+}
+
+#[test]
+fn a_borrower_that_never_commits_does_not_keep_the_last_reserve() {
+    let (mut rig, [first, second]) = overwritten();
+    take_all(&mut rig, first, CLEANING);
+    rig.run(2.0);
+    assert!(rig.open(second, Purpose::Gc).is_some());
+}
+
+#[test]
+fn while_writes_wait_for_garbage_its_owner_is_reminded_that_it_has_the_volume() {
+    let (mut rig, [with_garbage, _]) = overwritten();
+    rig.run(1.0);
+    let notifications = rig.gateways.values().flat_map(|(_, notifications)| notifications);
+    let adopted = notifications.filter_map(|notifications| {
+        if let Notification::Adopt(info) = notifications { Some(info.id) } else { None }
+    });
+    assert_eq!(adopted.collect::<Vec<_>>(), [with_garbage.volume]);
+}
+
+#[test]
+fn a_flood_of_trims_leaves_room_to_clean_an_extent_and_to_commit() {
+    let (mut rig, [first, _]) = overwritten();
+    assert!(!take_all(&mut rig, first, Purpose::Trims).is_empty());
+    let (output, _) = rig.open(first, CLEANING).unwrap();
+    assert_eq!(slots(&output), SLOTS);
+    assert!(rig.open(first, Purpose::Gc).is_some());
+}
+
+#[test]
+fn once_a_fault_has_left_no_reserve_a_checkpoint_may_enter_the_headroom() {
+    let (mut rig, [first, _]) = overwritten();
+    take_all(&mut rig, first, Purpose::Gc);
+    rig.kill(0);
+    rig.restart(0);
+    rig.run(3.0);
+    assert!(rig.open(first, Purpose::Gc).is_some());
+}
+
+/// Writes and then trims have taken all that they are given, and there is no garbage. Encoding would make room, but a
+/// stripe needs six nodes, and all but four are full of another volume's copies. Also returns that volume's extents.
+fn with_no_place_for_a_stripe() -> (Rig, Owned, (Owned, Vec<ExtentNumber>)) {
+    let mut rig = Rig::new(&[128; 7]);
+    let squatter = another_volume(&mut rig, "squatter", copies(2));
+    let (gone, kept) = take_all(&mut rig, squatter, Purpose::Writes)
+        .into_iter()
+        .partition(|&number| rig.extent(squatter, number).layout.nodes().all(|node| node.0 < 4));
+    rig.delete(squatter, gone);
+    let owned = another_volume(&mut rig, "striped", striped(3));
+    while !take_all(&mut rig, owned, Purpose::Writes).is_empty() {
+        rig.run(2.0);
+    }
+    take_all(&mut rig, owned, Purpose::Trims);
+    let level = rig.cell.space.level(3);
+    assert!(level.free_bytes + rig.cell.backlog().encoding_gain_bytes / 3 > level.gc_bytes);
+    assert_eq!(level.write_admission, WriteAdmission::Overwrites);
+    (rig, owned, (squatter, kept))
+}
+
+#[test]
+fn pieces_are_moved_to_make_a_place_for_stripes_before_any_overwrite_is_refused() {
+    let (mut rig, owned, _) = with_no_place_for_a_stripe();
+    for _ in 0..70 {
+        rig.run(1.0);
+        assert_ne!(rig.cell.space.level(3).write_admission, WriteAdmission::Nothing);
+    }
+    assert!(rig.open(owned, Purpose::Writes).is_some());
+}
+
+#[test]
+fn overwrites_are_refused_once_stripes_that_have_no_place_have_been_waited_for() {
+    let (mut rig, owned, (squatter, its_extents)) = with_no_place_for_a_stripe();
+    // No move makes a place either.
+    rig.hold_builds = true;
+    rig.run(30.0);
+    assert!(rig.open(owned, Purpose::Writes).is_none() && !rig.warns("All writes"));
+    rig.run(40.0);
+    assert_eq!(rig.cell.space.level(3).write_admission, WriteAdmission::Nothing);
+
+    rig.delete(squatter, its_extents);
+    assert!(rig.open(owned, Purpose::Writes).is_some());
+}
+
+#[test]
+fn overwrites_go_on_waiting_for_stripes_while_a_node_is_only_suspect() {
+    let (mut rig, ..) = with_no_place_for_a_stripe();
+    rig.cell.cx.config.rebuild_after *= 100;
+    rig.kill(6);
+    rig.run(100.0);
+    assert_eq!(rig.cell.space.map().deficit_bytes(), 0, "moves off the silent node took the headroom");
+    assert_eq!(rig.cell.space.level(3).write_admission, WriteAdmission::Overwrites);
+}
+
+#[test]
+fn trims_borrow_the_last_reserve_rather_than_wait_for_stripes_that_have_no_place() {
+    let (rig, ..) = with_no_place_for_a_stripe();
+    let level = rig.cell.space.level(3);
+    assert!(level.free_bytes < level.last_bytes());
+}

@@ -1,0 +1,518 @@
+//! A cell with a store, nodes and gateways that do just enough to answer it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::mem::take;
+use std::time::Duration;
+
+use rand::SeedableRng;
+use rand::rngs::SmallRng;
+use weir_core::compat::Software;
+use weir_core::size::{GIB, MIB};
+use weir_core::*;
+use weir_host::Instant;
+use weir_wire::admin::CreateVolumes;
+use weir_wire::control::*;
+use weir_wire::node::{Build, Holding, JobError, PieceList, Scrubbed};
+use weir_wire::status::{Counters, NodeLoad};
+use weir_wire::writers::ConnectionId;
+
+use crate::Config;
+use crate::background::JobId;
+use crate::extents::{is_open, piece_bytes, slots};
+
+use crate::context::{Effects, NodeCommand, TICK};
+use crate::records::Records;
+use crate::state::{ControllerState, TermStart};
+
+pub const SLOTS: u32 = 256;
+
+#[derive(Clone)]
+pub struct FakeNode {
+    pub beat: Heartbeat,
+    pub is_alive: bool,
+    pub pieces: BTreeMap<PieceId, Holding>,
+    /// Only a scrub finds these.
+    pub rotten: BTreeSet<PieceId>,
+}
+
+#[derive(Clone)]
+pub struct Store {
+    pub records: BTreeMap<Vec<u8>, Vec<u8>>,
+    pub metadata_version: MetadataVersion,
+}
+
+#[derive(Clone, Copy)]
+pub struct Owned {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+pub struct Rig {
+    pub cell: ControllerState,
+    pub store: Store,
+    pub nodes: Vec<FakeNode>,
+    /// The sessions that keep renewing, and what each has been told.
+    pub gateways: BTreeMap<SessionId, (Option<Cursor>, Vec<Notification>)>,
+    /// While set, builds pile up in `builds`.
+    pub hold_builds: bool,
+    pub builds: Vec<(NodeId, JobId, Build)>,
+    pub wrong_parity: Vec<PieceId>,
+    last_number: u64,
+}
+
+pub fn copies(count: u8) -> Policy {
+    Policy::new(count, None).unwrap()
+}
+
+pub fn striped(count: u8) -> Policy {
+    Policy::with_usual_stripe(count).unwrap()
+}
+
+fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> ControllerState {
+    let mut records = Records::default();
+    store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
+    records.check().unwrap();
+    // As the real store does, it tells its own terms from those of a history that it has lost.
+    let (before, metadata_version) =
+        (store.metadata_version, MetadataVersion { term_nonce: TermNonce(term.0), ..store.metadata_version });
+    let history = Box::new(move |seen: MetadataVersion| {
+        seen.term_nonce == metadata_version.term_nonce || before.follows(seen)
+    });
+    let standby_state = crate::standby_state::StandbyState::of(records, config.failure_domain);
+    ControllerState::new(
+        config,
+        standby_state,
+        TermStart { term, metadata_version, history, leaderless_interval: Duration::ZERO },
+        now,
+        SmallRng::seed_from_u64(term.0),
+    )
+}
+
+impl Rig {
+    pub fn new(node_mib: &[u64]) -> Self {
+        let config = Config {
+            rebuild_after: Duration::from_secs(5),
+            encode_after: Duration::from_secs(10),
+            max_extent_slots: Some(SLOTS),
+            ..Config::new("c0", "c0:1")
+        };
+        let metadata_version = MetadataVersion { store: StoreId(1), revision: 0, term_nonce: TermNonce(1) };
+        let store = Store { records: BTreeMap::new(), metadata_version };
+        let mut rig = Self {
+            cell: begin_term(config, &store, Term(1), Instant(1)),
+            store,
+            nodes: Vec::new(),
+            gateways: BTreeMap::new(),
+            hold_builds: false,
+            builds: Vec::new(),
+            wrong_parity: Vec::new(),
+            last_number: 0,
+        };
+        node_mib.iter().for_each(|&mib| rig.add_node(mib));
+        rig.run(0.2);
+        rig
+    }
+
+    pub fn add_node(&mut self, mib: u64) {
+        let index = self.nodes.len() as u64;
+        let profile = NodeProfile {
+            software: Software::default(),
+            name: format!("n{index}"),
+            address: index.to_string(),
+            labels: Labels::default(),
+            capacity_bytes: mib * MIB,
+            usable_bytes: mib * MIB,
+            flash_bytes: mib * MIB / 20,
+            spindles: 1,
+        };
+        let beat = Heartbeat {
+            profile,
+            disk: DiskId(index << 32),
+            incarnation: Incarnation(index << 32),
+            seen: None,
+            relayed: Vec::new(),
+            answered_for: Duration::ZERO,
+            counters: Counters::default(),
+            load: NodeLoad::default(),
+            damaged: Vec::new(),
+            trouble: None,
+            disks: Default::default(),
+        };
+        self.nodes.push(FakeNode { beat, is_alive: true, pieces: BTreeMap::new(), rotten: BTreeSet::new() });
+    }
+
+    pub fn kill(&mut self, node: usize) {
+        self.nodes[node].is_alive = false;
+    }
+
+    pub fn restart(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        node.is_alive = true;
+        node.beat.incarnation.0 += 1;
+        node.beat.answered_for = Duration::ZERO;
+        node.beat.counters = Counters::default();
+    }
+
+    pub fn wipe(&mut self, node: usize) {
+        self.restart(node);
+        let node = &mut self.nodes[node];
+        node.pieces.clear();
+        node.beat.disk.0 += 1;
+        node.beat.seen = None;
+    }
+
+    /// Jobs of the old term still finish on their nodes, but nobody hears of it.
+    pub fn fail_over(&mut self) {
+        for (worker, _, build) in take(&mut self.builds) {
+            self.build(worker, &build);
+        }
+        let term = Term(self.cell.cx.term.0 + 1);
+        self.cell = begin_term(self.cell.cx.config.clone(), &self.store, term, self.cell.cx.now);
+        self.store.metadata_version.term_nonce = TermNonce(term.0);
+    }
+
+    /// For tests of what else a new term must wait for.
+    pub fn fail_over_without_grace_period(&mut self) {
+        self.fail_over();
+        self.cell.nodes.skip_grace_period(self.cell.cx.now);
+    }
+
+    pub fn run(&mut self, seconds: f64) {
+        for _ in 0..(seconds / TICK.as_secs_f64()).round() as u64 {
+            self.cell.advance(self.cell.cx.now + TICK, self.store.metadata_version);
+            self.hear_nodes();
+            self.nodes.iter_mut().for_each(|node| node.beat.answered_for += TICK);
+            for session in self.gateways.keys().copied().collect::<Vec<_>>() {
+                let _ = self.renew(session);
+            }
+            self.cell.tick();
+            self.flush();
+        }
+    }
+
+    pub fn hear_nodes(&mut self) {
+        (0..self.nodes.len()).for_each(|node| self.hear(node));
+    }
+
+    /// As a real node does, it sends a new term's metadata version straight back.
+    pub fn hear(&mut self, node: usize) {
+        let node = &mut self.nodes[node];
+        while node.is_alive
+            && let Ok(heartbeat_reply) = self.cell.heartbeat(node.beat.clone())
+        {
+            if node
+                .beat
+                .seen
+                .replace(heartbeat_reply.metadata_version)
+                .is_none_or(|seen| seen.term_nonce == heartbeat_reply.metadata_version.term_nonce)
+            {
+                break;
+            }
+        }
+    }
+
+    /// Commits the changes and does the node commands, until there are none.
+    pub fn flush(&mut self) {
+        loop {
+            let Effects { changes, commands, .. } = self.cell.take_effects();
+            for (key, value) in changes {
+                self.store.metadata_version.revision += 1;
+                match value {
+                    Some(value) => self.store.records.insert(key.into(), value),
+                    None => self.store.records.remove(key.as_bytes()),
+                };
+            }
+
+            let builds = if self.hold_builds { Vec::new() } else { take(&mut self.builds) };
+            if commands.is_empty() && builds.is_empty() {
+                return;
+            }
+            for (worker, job, build) in builds {
+                let outcome = self.build(worker, &build);
+                self.cell.job_ended(job, outcome);
+            }
+            commands.into_iter().for_each(|(node, command)| self.do_command(node, command));
+        }
+    }
+
+    pub fn piece_list(&self, node: usize) -> PieceList {
+        let FakeNode { beat, pieces, .. } = &self.nodes[node];
+        PieceList {
+            disk: beat.disk,
+            incarnation: beat.incarnation,
+            pieces: pieces.values().copied().collect(),
+        }
+    }
+
+    fn do_command(&mut self, id: NodeId, command: NodeCommand) {
+        let node = &mut self.nodes[id.0 as usize];
+        let is_alive = node.is_alive;
+        match command {
+            NodeCommand::RecordMetadataVersion if is_alive => {
+                self.cell.note_recorded(id, self.store.metadata_version.revision)
+            }
+            NodeCommand::RecordMetadataVersion => {}
+            NodeCommand::Inventory { serial } => {
+                let piece_list = self.piece_list(id.0 as usize);
+                self.cell.inventory_taken(id, serial, is_alive.then_some(piece_list));
+            }
+            NodeCommand::SealAndDelete(batch) if !is_alive || node.beat.trouble.is_some() => {
+                self.cell.batch_finished(id, batch, None)
+            }
+            NodeCommand::SealAndDelete(batch) => {
+                let mut faulty = Vec::new();
+                for &(piece, slots) in &batch.seal {
+                    match node.pieces.get_mut(&piece).filter(|held| held.slots >= slots) {
+                        Some(held) => (held.slots, held.reserved_slots) = (slots, slots),
+                        None => faulty.push(piece),
+                    }
+                }
+                batch.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
+                self.cell.batch_finished(id, batch, Some(faulty));
+            }
+            NodeCommand::Build(job, build) => self.builds.push((id, job, build)),
+            NodeCommand::Scrub { pass, .. } => {
+                let damaged = node.rotten.iter().copied().collect();
+                let scrubbed = Scrubbed { resume_after: None, read_bytes: 0, damaged };
+                self.cell.scrubbed(id, pass, is_alive.then_some(scrubbed));
+            }
+            NodeCommand::CheckParity { pass, extent, call } => {
+                let pieces = call.source.pieces.iter().map(|(piece, _)| *piece);
+                let wrong: Vec<_> = pieces.filter(|piece| self.wrong_parity.contains(piece)).collect();
+                let outcome = if wrong.len() > 1 { Err(JobError::Inconsistent) } else { Ok(wrong) };
+                self.cell.parity_checked(pass, extent, Some(outcome));
+            }
+        }
+    }
+
+    pub fn build(&mut self, worker: NodeId, build: &Build) -> Option<Result<(), JobError>> {
+        if !self.nodes[worker.0 as usize].is_alive {
+            return None;
+        }
+        let supplies = |(piece, address): &&(PieceId, Option<String>)| {
+            let node = address.as_ref().map(|address| &self.nodes[address.parse::<usize>().unwrap()]);
+            node.is_some_and(|node| node.is_alive && node.pieces.contains_key(piece))
+        };
+        if build.source.pieces.iter().filter(supplies).count() < build.source.scheme.data_pieces() {
+            return Some(Err(JobError::Unreadable { at: 0 }));
+        }
+        let slots = build.scheme.piece_slots(
+            build.selection.as_ref().map_or(build.source.slots, |kept| kept.live.stored_slots()),
+        );
+        for target in &build.targets {
+            let (node, piece) = (&mut self.nodes[target.address.parse::<usize>().unwrap()], target.piece);
+            if !node.is_alive {
+                return Some(Err(JobError::Unwritable { piece, why: "dead".into() }));
+            }
+            node.pieces.insert(piece, Holding { piece, slots, reserved_slots: slots, damaged: false });
+        }
+        Some(Ok(()))
+    }
+
+    pub fn join(&mut self, name: &str) -> SessionId {
+        let session = self
+            .cell
+            .join(Join {
+                software: Software::default(),
+                name: name.into(),
+                address: name.into(),
+                client_address: String::new(),
+                seen: None,
+                succession: Default::default(),
+            })
+            .unwrap();
+        self.gateways.insert(session, (None, Vec::new()));
+        self.renew(session).unwrap();
+        session
+    }
+
+    pub fn renewal_call(&self, session: SessionId) -> Renew {
+        let cursor = self.gateways.get(&session).and_then(|gateway| gateway.0);
+        let counters = Counters::default();
+        Renew {
+            session,
+            seen: None,
+            cursor,
+            counters,
+            latencies: Box::default(),
+            garbage: vec![],
+            dying: vec![],
+            waits: vec![],
+            activity: vec![],
+            shut_outs: vec![],
+        }
+    }
+
+    pub fn renew(&mut self, session: SessionId) -> Result<(), Refusal> {
+        let lease = self.cell.renew(self.renewal_call(session))?;
+        let (cursor, notifications) = self.gateways.entry(session).or_default();
+        let renewal = self.cell.renewal(session, *cursor, lease)?;
+        *cursor = Some(renewal.cursor);
+        notifications.extend(renewal.notifications);
+        Ok(())
+    }
+
+    pub fn create(&mut self, name: &str, policy: Policy) -> Result<VolumeId, String> {
+        self.last_number += 1;
+        let (request, names) = (self.last_number, vec![name.into()]);
+        self.cell.create_volumes(CreateVolumes {
+            request,
+            names,
+            size_bytes: GIB,
+            policy,
+            shared: false,
+            tenant: None,
+            cell: None,
+        })?;
+        Ok(self.cell.lookup(&Lookup::of(name)).unwrap().info.id)
+    }
+
+    pub fn claim(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Claimed {
+        let claimed = self.cell.claim(Claim { session, volume, held: None, seen: None, writer }).unwrap();
+        self.flush();
+        claimed
+    }
+
+    pub fn take_over(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Owned {
+        if !self.cell.has_heard_enough_nodes(self.cell.volumes[volume].record.info.policy.copies()) {
+            self.hear_nodes();
+        }
+        match self.claim(session, volume, writer) {
+            Claimed::Granted(attachment) => Owned { volume, epoch: attachment.epoch },
+            other => panic!("not granted: {other:?}"),
+        }
+    }
+
+    /// A volume named `v`, owned by a gateway named `g0`.
+    pub fn attach(&mut self, policy: Policy) -> (SessionId, Owned) {
+        let (session, volume) = (self.join("g0"), self.create("v", policy).unwrap());
+        (session, self.take_over(session, volume, None))
+    }
+
+    pub fn open_call(&mut self, Owned { volume, epoch }: Owned, purpose: Purpose) -> Open {
+        self.last_number += 1;
+        let (number, garbage) = (ExtentNumber(self.last_number), self.cell.volumes[volume].record.garbage);
+        Open {
+            volume,
+            epoch,
+            number,
+            purpose,
+            slots: SLOTS,
+            waiting_slots: 0,
+            avoid: vec![],
+            lagging: vec![],
+            garbage,
+        }
+    }
+
+    /// Opens an extent, and fills its pieces on the nodes that are alive.
+    pub fn open(&mut self, owned: Owned, purpose: Purpose) -> Option<(Extent, Grade)> {
+        let call = self.open_call(owned, purpose);
+        let opened = self.cell.open(call).unwrap();
+        self.flush();
+        let Opened::Extent { extent, grade, .. } = opened else { return None };
+        let slots = extent.layout.scheme().piece_slots(slots(&extent));
+        for &Piece { id: piece, node } in extent.layout.pieces() {
+            let node = &mut self.nodes[node.0 as usize];
+            if node.is_alive {
+                node.pieces.insert(piece, Holding { piece, slots, reserved_slots: slots, damaged: false });
+            }
+        }
+        Some((extent, grade))
+    }
+
+    pub fn seal(
+        &mut self,
+        Owned { volume, epoch }: Owned,
+        number: ExtentNumber,
+        slots: u32,
+    ) -> Result<(), Refusal> {
+        let garbage = self.cell.volumes[volume].record.garbage;
+        self.cell.seal(Seal { volume, epoch, lengths: vec![(number, slots)], garbage })?;
+        self.flush();
+        Ok(())
+    }
+
+    pub fn write(&mut self, owned: Owned, extents: usize) -> Vec<Extent> {
+        let mut write_one = |_| {
+            let (extent, _) = self.open(owned, Purpose::Writes).unwrap();
+            self.seal(owned, extent.number, slots(&extent)).unwrap();
+            extent
+        };
+        (0..extents).map(&mut write_one).collect()
+    }
+
+    /// Writes new blocks for as long as they are taken. Returns their bytes.
+    pub fn fill(&mut self, owned: Owned) -> u64 {
+        let mut bytes = 0;
+        while let Some((extent, grade)) = self.open(owned, Purpose::Writes) {
+            let slots = if grade == Grade::NewBlocks { slots(&extent) } else { 0 };
+            self.seal(owned, extent.number, slots).unwrap();
+            if slots == 0 {
+                break;
+            }
+            bytes += u64::from(slots) * slot::BLOCK_BYTES as u64;
+        }
+        bytes
+    }
+
+    pub fn commit_call(&mut self, Owned { volume, epoch }: Owned, delete: Vec<ExtentNumber>) -> Commit {
+        self.last_number += 1;
+        let (serial, checkpoint) = (self.last_number, self.last_number.to_le_bytes().into());
+        Commit {
+            volume,
+            epoch,
+            serial,
+            checkpoint,
+            delete,
+            garbage: Garbage(0),
+            stored_bytes: 0,
+            holding: Default::default(),
+        }
+    }
+
+    pub fn delete(&mut self, owned: Owned, numbers: Vec<ExtentNumber>) {
+        let commit = self.commit_call(owned, numbers);
+        self.cell.commit(commit).unwrap();
+        self.flush();
+    }
+
+    pub fn extent(&self, owned: Owned, number: ExtentNumber) -> &Extent {
+        &self.cell.extents[&ExtentId { volume: owned.volume, number }]
+    }
+
+    pub fn pieces_on_disks(&self) -> usize {
+        self.nodes.iter().map(|node| node.pieces.len()).sum()
+    }
+
+    pub fn warns(&mut self, words: &str) -> bool {
+        self.cell.status().warnings.iter().any(|warning| warning.contains(words))
+    }
+
+    /// Nothing is degraded or leaked, and the store, the table, the space map and the live disks all agree.
+    #[track_caller]
+    pub fn assert_at_rest(&mut self) {
+        let status = self.cell.status();
+        assert_eq!(status.degraded_bytes, 0);
+        let mut named = vec![(BTreeSet::new(), 0); self.nodes.len()];
+        for extent in self.cell.extents.values() {
+            for piece in extent.layout.pieces() {
+                let node = piece.node.0 as usize;
+                assert!(self.nodes[node].is_alive, "{extent:?} counts on dead node {node}");
+                named[node].0.insert(piece.id);
+                named[node].1 += piece_bytes(extent);
+                let reserved_slots = self.nodes[node].pieces.get(&piece.id).map(|held| held.reserved_slots);
+                assert!(
+                    is_open(extent) || reserved_slots.map(slot::piece_bytes) == Some(piece_bytes(extent))
+                );
+            }
+        }
+        for (id, (node, (pieces, bytes))) in self.cell.nodes.ids().zip(self.nodes.iter().zip(named)) {
+            assert_eq!(self.cell.space.map().used_bytes(id), bytes, "the space map of node {id}");
+            assert!(!node.is_alive || node.pieces.keys().eq(&pieces), "the disk of node {id}");
+        }
+        let reloaded =
+            begin_term(self.cell.cx.config.clone(), &self.store, self.cell.cx.term, self.cell.cx.now);
+        assert_eq!(*reloaded.extents, *self.cell.extents);
+    }
+}

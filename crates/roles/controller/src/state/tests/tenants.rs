@@ -1,0 +1,98 @@
+//! Names, tenants and quotas.
+
+use std::time::Duration;
+
+use weir_core::size::GIB;
+use weir_wire::admin::{CreateVolumes, GrowVolume};
+use weir_wire::control::Lookup;
+use weir_wire::names::{RenameVolume, UndeleteVolume};
+use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
+
+use super::rig::{Rig, copies};
+
+fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
+    rig.cell.set_tenant(&SetTenant { name: name.into(), tenant: Some(tenant.into()) })
+}
+
+#[test]
+fn a_rename_takes_the_snapshots_along_and_leaves_the_owner_alone() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, head) = rig.attach(copies(3));
+    rig.snapshot(head, "v@a", &[]);
+    rig.clone_of("v@a", &["v2"]).unwrap();
+    let rename = |request, to: &str| RenameVolume { request, from: "v".into(), to: to.into() };
+    assert!(["v2", "v", "a@b"].iter().all(|to| rig.cell.rename_volume(&rename(100, to)).is_err()));
+    (0..2).for_each(|_repeat| rig.cell.rename_volume(&rename(100, "w")).unwrap());
+    rig.write(head, 1);
+    rig.fail_over();
+    assert_eq!(rig.cell.volumes.names(), ["v2", "w"]);
+    assert_eq!(
+        (rig.cell.snapshot_names_of("v").len(), rig.cell.snapshot_names_of("w")),
+        (0, vec!["w@a".into()])
+    );
+    assert_eq!(rig.cell.describe_volume("v2").unwrap().origin.as_deref(), Some("w@a"));
+}
+
+#[test]
+fn a_volume_s_snapshots_change_tenant_with_it_and_its_clones_do_not() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, head) = rig.attach(copies(3));
+    give(&mut rig, "v", "red").unwrap();
+    rig.snapshot(head, "v@a", &[]);
+    rig.clone_of("v@a", &["c"]).unwrap();
+    give(&mut rig, "v", "blue").unwrap();
+    rig.flush();
+    rig.fail_over();
+    let is_red_s =
+        |name: &str| rig.cell.lookup(&Lookup { name: name.into(), tenant: Some("red".into()) }).is_some();
+    assert_eq!(["v", "v@a", "c"].map(is_red_s), [false, false, true]);
+}
+
+#[test]
+fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
+    let mut rig = Rig::new(&[64; 5]);
+    rig.cell.cx.config.keep_deleted = Duration::from_secs(60);
+    let (_, head) = rig.attach(copies(3));
+    let [deleted, _] = ["d", "w"].map(|name| rig.create(name, copies(3)).unwrap());
+    ["v", "d"].into_iter().for_each(|name| give(&mut rig, name, "red").unwrap());
+    rig.snapshot(head, "v@a", &[]);
+    rig.cell.delete_remaining(&[deleted]).unwrap();
+    let set = |rig: &mut Rig, volumes, size_bytes| {
+        rig.cell
+            .set_quota(SetQuota { tenant: "red".into(), quota: TenantQuota { volumes, size_bytes } })
+            .unwrap();
+        rig.flush();
+    };
+    let grow = |rig: &mut Rig, size_bytes| rig.cell.grow_volume(GrowVolume { name: "v".into(), size_bytes });
+    let create = CreateVolumes {
+        request: 100,
+        names: vec!["n".into()],
+        size_bytes: GIB,
+        policy: copies(3),
+        shared: false,
+        tenant: Some("red".into()),
+        cell: None,
+    };
+    let undelete = UndeleteVolume { request: 101, volume: deleted, name: "d".into() };
+    for (volumes, size_bytes) in [(Some(1), None), (None, Some(2 * GIB - 1))] {
+        set(&mut rig, volumes, size_bytes);
+        rig.fail_over();
+        rig.run(1.0);
+        let outcomes = [
+            rig.cell.create_volumes(create.clone()),
+            rig.clone_of("v@a", &["c"]),
+            give(&mut rig, "w", "red"),
+            rig.cell.undelete_volume(&undelete),
+        ];
+        assert!(
+            outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(|why| why.contains("quota"))),
+            "{outcomes:?}"
+        );
+        assert_eq!(rig.cell.allocations()["red"], Allocation::of(1, GIB));
+    }
+    assert!(grow(&mut rig, 2 * GIB).is_err());
+    set(&mut rig, Some(0), Some(2 * GIB));
+    grow(&mut rig, 2 * GIB).unwrap();
+    set(&mut rig, None, None);
+    rig.cell.create_volumes(create).unwrap();
+}

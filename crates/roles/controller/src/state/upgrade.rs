@@ -1,0 +1,50 @@
+//! Which releases may be part of the cell, and raising its version once all of them have the next.
+
+use weir_core::compat::VERSION;
+use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
+
+use crate::state::ControllerState;
+
+impl ControllerState {
+    /// Nodes count until they are forgotten, and gateways for as long as their leases may hold.
+    pub(super) fn upgrade_report(&self) -> UpgradeReport {
+        let nodes =
+            self.nodes.iter().filter(|(_, node)| !node.record.forgotten).map(|(_, node)| ProcessReport {
+                role: ProcessRole::Node,
+                name: node.name().into(),
+                software: node.record.profile.software.clone(),
+                is_away: !node.answers(self.cx.now),
+            });
+        let leased = self.sessions.values().filter(|session| !session.lease.has_run_out(self.cx.now));
+        let gateways = leased.map(|session| ProcessReport {
+            role: ProcessRole::Gateway,
+            name: session.record.name.clone(),
+            software: session.record.software.clone(),
+            is_away: session.steady_for(self.cx.now).is_none(),
+        });
+        let own = ProcessReport::of_this_process(ProcessRole::Controller, &self.cx.config.name);
+        let processes = nodes.chain(gateways).chain([own]).collect();
+        UpgradeReport { cluster_version: self.cell.cluster_version(), processes }.tidied()
+    }
+
+    pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), String> {
+        match cell {
+            Some(cell) => self.cell.check_answers_as(&self.cx, cell)?,
+            None => self.check_stands_alone().and(self.cell.check_store(self.cx.now))?,
+        }
+        if version <= self.cell.cluster_version().get() {
+            return Ok(());
+        }
+        self.upgrade_report().check_all_have(version)?;
+        assert_eq!(version, VERSION, "a controller is never two versions ahead of its cell");
+        // Their leases have run out, but a renewal would revive them.
+        let outdated = self.sessions.iter().filter(|(_, session)| session.record.software.version < version);
+        let outdated: Vec<_> = outdated.map(|(&id, _)| id).collect();
+        outdated.into_iter().for_each(|id| self.sessions.end_session(&mut self.cx, &mut self.volumes, id));
+
+        tracing::info!(version, "switching a new version on");
+        self.cell.raise_version(&mut self.cx);
+        self.space.set_cluster_version(self.cell.cluster_version());
+        Ok(())
+    }
+}

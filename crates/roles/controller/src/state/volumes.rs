@@ -1,0 +1,187 @@
+//! Creating and deleting volumes, which touches their records, the tree of versions, their extents and the space accounts.
+
+use std::slice;
+
+use weir_core::{ExtentId, VolumeId};
+use weir_wire::admin::CreateVolumes;
+use weir_wire::control::VolumeInfo;
+use weir_wire::names::RenameVolume;
+use weir_wire::tenants::{Allocation, SetTenant};
+use weir_wire::usage::Caps;
+use weir_wire::versions::Keeping;
+
+use crate::records::VolumeRecord;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
+        call.check()?;
+        let CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell } = call;
+        if let Some(other) = cell.filter(|&cell| cell != self.cell.id()) {
+            return Err(format!("there is no cell {other}: this cluster is only cell {}", self.cell.id()));
+        }
+        if self.volumes.were_made_by(request, &names)? {
+            return Ok(());
+        }
+        self.cell.check_store(self.cx.now)?;
+        self.space.check_has_domains_for(policy)?;
+        self.tenants.check_quota(
+            &self.volumes,
+            tenant.as_deref(),
+            Allocation::of(names.len(), size_bytes),
+        )?;
+        for (id, name) in self.cell.take_volume_ids(&mut self.cx, names.len())?.zip(names) {
+            let info = VolumeInfo {
+                id,
+                name,
+                size_bytes,
+                policy,
+                shared,
+                caps: Caps::default(),
+                revision: 0,
+                tenant: tenant.clone(),
+                is_snapshot: false,
+                keeping: Keeping::default(),
+                is_flattening: false,
+                is_deleted: false,
+            };
+            self.versions.add_empty_volume(
+                &mut self.cx,
+                &mut self.sessions,
+                &mut self.volumes,
+                VolumeRecord::new(info, request),
+            );
+        }
+        self.measure_members();
+        self.dispatch();
+        Ok(())
+    }
+
+    pub(super) fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
+        self.delete_remaining(&self.find_volumes(names)?)
+    }
+
+    /// Deletes a volume that has no snapshots, and keeps its data if the cell is set to.
+    fn discard_volume(&mut self, id: VolumeId) {
+        if self.cx.config.keep_deleted.is_zero() {
+            return self.delete_version(id);
+        }
+        self.versions.cancel_snapshots_of(&mut self.cx, id);
+        self.volumes.set_listed(id, false);
+        let purged_at = self.trash.keep(&mut self.cx, id);
+        self.volumes.mark_deleted(&mut self.cx, &mut self.sessions, id, purged_at);
+    }
+
+    pub fn purge_volumes(&mut self, ids: &[VolumeId]) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)?;
+        let mut records = ids.iter().filter_map(|id| self.volumes.get(*id)).map(|volume| &volume.record);
+        if let Some(record) = records.find(|record| record.purged_at.is_none()) {
+            return Err(format!("{} is not deleted, so nothing was purged", record.info.title()));
+        }
+        for &id in ids {
+            if self.volumes.is_kept_as_deleted(id) {
+                self.trash.take_out_of_trash(&mut self.volumes, id);
+                self.delete_version(id);
+            }
+        }
+        self.tidy_after_deletions();
+        Ok(())
+    }
+
+    pub(super) fn watch_trash(&mut self) {
+        let expired = self.trash.expired(&mut self.cx);
+        if !expired.is_empty() && self.cell.stale_store(self.cx.now).is_none() {
+            self.purge_volumes(&expired).expect("they are all kept as deleted");
+        }
+    }
+
+    pub fn rename_volume(&mut self, call: &RenameVolume) -> Result<(), String> {
+        call.check()?;
+        let RenameVolume { request, from, to } = call;
+        if self.volumes.were_made_by(*request, slice::from_ref(to))? {
+            return Ok(());
+        }
+        self.cell.check_store(self.cx.now)?;
+        let id = self.volumes.find(from)?;
+        self.versions.cancel_snapshots_of(&mut self.cx, id);
+        self.volumes.rename(&mut self.cx, &mut self.sessions, id, call);
+        Ok(())
+    }
+
+    /// From now on, lookups find the volume only for its new tenant.
+    pub fn set_tenant(&mut self, call: &SetTenant) -> Result<(), String> {
+        call.check()?;
+        self.cell.check_store(self.cx.now)?;
+        let id = self.volumes.find(&call.name)?;
+        let info = &self.volumes[id].record.info;
+        if info.tenant == call.tenant {
+            return Ok(());
+        }
+        self.tenants.check_quota(
+            &self.volumes,
+            call.tenant.as_deref(),
+            Allocation::of(1, info.size_bytes),
+        )?;
+        // A snapshot that has been taken and is not listed yet would keep the old tenant.
+        self.versions.cancel_snapshots_of(&mut self.cx, id);
+        let versions: Vec<VolumeId> = self.volumes.snapshots_of(&call.name).chain([id]).collect();
+        versions.into_iter().for_each(|id| {
+            self.volumes
+                .revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = call.tenant.clone())
+        });
+        Ok(())
+    }
+
+    /// Deletes those of the volumes that have not been deleted already.
+    pub fn delete_remaining(&mut self, ids: &[VolumeId]) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)?;
+        self.check_have_no_snapshots(ids)?;
+        for &id in ids {
+            if self.volumes.get(id).is_some_and(|volume| volume.record.is_listed) {
+                self.discard_volume(id);
+            }
+        }
+        self.tidy_after_deletions();
+        Ok(())
+    }
+
+    /// Deletes those of the snapshots that have not been deleted already.
+    pub fn delete_snapshots(&mut self, snapshots: &[VolumeId]) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)?;
+        for &id in snapshots {
+            if self.volumes.listed_snapshot(id).is_some() {
+                self.delete_version(id);
+            }
+        }
+        self.tidy_after_deletions();
+        Ok(())
+    }
+
+    pub(super) fn delete_unwanted_snapshots(&mut self) {
+        if self.cell.stale_store(self.cx.now).is_none()
+            && let Some(unwanted) = self.versions.take_unwanted()
+        {
+            unwanted.into_iter().for_each(|id| self.delete_version(id));
+            self.tidy_after_deletions();
+        }
+    }
+
+    pub(super) fn tidy_after_deletions(&mut self) {
+        self.versions.ask_for_reviews(&mut self.cx, &mut self.sessions, &mut self.volumes);
+        self.dispatch();
+    }
+
+    pub(super) fn delete_version(&mut self, id: VolumeId) {
+        self.versions.cancel_snapshots_of(&mut self.cx, id);
+        // An extent must still have its keeper when it leaves the accounts.
+        let freed = self.versions.tree().freed_by_deleting(id);
+        let extents: Vec<ExtentId> =
+            freed.flat_map(|span| self.extents.within(span)).map(|(&id, _)| id).collect();
+        extents.into_iter().for_each(|extent| self.delete_extent(extent));
+        if let Some(heir) =
+            self.versions.delete_from_tree(&mut self.cx, &mut self.sessions, &mut self.volumes, id)
+        {
+            self.apply_policy_of(heir);
+        }
+    }
+}
