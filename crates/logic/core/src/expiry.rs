@@ -1,4 +1,4 @@
-//! How long a certificate is still good for.
+//! The expiry of a certificate, and the warning that is given before it.
 
 use std::fmt;
 

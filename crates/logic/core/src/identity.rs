@@ -1,4 +1,4 @@
-//! Who a process or a person is, as a certificate says.
+//! The identity of a process or a person, as a certificate states it.
 
 use std::fmt;
 use std::str::FromStr;

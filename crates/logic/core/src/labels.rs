@@ -1,4 +1,4 @@
-//! Where a process runs.
+//! The labels that say where a process runs: its machine and its rack.
 
 use serde::{Deserialize, Serialize};
 

@@ -1,4 +1,4 @@
-//! Where an extent lives.
+//! An extent's layout, which lists its pieces and their nodes.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

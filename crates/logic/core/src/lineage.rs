@@ -1,4 +1,4 @@
-//! Which volume created each of the extents that a version can refer to.
+//! A lineage says which volume created each of the extents that a version can refer to.
 //!
 //! A clone continues the extent numbers of its snapshot, so a number alone names an extent within one version. Siblings
 //! use the same numbers for different extents.

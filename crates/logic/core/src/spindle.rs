@@ -1,4 +1,5 @@
-//! Where things lie on a spindle. Nodes lay their disks out by this, and plans take it off a node's capacity.
+//! The layout of a spindle. Nodes format their disks by it, and plans take its overhead off a node's
+//! capacity.
 //!
 //! ```text
 //! | label | spare page | table area 0 | table area 1 | pages of pieces ... |
@@ -13,7 +14,7 @@ pub const LABEL_PAGES: u64 = 2;
 /// What one span may take in a snapshot of the table, in both copies together.
 const TABLE_BYTES_PER_SPAN: u64 = 80;
 
-/// What pieces may fill on a node whose capacity is divided evenly among its spindles.
+/// Returns the bytes that pieces may fill on a node whose capacity is divided evenly among its spindles.
 pub fn usable_on_equal_spindles(capacity_bytes: u64, spindles: u32) -> u64 {
     let spindle = capacity_bytes.checked_div(spindles.into()).and_then(SpindleGeometry::of);
     usable_bytes(capacity_bytes)

@@ -1,4 +1,5 @@
-//! How much of a busy spindle repair is guaranteed. Nodes schedule by it, and the controller states its bound from it.
+//! The urgency of a repair, which sets how much of a busy spindle it is guaranteed. Nodes schedule by it, and
+//! the controller states its bound from it.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Urgency {

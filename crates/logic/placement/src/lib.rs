@@ -1,4 +1,5 @@
-//! Where pieces go, and how much room is really left. Pure mathematics: no I/O, no time.
+//! Decides where pieces go, and works out how much room is really left. This crate does no I/O, and uses no
+//! clock.
 //!
 //! An extent is `width` equal pieces on distinct failure domains. The [`SpaceMap`] counts them, and admits a
 //! new one only if any single domain could still be lost and rebuilt. The controller uses it like this:

@@ -1,4 +1,4 @@
-//! What a set of nodes could hold, for someone who has not bought them yet.
+//! Plans capacity: works out what a set of nodes could hold, for someone who has not bought them yet.
 
 use std::collections::BTreeMap;
 

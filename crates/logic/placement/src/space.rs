@@ -1,4 +1,4 @@
-//! How much can really be written, and where the rest of the free space goes.
+//! Works out how much can really be written, and where the rest of the free space goes.
 
 use serde::{Deserialize, Serialize};
 use weir_core::{Scheme, Stripe};

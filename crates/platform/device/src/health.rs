@@ -1,4 +1,4 @@
-//! Whether a device can still be trusted, and the errors that it has had.
+//! Tracks whether a device has failed, and counts its errors.
 
 use std::cell::{Cell, RefCell};
 use std::io;

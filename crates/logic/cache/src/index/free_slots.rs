@@ -1,4 +1,5 @@
-//! Which slots of the cache are free: a bit for each, so that the cost is the same however they scatter.
+//! The bitmap of the cache's free slots. With a bit for each, its cost is the same however they are
+//! scattered.
 //!
 //! A hole is a stretch of free slots within one word of the bitmap. A tree above the words says which lengths
 //! of hole lie under each of its nodes, so the best fit is found in one descent.

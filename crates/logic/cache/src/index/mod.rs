@@ -1,4 +1,4 @@
-//! Which slots of which pieces are where in the cache.
+//! The cache's index, which maps slots of pieces to their addresses on flash.
 //!
 //! A run costs eight bytes and a slot one bit, which is what lets 16 MiB for each TB of a node index all of its
 //! flash in granules of 32 KiB. Shorter runs reach the limit on memory before they fill the flash.

@@ -1,4 +1,4 @@
-//! Where each window is kept, by its key.
+//! Finds a window of the index by its key.
 //!
 //! Every read looks up one window, and a descent through a tree misses the processor's cache at each level. So there
 //! is a hash table for that, beside the tree that lists windows in order.

@@ -1,4 +1,4 @@
-//! Whether a volume's popular blocks come in groups that are larger than a granule.
+//! Detects whether a volume's popular blocks come in groups that are larger than a granule.
 //!
 //! A database with pages of 64 KiB reads both halves of a page sooner or later, but perhaps minutes apart, which
 //! [prefetching](super::locality) cannot see. So at each first read of a granule, the read counts are asked whether

@@ -1,4 +1,4 @@
-//! How often the most read granules of a gateway's volumes have been read lately.
+//! Counts the recent reads of the most read granules of a gateway's volumes.
 //!
 //! It is a table of fixed size that keeps the highest counts and forgets the rest. Each entry has a fingerprint of
 //! its granule, so however large the working set is, a granule that was never read is almost never taken for hot.

@@ -1,4 +1,4 @@
-//! How long a rebuild takes, not counting the time to notice the loss.
+//! Works out how long a rebuild takes, not counting the time to notice the loss.
 //!
 //! A job reads a lost piece's length from `k` pieces and writes it once, in long runs that each cost one seek. Work is
 //! counted in seconds of one spindle. The rebuild is as slow as the slowest of: all spindles together, the spindles of

@@ -1,4 +1,4 @@
-//! How many requests a slow device can work on at once.
+//! Finds out how many requests a slow device can work on at once.
 //!
 //! A spindle takes one, but a RAID set or a network disk has the same latency and takes many. Nothing tells them apart
 //! while each is given one request at a time. So while requests are waiting, the depth is now and then doubled or halved

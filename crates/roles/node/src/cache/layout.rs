@@ -1,4 +1,4 @@
-//! Where a shard's bytes lie in its region of a flash device.
+//! The layout of a cache shard in its region of a flash device.
 //!
 //! ```text
 //! | pages of the saved index | slots, packed end to end |

@@ -1,4 +1,4 @@
-//! How slots and records enter the journal, move within it, and leave it.
+//! The catalog's bookkeeping for slots and records that enter the journal, move within it, and leave it.
 
 use std::ops::Range;
 

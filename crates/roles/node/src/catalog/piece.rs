@@ -1,4 +1,4 @@
-//! What a node remembers of one piece.
+//! A piece's state in memory.
 //!
 //! ```text
 //! 0                destaged         length          accepted        capacity

@@ -1,4 +1,4 @@
-//! Where things lie on a device. Every offset follows from the size in its label.
+//! The layout of a device. Every offset follows from the size in its label.
 //!
 //! ```text
 //! spindle   | label | spare page | table area 0 | table area 1 | pages of pieces ...     |

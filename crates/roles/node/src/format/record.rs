@@ -1,4 +1,5 @@
-//! What a node records about its pieces and about itself. The journal and the tables hold the same records.
+//! The records that a node stores about its pieces and about itself. The journal and the tables hold the same
+//! records.
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;

@@ -98,7 +98,8 @@ impl Store {
         moves
     }
 
-    /// A slot that is damaged is moved as it is, and goes on failing its checksum.
+    /// Reads nearby slots with one request. A slot that is damaged is moved as it is, and goes on failing its
+    /// checksum.
     async fn read_to_move(&self, slots: &[JournalSlot]) -> Vec<(JournalSlot, Bytes)> {
         let start = slots[0].address.offset();
         let place = |slot: &JournalSlot| (slot.address.offset() - start) as usize;

@@ -13,7 +13,7 @@ use super::{Admitted, Store, receive};
 use crate::catalog::DeferredFrees;
 use crate::format::SaltedSlots;
 
-/// What is remembered of a piece between its parts.
+/// The state of a put between its parts.
 pub struct PutProgress {
     /// This is None if the spindle was not writable when the piece began.
     permit: Option<WritePermit>,

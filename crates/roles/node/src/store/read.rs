@@ -153,7 +153,7 @@ fn push(plan: &mut Plan, disk: Option<&Rc<Disk>>, offset: u64, bytes: usize) {
     }
 }
 
-/// Where the byte at `position` of a read came from.
+/// Returns the disk and the offset that the byte at `position` of a read came from.
 fn place_of(plan: &Plan, mut position: usize) -> (Option<&Rc<Disk>>, u64) {
     for part in plan {
         if position < part.bytes {
