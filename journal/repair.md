@@ -69,7 +69,7 @@ So a move is now a kind of job of its own, and the path was read from the plan t
 | A node's limit on pending reads and puts | Clients and upkeep | A limit of its own |
 | The wait for a promotion to flash | A client's read, at the back of its queue. This was seed 6251605 | Only clients wait |
 
-The tests are in `controller/src/tests/precedence.rs` and `node/tests/node/overload.rs`. The price is that a drain gets 15% of a saturated spindle, not 30%, and
+The tests are in `controller/src/state/tests/precedence.rs` and `node/tests/node/overload.rs`. The price is that a drain gets 15% of a saturated spindle, not 30%, and
 shares that with cleaning.
 
 **Still shared:** the links between nodes, and a node's processor. A repair that is abandoned because its node came back keeps its lane until it ends.
