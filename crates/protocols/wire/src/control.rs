@@ -50,12 +50,14 @@ crate::service! {
     }
 }
 
+/// The reply of a controller, which is an error unless that controller is the active one.
 pub type Answer<T> = Result<T, NotActive>;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 #[error("this controller is not the active one")]
 pub struct NotActive;
 
+/// Why the active controller has refused a call.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum Refusal {
     #[error("the controller's store is empty, foreign or older than one that the caller has seen")]
@@ -112,6 +114,7 @@ pub struct Hello {
     pub name: String,
 }
 
+/// A node sends this to the active controller once in each [`HEARTBEAT_INTERVAL`]. The first one registers the node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Heartbeat {
     pub profile: NodeProfile,
@@ -133,6 +136,7 @@ pub struct Heartbeat {
     pub disks: Disks,
 }
 
+/// What a node says about itself: its name, where it is, and how large it is.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeProfile {
     pub software: Software,
@@ -157,6 +161,7 @@ pub struct HeartbeatReply {
 
 // Sessions
 
+/// Starts a gateway's session in a cell. The session has no lease until it is [renewed](Renew).
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Join {
     pub software: Software,
@@ -235,6 +240,7 @@ impl Renew {
     }
 }
 
+/// One volume's recent traffic, as its owner reports it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Activity {
     pub volume: VolumeId,
@@ -243,6 +249,7 @@ pub struct Activity {
     pub usage: Usage,
 }
 
+/// How much a gateway has heard from the controller, so that a renewal need bring only what is newer.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Cursor {
     pub term: Term,
@@ -254,6 +261,7 @@ pub struct Cursor {
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Garbage(pub u64);
 
+/// The reply to [`Renew`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Renewal {
     pub cell: CellId,
@@ -278,6 +286,7 @@ pub struct LeaseGrant {
     pub revives: [bool; 2],
 }
 
+/// What a gateway is told about a node.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct NodeView {
     pub id: NodeId,
@@ -355,6 +364,7 @@ pub enum Notification {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PollId(pub u64);
 
+/// A gateway's answer to [`Notification::ListClients`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ReportClients {
     pub session: SessionId,
@@ -364,6 +374,7 @@ pub struct ReportClients {
 
 // Volumes
 
+/// What the controller records about a volume or a snapshot, apart from its owner, its extents and its checkpoint.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeInfo {
     pub id: VolumeId,
@@ -420,9 +431,11 @@ pub struct LookedUp {
     pub attachments: Attachments,
 }
 
+/// Lists the names of all volumes.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListNames;
 
+/// Lists the names of one tenant's volumes.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ListNamesOf {
     pub tenant: String,
@@ -451,10 +464,12 @@ pub struct Claim {
     /// The connection that wants to become the writer of a volume that is not shared. A live owner elsewhere is
     /// then told to hand over. Otherwise it is left alone.
     pub writer: Option<ConnectionId>,
-    /// As in [`Renew`]: a store that has been rolled back must not hand out an old checkpoint.
+    /// The newest metadata version that the caller has seen, so that a store which has been rolled back cannot hand
+    /// out an old checkpoint.
     pub seen: Option<MetadataVersion>,
 }
 
+/// The reply to [`Claim`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Claimed {
     /// The caller now owns the volume, under a new epoch. Extents that the cleaner had not sealed are gone.
@@ -472,6 +487,7 @@ pub enum Claimed {
     NoSuchVolume,
 }
 
+/// All that a new owner needs in order to recover a volume and serve it.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Grant {
     pub info: VolumeInfo,
@@ -497,6 +513,7 @@ pub struct Release {
 
 // Extents
 
+/// The controller's record of one extent.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Extent {
     pub number: ExtentNumber,
@@ -510,6 +527,7 @@ pub struct Extent {
     pub squeezed_from: Option<u32>,
 }
 
+/// Which part of a gateway wrote an extent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Origin {
     /// The extent is appended to, and is replayed after a crash.
@@ -549,6 +567,7 @@ pub struct Open {
     pub garbage: Garbage,
 }
 
+/// Why an extent is wanted. That decides which of the cell's space it may use.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Purpose {
     /// The log has client writes to take.
@@ -578,6 +597,7 @@ pub enum Grade {
     NewBlocks,
 }
 
+/// The reply to [`Open`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub enum Opened {
     Extent {
@@ -624,6 +644,7 @@ pub struct Commit {
     pub holding: Holding,
 }
 
+/// Asks for the present record of an extent. There is none if the extent has been deleted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Describe {
     pub extent: ExtentId,

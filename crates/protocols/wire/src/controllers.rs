@@ -39,6 +39,7 @@ pub struct Unreachable {
     is_mismatch: bool,
 }
 
+/// A client of all of a cell's controllers.
 pub struct Controllers {
     host: Host,
     controllers: Vec<Controller>,

@@ -61,6 +61,7 @@ pub struct Cancel {
     pub fencing_token: FencingToken,
 }
 
+/// The reply to [`Forward`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Forwarded {
     pub sequence: WriteSequence,
@@ -88,6 +89,7 @@ impl Operation {
     }
 }
 
+/// A run of bytes that are all allocated, or are all in holes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Span {
     pub bytes: u32,

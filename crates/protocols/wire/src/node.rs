@@ -43,6 +43,7 @@ crate::service! {
 /// No call reads or writes more slots than this.
 pub const MAX_CALL_SLOTS: u32 = 1024;
 
+/// Why a node has not carried out a call.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum NodeError {
     #[error("the piece is not here")]
@@ -124,6 +125,7 @@ pub struct Append {
     pub heat: Vec<Heat>,
 }
 
+/// The reply to [`Append`].
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Appended {
     pub room: JournalRoom,
@@ -191,6 +193,7 @@ pub struct Fence {
     pub incarnation: Incarnation,
 }
 
+/// The reply to [`Fence`]. From these replies a new owner decides where the log ends.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Fenced {
     /// The durable length of the piece, or zero if it is not here.
@@ -238,6 +241,7 @@ impl Rewarm {
     pub const MAX_SLOTS: u32 = MAX_CALL_SLOTS / 2;
 }
 
+/// Consecutive slots of a piece that have the same heat.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct HotRun {
     pub slots: Range<u32>,
@@ -271,7 +275,8 @@ pub struct ListHeat {
     pub piece: PieceId,
 }
 
-/// Like [`ListHeat`], for the piece that will replace this one. The slots become the first to be evicted.
+/// Lists the same slots as [`ListHeat`], so that the piece which replaces this one can be given their heat. They
+/// then become the first to be evicted.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct TakeHeat {
     pub piece: PieceId,
@@ -283,11 +288,13 @@ pub struct RecordMetadataVersion {
     pub metadata_version: MetadataVersion,
 }
 
+/// Asks a node for a list of all its pieces, which the controller compares with its own records.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Inventory {
     pub metadata_version: MetadataVersion,
 }
 
+/// The reply to [`Inventory`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct PieceList {
     pub disk: DiskId,
@@ -295,6 +302,7 @@ pub struct PieceList {
     pub pieces: Vec<Holding>,
 }
 
+/// One piece in a node's inventory.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Holding {
     pub piece: PieceId,
@@ -345,6 +353,7 @@ pub struct Selection {
     pub is_source_squeezed: bool,
 }
 
+/// A piece for a job to write, and the address of its node.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Target {
     /// The piece's place in the new layout.
@@ -353,6 +362,7 @@ pub struct Target {
     pub address: String,
 }
 
+/// Why a job has failed.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
 pub enum JobError {
     #[error("too few pieces could supply slot {at}")]

@@ -14,7 +14,7 @@ use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_gateway::map_page::{self, Entries};
 use weir_gateway::{BlockMap, Location};
 
-/// As in `upkeep`.
+/// This is as many as the gateway lets come between two checkpoints.
 const WRITES_PER_CHECKPOINT: usize = 16_384;
 const WRITES: usize = 64 * WRITES_PER_CHECKPOINT;
 
@@ -22,7 +22,7 @@ const WRITES: usize = 64 * WRITES_PER_CHECKPOINT;
 struct Volume {
     map: BlockMap,
     slots: u64,
-    /// Of the leaves and of the index pages stored: how many, and their bytes.
+    /// The number and the bytes of the leaves that have been stored, and the same for index pages.
     stored: [(usize, usize); 2],
 }
 

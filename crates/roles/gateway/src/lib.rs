@@ -5,12 +5,12 @@
 //!
 //! | Folder | Holds |
 //! |---|---|
-//! | `front` | Protocols, which turn what clients send into requests on a session |
+//! | `front` | Protocols, which turn what clients send into requests on a client session |
 //! | `discovery` | Finding cells, and keeping a session in each |
 //! | `dispatch` | Which shard has each volume, how many shards there are, and moving volumes between them |
 //! | `shard` | One thread that serves volumes |
 //! | `changes` | Which blocks differ between two snapshots |
-//! | `route` | Sessions; finding or becoming each volume's owner; which connection may write |
+//! | `route` | Client sessions; finding or becoming each volume's owner; which connection may write |
 //! | `volume` | One owned volume, which puts the parts below together: recovery, requests and writes |
 //! | `gc` | Cleaning and checkpoints |
 //! | `read` | Reading blocks, and reading ahead |

@@ -20,6 +20,7 @@ use serde::de::DeserializeOwned;
 pub use server::{Presence, Replier, Responder, Service, serve};
 pub use weir_core::Role;
 
+/// A message that has a reply. It is implemented by [`service!`](crate::service).
 pub trait Call: Serialize + DeserializeOwned + 'static {
     /// The number that names the call on the wire. It is unique among all services, and is never reused.
     const METHOD: u16;

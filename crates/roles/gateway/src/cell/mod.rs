@@ -29,6 +29,7 @@ use weir_host::{Host, Signal};
 use weir_wire::control::{HEARTBEAT_INTERVAL, LEASE, Settings, Space, WriteAdmission};
 use weir_wire::status::Counters;
 
+/// One thread's client of one cell.
 pub struct CellClient {
     pub shared: Arc<SharedCell>,
     pub latency: LatencyRecorder,

@@ -43,14 +43,12 @@ impl ReferenceProbe {
     pub async fn answered(&self, host: &Host) {
         let from = host.now();
         loop {
-            let single_flight =
-                self.round.borrow().as_ref().and_then(|(at, weak)| Some((*at, weak.upgrade()?)));
-            let (began, round) =
-                single_flight.filter(|(_, round)| round.peek().is_none()).unwrap_or_else(|| {
-                    let round = first_answer(host.clone(), self.likeliest()).boxed_local().shared();
-                    self.round.replace(round.downgrade().map(|weak| (host.now(), weak)));
-                    (host.now(), round)
-                });
+            let current = self.round.borrow().as_ref().and_then(|(at, weak)| Some((*at, weak.upgrade()?)));
+            let (began, round) = current.filter(|(_, round)| round.peek().is_none()).unwrap_or_else(|| {
+                let round = first_answer(host.clone(), self.likeliest()).boxed_local().shared();
+                self.round.replace(round.downgrade().map(|weak| (host.now(), weak)));
+                (host.now(), round)
+            });
             round.await;
             if began >= from {
                 return;

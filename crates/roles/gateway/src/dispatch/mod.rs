@@ -37,6 +37,7 @@ struct ShardId(usize);
 
 type Job = Box<dyn FnOnce(&Rc<Shard>) + Send>;
 
+/// Starts the shards, and sends each job to the shard that has its volume.
 pub struct Dispatcher {
     host: Host,
     config: Arc<Config>,

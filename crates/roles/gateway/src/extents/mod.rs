@@ -19,6 +19,7 @@ use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
 
 use crate::ownership::Ownership;
 
+/// The extents of one volume.
 pub struct Extents {
     ownership: Rc<Ownership>,
     lineage: Lineage,

@@ -17,7 +17,7 @@ use crate::cell::Node;
 use crate::extents::{ExtentLayout, Location};
 use crate::stopwatch;
 
-/// Of the reads that miss flash under a skewed load, five in six are no hotter.
+/// Under a skewed load, five in six of the reads that miss flash are no hotter than this.
 const HARDLY_READ: Heat = Heat::of_reads(2);
 const MAX_HEDGED_TEMPLATE_SLOTS: u32 = 8;
 /// After this long, a node that is ejected is not waited for any more in this attempt.

@@ -165,6 +165,7 @@ fn failure_of<T>(node: &Rc<Node>, answer: Result<(Result<T, NodeError>, Bytes), 
     }
 }
 
+/// Reads slots of one volume's extents from their nodes.
 pub struct ExtentReader {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,

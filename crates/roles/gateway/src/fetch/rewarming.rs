@@ -19,6 +19,7 @@ use crate::extents::{ExtentLayout, Location};
 
 pub(super) const STRETCH_SLOTS: u32 = 256;
 
+/// An aligned range of a piece's slots, which one seek can read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Stretch {
     piece: PieceId,

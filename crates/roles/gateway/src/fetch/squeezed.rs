@@ -23,7 +23,8 @@ const OTHER_READER_AWAITED: Duration = Duration::from_millis(100);
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub(super) enum Numbering {
     Original,
-    /// They are places in the extent as it was squeezed to this length. The read fails if it has been squeezed again.
+    /// The numbers are places in the extent as it was when squeezed to this length. The read fails if it has been
+    /// squeezed again.
     Places {
         stored_slots: u32,
     },

@@ -51,6 +51,7 @@ pub(super) enum Destination<'a> {
     BelowCut(&'a mut Remainder, Duration),
 }
 
+/// Takes one volume's checkpoints, one at a time.
 pub struct Checkpointer {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,

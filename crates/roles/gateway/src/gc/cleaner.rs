@@ -38,6 +38,7 @@ const ADOPTIONS_AT_ONCE: usize = 512;
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
 const SLOTS_PER_STEP: u32 = 64;
 
+/// Copies the live blocks out of *victims*, which are the extents that have been chosen for cleaning.
 pub struct Cleaner {
     pub(super) ownership: Rc<Ownership>,
     pub(super) extents: Rc<Extents>,

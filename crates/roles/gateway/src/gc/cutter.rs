@@ -38,6 +38,7 @@ const LONGEST_HOLD: Duration = Duration::from_millis(40);
 /// The other volumes may have to be recovered first. This one takes no checkpoint meanwhile.
 const OTHERS_READY_WITHIN: Duration = Duration::from_secs(2);
 
+/// Carries out the controller's orders to take snapshots of one volume.
 pub struct Cutter {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,

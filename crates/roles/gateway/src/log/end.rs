@@ -11,6 +11,7 @@ use weir_wire::node::Fenced;
 
 use crate::extents::Location;
 
+/// What one copy has answered to a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {
     Fenced(Fenced),

@@ -52,6 +52,7 @@ impl Acknowledgement {
     }
 }
 
+/// The open extents of a log, and the records that are in flight to them.
 pub struct LogState<C> {
     /// These are in log order: those that wait for acknowledgements, the one being filled, and those opened in advance.
     extents: VecDeque<OpenExtent<C>>,

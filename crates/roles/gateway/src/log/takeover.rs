@@ -24,6 +24,7 @@ const FIRST_WAIT: Duration = Duration::from_millis(300);
 const PASS_OVER_AFTER: Duration = Duration::from_secs(3);
 const CATCH_UP_SLOTS: u32 = 256;
 
+/// Where an extent that was left open has been found to end.
 pub struct Ended {
     pub number: ExtentNumber,
     pub slots: u32,

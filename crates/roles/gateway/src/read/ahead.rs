@@ -89,9 +89,9 @@ impl Reader {
 
     /// Takes blocks that have been read ahead. Returns `None` if any of the blocks was not read after all, or has
     /// been rewritten or moved since.
-    pub(super) async fn take_prefetched(&self, claim: ReadAheadHits<Rc<Window>>) -> Option<Parts> {
+    pub(super) async fn take_prefetched(&self, hits: ReadAheadHits<Rc<Window>>) -> Option<Parts> {
         let mut parts = Parts::new();
-        for (share, window) in claim {
+        for (share, window) in hits {
             window.ended.until(|| window.blocks.borrow().is_some()).await;
             let (map, mut blocks) = (self.map.borrow(), window.blocks.borrow_mut());
             let within =

@@ -74,6 +74,7 @@ fn cut_to(range: &Range<u64>, mut parts: Parts) -> Parts {
     parts
 }
 
+/// Reads one volume's blocks.
 pub struct Reader {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,
@@ -128,8 +129,8 @@ impl Reader {
         let blocks = blocks_of(&range);
         let stream = self.follow_streams(&blocks);
         let is_ignored = stream.is_some() && is_bulk(&blocks);
-        if let Some(claim) = stream.filter(|claim| !claim.is_empty()) {
-            let prefetched = Box::pin(self.take_prefetched(claim)).await;
+        if let Some(hits) = stream.filter(|hits| !hits.is_empty()) {
+            let prefetched = Box::pin(self.take_prefetched(hits)).await;
             // What is read ahead is not promoted, so it is taken to come from spindles.
             stopwatch::lap(Stage::Spindle, self.ownership.host.now());
             if let Some(blocks) = prefetched {

@@ -57,6 +57,7 @@ enum Owner {
     Elsewhere(Rc<Link>, Epoch),
 }
 
+/// The way from one volume's clients at this gateway to its owner, which may be here or at another gateway.
 pub struct Route {
     routes: Weak<Routes>,
     pub host: Host,

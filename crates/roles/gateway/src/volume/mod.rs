@@ -90,6 +90,7 @@ impl Resources {
     }
 }
 
+/// A volume that this gateway owns.
 pub struct Volume {
     pub ownership: Rc<Ownership>,
     pub extents: Rc<Extents>,

@@ -57,6 +57,7 @@ struct Links {
     bulk: Link,
 }
 
+/// One node of the cell, as one thread of this gateway sees it.
 pub struct Node {
     pub id: NodeId,
     host: Host,
