@@ -1,4 +1,4 @@
-//! Makes a connection to a server: directly if possible, and otherwise through a [relay](super::relay).
+//! Makes a connection to a server: directly if possible, and otherwise through a [relay].
 
 use std::cell::Cell;
 use std::io;

@@ -1,7 +1,7 @@
 //! The main thread's table of which shard has each volume, through which it sends work to the shards.
 //!
 //! **A volume has a route on one shard at most.** Everything that concerns a volume reaches a shard through the
-//! table here, in the order in which it was sent. While a volume [moves](moves), what is sent for it waits in the
+//! table here, in the order in which it was sent. While a volume [moves], what is sent for it waits in the
 //! table.
 
 mod balance;

@@ -1,6 +1,6 @@
 //! Takes a snapshot of a volume that is in use.
 //!
-//! The log is [cut](crate::log::Cutting), and a checkpoint begins at the instant when the map has every record below
+//! The log is [cut](crate::log::CutAttempt), and a checkpoint begins at the instant when the map has every record below
 //! the cut and none above it. The checkpoint is stored below the cut, and is committed together with the snapshot.
 //! If any of that fails, it is committed as an ordinary checkpoint, which leaves less for the next attempt to store.
 //!
