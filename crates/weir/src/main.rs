@@ -80,7 +80,7 @@ enum Command {
     Tenant(commands::tenant::Command),
     /// List every extent and the nodes that hold it
     Extents,
-    /// Check every stored piece now, and mend what is damaged
+    /// Check every stored piece now, and repair what is damaged
     Scrub(commands::scrub::Args),
     /// Run a storage node, or act on one
     #[command(subcommand_negates_reqs = true, arg_required_else_help = true)]
@@ -143,8 +143,8 @@ fn main() -> ExitCode {
         Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => help.exit(),
         Err(misuse) => {
             let text = misuse.to_string();
-            let complaint = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-            terminal::print_error(&format!("{complaint} (see --help)"));
+            let message = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+            terminal::print_error(&format!("{message} (see --help)"));
             return ExitCode::from(2);
         }
     };

@@ -324,7 +324,10 @@ impl LeaderTerm {
         let now = self.store.host.now();
         let gap = now - self.swapped_at.replace(now);
         if gap > LONGEST_ABSENCE && self.store.is_shared() {
-            tracing::warn!(?gap, "no commit has ended for so long that leases must be witnessed again");
+            tracing::warn!(
+                ?gap,
+                "no commit has ended for so long that leases must be recorded by the rollback quorum again"
+            );
             self.was_absent.set(true);
         }
         self.committed.set(round.metadata_version);

@@ -6,7 +6,7 @@ import { showVolumes } from "./volumes.js";
 import { byId, count, html, latency, percent, size, someOf, sum, svg, whole, within } from "./words.js";
 
 const REFRESH_MS = 2000;
-const PATIENCE_MS = 8000;
+const TIMEOUT_MS = 8000;
 const TREND = { points: 60, width: 120, height: 26 };
 
 const trends = { load: [], read: [], write: [], hits: [] };
@@ -119,7 +119,7 @@ function showWater() {
 // Fetches a file again and again. Each has its own loop, so that a slow one holds up no other.
 async function follow(file, show, fail) {
   try {
-    const response = await fetch(file, { signal: AbortSignal.timeout(PATIENCE_MS) });
+    const response = await fetch(file, { signal: AbortSignal.timeout(TIMEOUT_MS) });
     if (!response.ok) throw new Error(await response.text());
     show(await response.json());
   } catch (error) {

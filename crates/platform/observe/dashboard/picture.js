@@ -8,7 +8,7 @@ const PARTS = [
   { name: "Stripes", field: "striped_bytes", meaning: "cold data, parity" },
   { name: "Garbage", field: "garbage_bytes", meaning: "awaits cleaning" },
   { name: "Free", field: "free_bytes", meaning: "will take writes" },
-  { name: "Reserve", field: "reserve_bytes", meaning: "for upkeep" },
+  { name: "Reserve", field: "reserve_bytes", meaning: "for cleaning" },
   { name: "Headroom", field: "headroom_bytes", meaning: "for a rebuild" },
   { name: "Stranded", field: "stranded_bytes", meaning: "has no partner" },
 ];
@@ -31,8 +31,8 @@ function troubleOf(node) {
   if (node.state !== "lost" && node.maintenance_seconds !== null) return "maintenance";
   if (node.state !== "up") return node.state;
   if (node.draining) return "draining";
-  const ailing = node.disks.find((disk) => stateOf(disk) !== "active");
-  return ailing ? `disk ${stateOf(ailing)}` : null;
+  const unhealthy = node.disks.find((disk) => stateOf(disk) !== "active");
+  return unhealthy ? `disk ${stateOf(unhealthy)}` : null;
 }
 
 // A failed disk's state carries its reason, so it is an object and not a word.

@@ -66,7 +66,7 @@ pub struct EtcdStore {
     clients: RefCell<Vec<KvClient>>,
     /// The credentials that the clients were made with.
     credentials: RefCell<Option<Arc<Credentials>>>,
-    favourite: Cell<usize>,
+    preferred: Cell<usize>,
     /// This is about the longest that recent answers took.
     usual_time: Cell<Duration>,
     history_bytes: Cell<usize>,
@@ -114,7 +114,7 @@ impl EtcdStore {
             endpoints: endpoints.into(),
             clients: clients.into(),
             credentials: credentials.into(),
-            favourite: Cell::new(0),
+            preferred: Cell::new(0),
             usual_time: Cell::default(),
             history_bytes: Cell::new(0),
         })
@@ -146,7 +146,7 @@ impl EtcdStore {
         request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
     ) -> Result<T, StoreError> {
         self.follow_renewal().await?;
-        let (first, count) = (self.favourite.get(), self.endpoints.len());
+        let (first, count) = (self.preferred.get(), self.endpoints.len());
         let late_after = (self.usual_time.get() * 2).clamp(LATE_AFTER.0, LATE_AFTER.1);
         let attempt = async |member: usize| {
             let began = self.host.now();
@@ -159,13 +159,13 @@ impl EtcdStore {
             let limit = if next.is_some() { late_after } else { GIVE_UP_AFTER };
             let (member, why) = match self.host.timeout(limit, attempts.next()).await {
                 Ok(Some((member, Ok(reply), took))) => {
-                    self.favourite.set(member);
+                    self.preferred.set(member);
                     self.usual_time.set(took.max(self.usual_time.get().mul_f64(USUAL_TIME_KEPT)));
                     return Ok(reply);
                 }
                 Ok(Some((member, Err(error), _))) => {
-                    if self.favourite.get() == member {
-                        self.favourite.set((member + 1) % count);
+                    if self.preferred.get() == member {
+                        self.preferred.set((member + 1) % count);
                     }
                     (member, error.to_string())
                 }
@@ -195,7 +195,7 @@ impl EtcdStore {
         self.history_bytes.set(self.history_bytes.get() + added_bytes + REVISION_BYTES);
         if self.history_bytes.get() >= HISTORY_BYTES {
             self.history_bytes.set(0);
-            let (host, mut client) = (self.host.clone(), self.client(self.favourite.get()));
+            let (host, mut client) = (self.host.clone(), self.client(self.preferred.get()));
             self.host.spawn(async move {
                 // Another cell may have compacted first. Any other failure is made up for by the next compaction.
                 if let Ok(Err(error)) = host.timeout(COMPACTION_TIMEOUT, client.compact(revision, None)).await

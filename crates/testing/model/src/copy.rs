@@ -9,7 +9,7 @@ pub struct Copy {
     /// The appends that it has said were durable. The owner may hear of them at any later time.
     pub confirmed: u8,
     pub takes_appends: bool,
-    pub witness: bool,
+    pub is_authoritative: bool,
     /// The copy knows of no loss.
     pub intact: bool,
     /// The copy has lost slots, and does not know it.
@@ -24,8 +24,8 @@ pub struct Copy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Response {
     Nothing,
-    Fenced { slots: u8, witness: bool, intact: bool },
-    Mended,
+    Fenced { slots: u8, is_authoritative: bool, intact: bool },
+    CaughtUp,
 }
 
 impl Copy {
@@ -33,7 +33,7 @@ impl Copy {
         slots: 0,
         confirmed: 0,
         takes_appends: true,
-        witness: true,
+        is_authoritative: true,
         intact: true,
         rolled_back: false,
         written_off: false,
@@ -48,10 +48,10 @@ impl Copy {
 
     pub fn answer(&self) -> Answer {
         match self.heard {
-            Response::Fenced { slots, witness, intact } => Answer::Fenced(Fenced {
+            Response::Fenced { slots, is_authoritative, intact } => Answer::Fenced(Fenced {
                 slots: slots.into(),
                 acknowledged_slots: 0,
-                is_authoritative: witness,
+                is_authoritative,
                 intact,
             }),
             _ if self.written_off => Answer::MarkedLost,

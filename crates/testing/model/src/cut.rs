@@ -80,7 +80,7 @@ pub enum Step {
     Commit,
     TakeOver,
     /// The next extent that was found open is under-replicated from this slot on.
-    DoubtFrom(u32),
+    UnderReplicatedFrom(u32),
     WriteAgain,
     SuccessorSeals,
 }
@@ -99,7 +99,7 @@ impl Model for Cut {
         let mut offer = |step, is_possible: bool| steps.extend(is_possible.then_some(step));
         offer(Step::TakeOver, state.takeovers < TAKEOVERS);
         if let Some(&extent) = unended.last() {
-            return steps.extend((0..=state.length_of(extent)).map(Step::DoubtFrom));
+            return steps.extend((0..=state.length_of(extent)).map(Step::UnderReplicatedFrom));
         }
         let is_fully_replicated = state.under_replicated_block().is_none();
         let has_replayed_uncertain = state.replayed().any(|(at, _)| state.may_be_cut_off(at));
@@ -139,7 +139,7 @@ impl Model for Cut {
                 next.move_on();
                 next.takeovers += 1;
             }
-            Step::DoubtFrom(slot) => {
+            Step::UnderReplicatedFrom(slot) => {
                 let extent = next.owner.unended.pop()?;
                 let spared = state.checkpoint.as_ref().map_or(0, |last| self.spared_slots(extent, last));
                 next.owner.cuts.push(Location::new(extent, slot.max(spared).min(state.length_of(extent))));

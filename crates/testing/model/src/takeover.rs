@@ -71,14 +71,14 @@ pub enum Event {
     Fence,
     /// The answer is lost, or goes to a successor that has been deposed.
     FenceUnanswered,
-    Mend,
-    DeposedMend,
+    CatchUp,
+    DeposedCatchUp,
     Restart,
     /// The copy shrinks through damage or, with a restart, a wiped disk. The node knows of it.
     ShrinkTo(u8),
     /// The copy is rolled back, and the node does not know it.
     RollBackTo(u8),
-    WriteOff,
+    MarkLost,
 }
 
 impl Model for Takeover {
@@ -102,7 +102,7 @@ impl Model for Takeover {
             Step::SuccessorSeals,
         ]);
         for (index, copy) in state.copies.iter().enumerate() {
-            let events = [Append, Fence, FenceUnanswered, Mend, DeposedMend, Restart, WriteOff];
+            let events = [Append, Fence, FenceUnanswered, CatchUp, DeposedCatchUp, Restart, MarkLost];
             let losses = (0..copy.slots).flat_map(|slots| [ShrinkTo(slots), RollBackTo(slots)]);
             steps.extend(events.into_iter().chain(losses).map(|event| Step::AtCopy(index, event)));
         }
@@ -157,26 +157,30 @@ impl Takeover {
                 Copy { slots: copy.slots + 1, confirmed: copy.slots + 1, ..copy }
             }
             Event::Fence if state.is_taken_over() && copy.heard == Response::Nothing => Copy {
-                heard: Response::Fenced { slots: copy.slots, witness: copy.witness, intact: copy.intact },
+                heard: Response::Fenced {
+                    slots: copy.slots,
+                    is_authoritative: copy.is_authoritative,
+                    intact: copy.intact,
+                },
                 ..closed
             },
             Event::FenceUnanswered if state.epoch > 0 => closed,
-            Event::Mend if matches!(copy.heard, Response::Fenced { .. }) => {
-                Copy { heard: Response::Mended, ..state.mended(copy, state.end?)? }
+            Event::CatchUp if matches!(copy.heard, Response::Fenced { .. }) => {
+                Copy { heard: Response::CaughtUp, ..state.caught_up(copy, state.end?)? }
             }
-            Event::DeposedMend if !copy.takes_appends => state.mended(copy, state.deposed_end?)?,
+            Event::DeposedCatchUp if !copy.takes_appends => state.caught_up(copy, state.deposed_end?)?,
             // Fences are kept in memory, so a restart forgets them.
             Event::Restart => {
-                Copy { witness: false, takes_appends: self.has(Bug::AppendAfterRestart), ..copy }
+                Copy { is_authoritative: false, takes_appends: self.has(Bug::AppendAfterRestart), ..copy }
             }
             Event::ShrinkTo(slots) if may_fail && !copy.rolled_back => {
                 let intact = self.has(Bug::TrustEmptiedCopies);
-                Copy { slots, witness: false, intact, failed: true, ..copy }
+                Copy { slots, is_authoritative: false, intact, failed: true, ..copy }
             }
             Event::RollBackTo(slots) if may_fail && copy.intact && state.seal.is_none() => {
-                Copy { slots, witness: false, rolled_back: true, failed: true, ..copy }
+                Copy { slots, is_authoritative: false, rolled_back: true, failed: true, ..copy }
             }
-            Event::WriteOff if may_fail => Copy { written_off: true, failed: true, ..copy },
+            Event::MarkLost if may_fail => Copy { written_off: true, failed: true, ..copy },
             _ => return None,
         })
     }
@@ -203,10 +207,10 @@ impl Takeover {
     }
 
     fn has_caught_up_enough(&self, state: &State) -> bool {
-        let is_excused = |copy: &Copy| {
+        let need_not_catch_up = |copy: &Copy| {
             copy.written_off || (copy.heard == Response::Nothing && self.has(Bug::LeaveSilentCopiesShort))
         };
-        state.copies.iter().all(|copy| copy.heard == Response::Mended || is_excused(copy))
+        state.copies.iter().all(|copy| copy.heard == Response::CaughtUp || need_not_catch_up(copy))
     }
 
     fn tolerance(&self) -> usize {
@@ -227,14 +231,14 @@ impl State {
     pub(crate) fn has_presumed_end(&self) -> bool {
         self.end.is_some()
             && find_end(&self.copies.iter().map(Copy::answer).collect::<Vec<_>>()).is_none()
-            && self.copies.iter().all(|copy| copy.heard != Response::Mended)
+            && self.copies.iter().all(|copy| copy.heard != Response::CaughtUp)
     }
 
     fn is_taken_over(&self) -> bool {
         self.epoch > 0 && self.seal.is_none()
     }
 
-    fn mended(&self, copy: Copy, end: u8) -> Option<Copy> {
+    fn caught_up(&self, copy: Copy, end: u8) -> Option<Copy> {
         self.some_copy_has(end).then_some(Copy { slots: copy.slots.max(end), ..copy })
     }
 

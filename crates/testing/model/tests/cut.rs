@@ -10,7 +10,7 @@ fn assert_breaks(spares: Spares, promise: &'static str) {
 }
 
 #[test]
-fn no_takeover_cuts_off_what_a_checkpoint_needs_wherever_the_doubt_begins() {
+fn no_takeover_cuts_off_what_a_checkpoint_needs_wherever_under_replication_begins() {
     let checker = Cut { spares: Spares::AllUpToTheSummary }.checker().threads(4).spawn_bfs().join();
     println!("{} states", checker.unique_state_count());
     checker.assert_properties();

@@ -7,7 +7,7 @@ const SIZES: [(usize, u8); 2] = [(2, 3), (3, 2)];
 
 fn search_all(copies: usize, slots: u8, bug: Option<Bug>) -> impl Checker<Takeover> {
     let checker = Takeover { copies, slots, bug }.checker().threads(4).spawn_bfs().join();
-    println!("{copies} copies of {slots} slots, flaw {bug:?}: {} states", checker.unique_state_count());
+    println!("{copies} copies of {slots} slots, bug {bug:?}: {} states", checker.unique_state_count());
     checker
 }
 

@@ -90,7 +90,7 @@ impl Cluster {
     }
 
     pub fn restore_links(&self) {
-        self.world.mend();
-        self.stores.iter().for_each(|store| store.mend());
+        self.world.restore_severed();
+        self.stores.iter().for_each(|store| store.restore_severed());
     }
 }

@@ -1,3 +1,5 @@
+//! Runs fixed ranges of random seeds, each of which checks every promise.
+
 use std::ops::Range;
 
 use weir_sim::{replay_command, run, run_cells, run_cells_with_snapshots, run_with_snapshots};

@@ -151,8 +151,8 @@ impl World {
     }
 
     /// Undoes every [`World::sever`].
-    pub fn mend(&self) {
-        self.net.mend();
+    pub fn restore_severed(&self) {
+        self.net.restore_severed();
     }
 
     /// Returns the machines to which this one has connections open that it made.

@@ -1,3 +1,5 @@
+//! Tests that the simulated network, processes and drives behave as real ones do.
+
 use std::cell::Cell;
 use std::collections::BTreeSet;
 use std::rc::Rc;

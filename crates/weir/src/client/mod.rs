@@ -134,7 +134,7 @@ impl Client {
 
     /// Asks all controllers at once, again and again, so that a frozen one costs no time.
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
-        let complaints = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
+        let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
@@ -145,7 +145,7 @@ impl Client {
                 outcome,
                 Err(LinkError::Rejected(_) | LinkError::Untrusted(_) | LinkError::Incompatible(_))
             ));
-            complaints.borrow_mut()[index] = match outcome {
+            errors.borrow_mut()[index] = match outcome {
                 Ok(Ok(reply)) => return Some(Ok(reply)),
                 Err(misfit @ LinkError::Misfit(_)) => return Some(Err(misfit)),
                 Ok(Err(_)) => "standing by".into(),
@@ -171,7 +171,7 @@ impl Client {
         if self.local.is_some() && absent.iter().all(Cell::get) {
             bail!("no {whom} is running: start the cluster with `weir up`");
         }
-        let each = self.controllers.iter().zip(complaints.take());
+        let each = self.controllers.iter().zip(errors.take());
         let reasons: Vec<_> = each.map(|(link, why)| format!("{}: {why}", link.address())).collect();
         let trouble = if refusing.iter().all(Cell::get) { "can be asked" } else { "is active" };
         bail!("no {whom} {trouble} ({})", reasons.join("; "))

@@ -182,7 +182,7 @@ fn give_to_node(disks: &[Disk]) -> Result<()> {
 fn run<'a>(program: &str, arguments: impl IntoIterator<Item = &'a str>) -> Result<()> {
     let ended =
         Command::new(program).args(arguments).output().with_context(|| format!("cannot run {program}"))?;
-    let complaint = String::from_utf8_lossy(&ended.stderr);
-    ensure!(ended.status.success(), "{program} failed: {}", complaint.lines().last().unwrap_or_default());
+    let message = String::from_utf8_lossy(&ended.stderr);
+    ensure!(ended.status.success(), "{program} failed: {}", message.lines().last().unwrap_or_default());
     Ok(())
 }

@@ -141,14 +141,14 @@ impl<'a> Launch<'a> {
     ) -> Result<()> {
         let deadline = self.host.now() + START_TIMEOUT;
         loop {
-            let complaint = match client.status().await.map(|status| missing(&status)) {
+            let message = match client.status().await.map(|status| missing(&status)) {
                 Ok(missing) if missing.is_empty() => return Ok(()),
                 Ok(missing) => anyhow!("{} did not join the cluster", some_of(&missing)),
                 Err(error) => error,
             };
             self.check_alive()?;
             if self.host.now() > deadline {
-                bail!("{complaint}: see {}", self.manifest.root().join("logs").display());
+                bail!("{message}: see {}", self.manifest.root().join("logs").display());
             }
             self.host.sleep(5 * POLL).await;
         }

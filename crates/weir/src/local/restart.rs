@@ -62,7 +62,7 @@ struct RestartStep {
     /// The member's report from before its restart, if it is a node.
     node: Option<NodeReport>,
     /// Whether this restart has put the node in maintenance.
-    is_excused: bool,
+    is_in_our_maintenance: bool,
 }
 
 impl Restart {
@@ -146,19 +146,19 @@ impl RollingRestart<'_> {
         let name = member.to_string();
         let node = self.client.status().await?.nodes.into_iter().find(|node| node.name == name);
         // The operator's own maintenance or drain takes the place of ours, and must not be ended by it.
-        let is_excused =
+        let is_in_our_maintenance =
             node.as_ref().is_some_and(|node| node.maintenance_seconds.is_none() && !node.draining);
-        if is_excused {
+        if is_in_our_maintenance {
             let call = MaintainNode { name: name.clone(), period: MAINTENANCE };
             if let Err(refusal) = self.client.cell_of_node(&name).await?.ask(&call).await? {
                 return Ok(Err(refusal));
             }
             self.client.host().sleep(REWARMING).await;
         }
-        Ok(Ok(RestartStep { member, node, is_excused }))
+        Ok(Ok(RestartStep { member, node, is_in_our_maintenance }))
     }
 
-    async fn restart(&self, RestartStep { member, node, is_excused }: RestartStep) -> Result<()> {
+    async fn restart(&self, RestartStep { member, node, is_in_our_maintenance }: RestartStep) -> Result<()> {
         let (host, name) = (self.client.host(), member.to_string());
         let mut processes = ProcessTable::lock(self.manifest.root())?;
         // Nodes may have been added or replaced since the last step.
@@ -173,7 +173,7 @@ impl RollingRestart<'_> {
         if let Some(before) = node {
             let cell = self.client.cell_of_node(&name).await?;
             launch.until_back(cell, &before).await?;
-            if is_excused {
+            if is_in_our_maintenance {
                 cell.order(&ResumeNode { name }).await?;
             }
         }

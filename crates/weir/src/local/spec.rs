@@ -295,7 +295,7 @@ mod tests {
 
     #[test]
     fn each_mistake_is_named_with_its_line() {
-        for (head, complaint) in [
+        for (head, message) in [
             ("\ngateway = 2", "line 2: unknown field `gateway`"),
             ("gateways = -1", "line 1: invalid value: integer `-1`"),
             ("[[gateways]]\nrak = \"a\"", "line 2: unknown field `rak`"),
@@ -307,7 +307,7 @@ mod tests {
             ("failure_domain = \"rack\"", "failure_domain is \"rack\", but n0 has no rack"),
         ] {
             let error = Spec::parse(&format!("{head}\n{NODES}")).unwrap_err().to_string();
-            assert!(error.starts_with(complaint), "{error}");
+            assert!(error.starts_with(message), "{error}");
         }
     }
 

@@ -117,9 +117,9 @@ impl Up {
             _ => format!("Started {}.", some_of(&names)),
         };
         let (nbd, logs) = (some_of(&manifest.nbd_addresses()), manifest.root().join("logs"));
-        let farewell = if self.detach { "" } else { "\nCtrl-C stops it." };
+        let how_to_stop = if self.detach { "" } else { "\nCtrl-C stops it." };
         let dashboard =
             manifest.dashboard().map(|url| format!("\nThe dashboard is at {url}")).unwrap_or_default();
-        format!("{summary}\nNBD is on {nbd}. Logs are in {}.{dashboard}{farewell}", logs.display())
+        format!("{summary}\nNBD is on {nbd}. Logs are in {}.{dashboard}{how_to_stop}", logs.display())
     }
 }

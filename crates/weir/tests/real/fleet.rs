@@ -68,7 +68,7 @@ fn with_racks_as_failure_domains_a_whole_rack_can_fail() {
 }
 
 #[test]
-fn a_scrub_finds_rot_and_has_it_mended() {
+fn a_scrub_finds_damage_and_has_it_repaired() {
     let cluster = Cluster::start(&spec("encode_after = \"1s\"", &[64; 3]));
     cluster.store("resting", 16, "--copies 2 --stripe none");
     let rot = || {

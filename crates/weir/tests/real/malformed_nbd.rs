@@ -129,8 +129,8 @@ fn nonsense_ends_its_own_connection_and_no_other() {
 #[test]
 fn a_client_that_never_reads_its_replies_holds_up_no_other() {
     let cluster = cluster();
-    let mut deaf = Raw::attached(&cluster);
-    (0..1000).for_each(|_| deaf.request(READ, 0, 32 << 20, b""));
+    let mut stalled_reader = Raw::attached(&cluster);
+    (0..1000).for_each(|_| stalled_reader.request(READ, 0, 32 << 20, b""));
 
     let mut bystander = Raw::attached(&cluster);
     bystander.request(WRITE, 0, 4, b"kept");
@@ -140,26 +140,26 @@ fn a_client_that_never_reads_its_replies_holds_up_no_other() {
 
 /// A client whose write of "late" has reached the gateway, as far as `sent`, and waits there behind eight reads.
 fn with_a_stuck_write(cluster: &Cluster, first_read_bytes: u32, sent: &[u8]) -> Raw {
-    let mut deaf = Raw::attached(cluster);
+    let mut stalled_reader = Raw::attached(cluster);
     // Otherwise the kernel might grow the buffer until it took whole replies.
-    set_socket_recv_buffer_size(&deaf.0, 256 << 10).unwrap();
+    set_socket_recv_buffer_size(&stalled_reader.0, 256 << 10).unwrap();
     let reads = [request(READ, 0, first_read_bytes, b""), request(READ, 0, 32 << 20, b"").repeat(7)].concat();
     // This goes in one segment, so that the first reply shows that all of it has arrived.
-    deaf.send(&[reads, request(WRITE, 0, 4, sent)].concat());
-    assert_eq!(deaf.errno(), 0);
-    deaf
+    stalled_reader.send(&[reads, request(WRITE, 0, 4, sent)].concat());
+    assert_eq!(stalled_reader.errno(), 0);
+    stalled_reader
 }
 
 #[test]
 fn a_write_stuck_behind_unread_replies_neither_holds_up_nor_undoes_a_later_one() {
     let cluster = cluster();
-    let deaf = with_a_stuck_write(&cluster, 32 << 20, b"late");
+    let stalled_reader = with_a_stuck_write(&cluster, 32 << 20, b"late");
 
     let mut newer = Raw::attached(&cluster);
     newer.request(WRITE, 0, 4, b"kept");
     assert_eq!(newer.errno(), 0);
 
-    deaf.expect_hang_up();
+    stalled_reader.expect_hang_up();
     newer.expect_to_read(0, b"kept");
 }
 
@@ -168,31 +168,31 @@ fn a_large_read_that_is_taken_in_does_not_pass_for_the_backlog_behind_it() {
     let cluster = cluster();
     // Reads that wait for the volume to be attached may be answered in any order.
     Raw::attached(&cluster).expect_to_read(0, b"\0");
-    let mut deaf = with_a_stuck_write(&cluster, 12 << 20, b"late");
+    let mut stalled_reader = with_a_stuck_write(&cluster, 12 << 20, b"late");
 
     let mut newer = Raw::attached(&cluster);
     newer.request(WRITE, 0, 4, b"kept");
     // That makes room for one more read, and no more.
-    deaf.0.read_exact(&mut vec![0; 12 << 20]).unwrap();
+    stalled_reader.0.read_exact(&mut vec![0; 12 << 20]).unwrap();
     assert_eq!(newer.errno(), 0);
 
-    deaf.expect_hang_up();
+    stalled_reader.expect_hang_up();
     newer.expect_to_read(0, b"kept");
 }
 
 #[test]
 fn a_stuck_write_stays_overtaken_while_the_rest_of_it_is_on_its_way() {
     let cluster = cluster();
-    let mut deaf = with_a_stuck_write(&cluster, 32 << 20, b"la");
+    let mut stalled_reader = with_a_stuck_write(&cluster, 32 << 20, b"la");
 
     let mut newer = Raw::attached(&cluster);
     newer.request(WRITE, 0, 4, b"kept");
     assert_eq!(newer.errno(), 0);
 
     // This reads all eight replies, less the header that has been read.
-    deaf.0.read_exact(&mut vec![0; 8 * (32 << 20) + 7 * 16]).unwrap();
-    deaf.send(b"te");
-    deaf.expect_hang_up();
+    stalled_reader.0.read_exact(&mut vec![0; 8 * (32 << 20) + 7 * 16]).unwrap();
+    stalled_reader.send(b"te");
+    stalled_reader.expect_hang_up();
     newer.expect_to_read(0, b"kept");
 }
 

@@ -70,12 +70,12 @@ impl MemoryStore {
         change(&mut self.0.borrow_mut().faults);
     }
 
-    /// Cuts a client off as [`Faults::cut_off`] does, except that only [`Self::mend`] ends it.
+    /// Cuts a client off as [`Faults::cut_off`] does, except that only [`Self::restore_severed`] ends it.
     pub fn sever(&self, client: &str) {
         self.0.borrow_mut().severed.insert(client.into());
     }
 
-    pub fn mend(&self) {
+    pub fn restore_severed(&self) {
         self.0.borrow_mut().severed.clear();
     }
 

@@ -1,3 +1,5 @@
+//! A simulated store with controllers that only campaign and write, which the tests here share.
+
 use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,3 +1,5 @@
+//! Tests of the real stores: etcd and the embedded file.
+
 mod contract;
 mod members;
 mod runbook;

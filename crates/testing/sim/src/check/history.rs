@@ -243,7 +243,7 @@ mod tests {
     }
 
     #[test]
-    fn the_search_for_a_rival_skips_none_that_a_look_at_every_write_would_find() {
+    fn the_search_for_a_conflict_skips_none_that_a_look_at_every_write_would_find() {
         let mut clashes = 0;
         for seed in 0..300 {
             let (rng, mut history) = (&mut SmallRng::seed_from_u64(seed), History::default());

@@ -389,7 +389,7 @@ impl Shared {
         Some(())
     }
 
-    /// Deletes a clone that nobody holds, after deleting its snapshots.
+    /// Deletes a clone that nobody holds. If there is none, it deletes a snapshot of a clone, since those must go first.
     async fn delete_clone(&self, rng: &mut SmallRng) -> Option<()> {
         let unused = unlist(&mut self.heads.borrow_mut(), Head::is_clone, rng);
         if let Some(head) = unused {

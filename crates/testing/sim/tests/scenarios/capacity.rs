@@ -1,3 +1,5 @@
+//! Clusters that fill up: what they offer, what they refuse, and what still works when they are full.
+
 use std::rc::Rc;
 
 use weir_core::slot::BLOCK_BYTES;

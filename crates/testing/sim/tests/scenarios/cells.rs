@@ -1,3 +1,5 @@
+//! Clusters of several cells, in which a cell or the directory fails.
+
 use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;

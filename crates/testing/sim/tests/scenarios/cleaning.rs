@@ -1,3 +1,5 @@
+//! Cleaning and checkpoints race with writes, trims, reads and crashes.
+
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape};

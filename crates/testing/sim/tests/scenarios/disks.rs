@@ -1,3 +1,5 @@
+//! Single disks fail, and are drained, added and replaced while their node runs.
+
 use std::rc::Rc;
 
 use weir_core::size::MIB;
@@ -156,7 +158,7 @@ fn a_disk_that_hangs_is_given_up_and_holds_up_no_client() {
 }
 
 #[test]
-fn a_disk_that_has_corrupted_pieces_is_remembered_after_they_are_mended() {
+fn a_disk_that_has_corrupted_pieces_is_remembered_after_they_are_repaired() {
     let (cluster, _) = filled(1);
     (0..20).for_each(|_| cluster.disks[0].get(SPINDLE).unwrap().flip_random_bit());
     cluster.settle_and_scrub();
@@ -184,7 +186,7 @@ fn addition(tier: Tier) -> DiskAction {
 
 /// The first has the node read its disks again, and the second command arrives meanwhile.
 #[test]
-fn two_mended_spindles_that_are_added_one_right_after_the_other_both_come_back() {
+fn two_recovered_spindles_that_are_added_one_right_after_the_other_both_come_back() {
     for seed in 0..4 {
         let (cluster, volume) = filled(seed);
         let paths = ["slow/spindle-0", SPINDLE];
@@ -201,7 +203,7 @@ fn two_mended_spindles_that_are_added_one_right_after_the_other_both_come_back()
 }
 
 #[test]
-fn a_mended_spindle_comes_back_although_a_command_to_add_it_was_refused() {
+fn a_recovered_spindle_comes_back_although_a_command_to_add_it_was_refused() {
     let (cluster, volume) = filled(1);
     fail_for_a_while(&cluster, &volume, &[SPINDLE]);
     assert!(cluster.command_disk(0, SPINDLE, addition(Tier::Flash)).unwrap_err().contains("other tier"));

@@ -1,3 +1,5 @@
+//! Turning copies into stripes loses nothing and leaks nothing, whatever fails meanwhile.
+
 use std::rc::Rc;
 
 use futures::future::join_all;
@@ -101,7 +103,7 @@ fn deleting_a_volume_during_encoding_leaks_no_space() {
 }
 
 #[test]
-fn a_scrub_mends_rot_before_it_can_add_up() {
+fn a_scrub_repairs_damage_before_it_can_add_up() {
     let (cluster, volume) = cluster_about_to_encode(1);
     await_stripes(&cluster, &volume);
     for slow in (0..cluster.disks.len()).flat_map(|node| cluster.drives_of(node, "slow")) {

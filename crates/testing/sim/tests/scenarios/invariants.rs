@@ -1,3 +1,5 @@
+//! A broken invariant harms only the volume in which it is found.
+
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{Epoch, ExtentNumber, Policy};
 use weir_gateway::{Location, Root};

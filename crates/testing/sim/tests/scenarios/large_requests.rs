@@ -1,3 +1,5 @@
+//! Reads that are read ahead of, and writes that take long to arrive, keep their order.
+
 use futures::FutureExt;
 use weir_core::Policy;
 use weir_sim::{Cluster, Outcome, Shape};

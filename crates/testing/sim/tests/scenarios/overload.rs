@@ -1,3 +1,5 @@
+//! An overloaded cluster keeps its throughput, and still notices a node that freezes.
+
 use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;

@@ -1,3 +1,5 @@
+//! Volumes change owner, by hand-over or by takeover, with no lost write and no stale read.
+
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::control::{LEASE, LEASE_MARGIN};

@@ -1,3 +1,5 @@
+//! Shared volumes, whose requests are forwarded to the owner, and whose clients may abandon writes.
+
 use std::pin::pin;
 use std::rc::Rc;
 
@@ -169,7 +171,7 @@ fn a_write_held_up_on_the_way_does_not_land_however_far_behind_its_hang_up_is() 
 
 /// The partition heals for a moment. The client has waited for long already, and gives up as it returns.
 #[test]
-fn a_doubted_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard() {
+fn an_unconfirmed_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard() {
     for step in 0..32 {
         let (cluster, volume) = shared_volume(step.into());
         let gateway = step as usize % 2;
@@ -193,7 +195,7 @@ fn a_doubted_write_does_not_land_if_its_client_outlasts_the_silence_and_then_giv
 }
 
 #[test]
-fn doubted_writes_of_a_client_that_is_still_there_are_all_answered_however_many_silences_they_follow() {
+fn unconfirmed_writes_of_a_client_that_is_still_there_are_all_answered_however_many_silences_they_follow() {
     for gateway in 0..2 {
         let (cluster, volume) = shared_volume(1);
         let [seldom, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
@@ -201,7 +203,7 @@ fn doubted_writes_of_a_client_that_is_still_there_are_all_answered_however_many_
             cluster.world.run_for(2 * SECOND);
             other.write(0..8);
             let writes = join_all((0..8).map(|block| seldom.begin_write(block..block + 1)));
-            assert_eq!(cluster.wait("the doubted writes", writes), [Outcome::Done; 8]);
+            assert_eq!(cluster.wait("the unconfirmed writes", writes), [Outcome::Done; 8]);
             seldom.verify(0..8);
         }
     }
@@ -266,7 +268,7 @@ fn a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_t
 }
 
 #[test]
-fn a_client_that_writes_seldom_is_not_doubted_for_ever_after_another_has_come_and_gone() {
+fn a_client_that_writes_seldom_is_not_checked_for_ever_after_another_has_come_and_gone() {
     for gateway in 0..2 {
         let cluster = Cluster::new(1, Shape::roomy(4));
         let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);

@@ -1,3 +1,5 @@
+//! Disks, nodes and links that are slow or stalled, and what reads, writes and repair do about them.
+
 use std::time::Duration;
 
 use futures::future::join_all;

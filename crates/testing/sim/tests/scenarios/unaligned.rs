@@ -1,3 +1,5 @@
+//! Writes to parts of blocks, which are logged at once and filled out to whole blocks later.
+
 use std::rc::Rc;
 
 use futures::future::{join, try_join};

@@ -137,8 +137,8 @@ impl Net {
         self.severed.borrow_mut().push((Some(from.into()), Some(to.into())));
     }
 
-    pub fn mend(&self) {
-        tracing::info!("mending the severed links");
+    pub fn restore_severed(&self) {
+        tracing::info!("restoring the severed links");
         self.severed.take();
         self.retransmit();
     }
