@@ -6,6 +6,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [main-job](main-job.md): the job that Weir is for, and the one number that it is measured by
 - [baseline](baseline.md): what Weir is compared with, and how
+- [earlier-figures](earlier-figures.md): the measurements of earlier builds
 - [real-disk](real-disk.md): measurements on a real disk
 - [many-machines](many-machines.md): a cluster on separate machines
 - [scale-runs](scale-runs.md): the figures of every run at true size and on many machines
