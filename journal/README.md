@@ -21,6 +21,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [snapshots](snapshots.md): snapshots and clones as a tree of versions, in which each extent has one keeper
 - [cutting-the-log](cutting-the-log.md): taking a snapshot of a busy volume without making a write wait
 - [deleted-volumes](deleted-volumes.md): keeping a deleted volume for a while, renaming one in use, and quotas across cells
+- [changed-blocks](changed-blocks.md): comparing two snapshots, for incremental backups
+- [snapshot-runs](snapshot-runs.md): what snapshots and clones cost on real processes
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients

@@ -32,3 +32,12 @@ known only by volume, so a node's is an estimate, and the documentation says so.
 
 **A thousand bars.** Each is under a pixel wide. Sorted by size and then by fullness they merge into a few steps, and
 a node in trouble keeps a mark and its name.
+
+**The last hour.** It could be kept by the browser, by the active controller, or in the store. The first is empty just when somebody comes to look, the second is lost
+in the failover that one wants to see, and the third makes the store hold samples. So every controller and directory keeps its own, 720 points in memory.
+Each point's percentiles come from the difference of two totals, so that no request falls between two points.
+
+**Volumes.** The page gets them all, up to the busiest 10,000, and searches and sorts them itself. It gets no attachment's URI, because the page asks for no login.
+
+**Each warning once.** A node's replacement raised four warnings, because two were given for each number of copies. They now say "2 or 3 copies". A node's only slow disk
+that fails also had two.

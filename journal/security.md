@@ -77,3 +77,14 @@ At first the only answer to a leaked key was a new authority, with three rounds 
   often lost the certificate with it.
 - **Open connections are closed.** An NBD connection lasts as long as its VM, so checking only handshakes would leave a thief in.
   They are matched by serial number, since verifying thousands of signatures again would stall the role's one thread.
+
+## Expiry and renewal
+
+Nothing warned before a certificate ran out, and a new one took a restart. Now a process rereads its directory every second, as it already did for the revocation list.
+
+- **Each process reports its own expiry,** and only while something is due. The controller could have read it from its callers' certificates with no new call. But a
+  connection keeps the certificate that it was made with, so the warning would have outlived the renewal.
+- **Those that cannot report are watched.** A gateway speaks for its connected tenants, for whom the open connection's certificate is the one that matters.
+  A controller shakes hands with each member of etcd, since an operator who renewed only what was warned of would otherwise lose the store.
+- **The list and the certificate are taken separately,** so that a damaged key never holds up a revocation.
+- **`--renew` keeps the host names.** Before, a gateway that was renewed without `--host` passed every check of Weir's, and was refused by QEMU.
