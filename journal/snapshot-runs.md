@@ -2,7 +2,7 @@
 
 The goals were a snapshot of 1 TiB in under 1 s with no request waiting 50 ms, cheap clones, reads within 10% at any depth, and a main job that a snapshot does not disturb.
 A snapshot took 13 to 260 ms, 1,000 clones took 0.02 s, and deep or much snapshotted volumes read within 9% in op/s.
-MAINJOB
+The main job with snapshots is **not shown to pass**: on this shared machine it failed with them and without, and was worse with them.
 
 All runs were on one 32-core machine that others kept at a load of 15 to 80, with the nodes' disks on tmpfs. So single latencies are noisy, and we compare in turn.
 Unless it says otherwise, a cluster had seven unthrottled nodes and two gateways on 8 cores, and the load was fio's `nbd` engine.
@@ -55,4 +55,14 @@ The goal is under 1% of reads over 10 ms in each window, and a write p99 under 2
 
 | Op/s | Snapshots | Slow reads: before the kill | For 20 s from it | Afterwards | Write p99 | Rebuilt in |
 |---|---|---|---|---|---|---|
-ROWS
+| 45,000, an early build | Yes | 8.6% | 6.6% | 23% | 1,458 ms | 31 s |
+| 45,000, at real-time priority | Yes | 8.8% | 3.1% | 3.9% | 53 ms | 29 s |
+| | No | 4.4% | 3.7% | 4.7% | 52 ms | 31 s |
+| 30,000, with squeezes paced, at a load of 60 to 100 | Yes | 17% | 30% | 72% | 4,719 ms | 43 s |
+| | No | 16% | 10% | 49% | 827 ms | 38 s |
+
+No run gave a wrong answer. In all but the first, the load generator itself ran late, so they settle nothing about latency. The counts do say something.
+At 45,000 op/s the cluster used 12.2 cores either way, and wrote 7% more to its spindles with snapshots, because 2,280 squeezes of 0.8 GB followed them.
+Slow reads doubled in those ten seconds, which is why squeezes are now paced. With pacing there were 452 squeezes.
+
+None of these builds had the fix for writes that were held at each compaction of a node's journal. This needs a run on a quiet machine.
