@@ -1,6 +1,6 @@
 //! No sequence of calls about snapshots stops a controller, or leaves records that the next one cannot take over.
 //!
-//! It starts with a snapshot, a clone of it, and another snapshot that has been ordered and not yet cut.
+//! It starts with a snapshot, a clone of it, and snapshots of both volumes that have been ordered and not yet cut.
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
@@ -18,8 +18,10 @@ use weir_world::World;
 
 const FIRST: ExtentNumber = ExtentNumber(1);
 
-fn create(request: u64, name: &str, together: bool) -> CreateSnapshots {
-    CreateSnapshots { request, names: vec![name.into()], together, unix_seconds: 1 }
+/// Several names are taken together.
+fn create(request: u64, names: &[&str]) -> CreateSnapshots {
+    let (together, names) = (names.len() > 1, names.iter().map(|&name| name.into()).collect());
+    CreateSnapshots { request, names, together, unix_seconds: 1 }
 }
 
 fn clone(request: u64, snapshot: &str, name: &str) -> CloneSnapshot {
@@ -40,7 +42,7 @@ async fn order(controllers: &Controllers, head: &Ownership, call: &CreateSnapsho
     let CutOrder { id: cut, info, .. } = loop {
         let renewal = controllers.call(&Renew::empty(session, cursor)).await.unwrap();
         cursor = Some(renewal.cursor);
-        let is_wanted = |order: &CutOrder| order.together == call.together;
+        let is_wanted = |order: &CutOrder| order.info.id == volume && order.together == call.together;
         let mut orders = renewal.notifications.into_iter().filter_map(|notifications| {
             if let Notification::Cut(it) = notifications { Some(it) } else { None }
         });
@@ -77,12 +79,12 @@ fuzz_target!(|steps: Vec<Step>| {
     let (controllers, garbage) = (Controllers::new(&world.host(), &[CONTROLLER.into()]), Garbage(0));
     let (snapshot, child, next_cut) = world.block_on(async {
         controllers.call(&Seal { volume, epoch, lengths: vec![(FIRST, 8)], garbage }).await.unwrap();
-        let cut = order(&controllers, &head, &create(2, "v@a", false)).await;
+        let cut = order(&controllers, &head, &create(2, &["v@a"])).await;
         assert!(matches!(controllers.call(&cut).await, Ok(CutCommitted::Done(_))));
         controllers.call(&clone(3, "v@a", "c")).await.unwrap();
         let (snapshot, child) =
             (claim(&controllers, &head, "v@a").await, claim(&controllers, &head, "c").await);
-        (snapshot, child, order(&controllers, &head, &create(4, "v@b", true)).await)
+        (snapshot, child, order(&controllers, &head, &create(4, &["v@b", "c@b"])).await)
     });
 
     let meet = |stage| model(&Meet { cut: next_cut.cut, volume, epoch, stage });
@@ -92,10 +94,11 @@ fuzz_target!(|steps: Vec<Step>| {
     let (extent, live) = (ExtentId { volume, number: FIRST }, SlotBitmap::of(8, [1]));
     let models = [
         model(&Renew::empty(session, None)),
-        model(&create(4, "v@b", true)),
-        model(&create(5, "c@a", false)),
+        model(&create(4, &["v@b", "c@b"])),
+        model(&create(5, &["c@a"])),
         meet(CutStage::Ready),
         meet(CutStage::Fixed),
+        model(&Meet { cut: next_cut.cut, volume: child.volume, epoch: child.epoch, stage: CutStage::Fixed }),
         model(&next_cut),
         model(&next_cut.commit),
         model(&head.open(ExtentNumber(2))),
