@@ -13,7 +13,7 @@ use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::size::GIB;
 use weir_core::{NodeId, Scheme};
-use weir_placement::{Damage, Mode, NodeSpec, Nodes, Request, SpaceMap, Standing};
+use weir_placement::{Availability, Damage, Mode, NodeSpec, Nodes, Request, SpaceMap};
 
 const TB: u64 = 1_000_000_000_000;
 const FLEET: [(usize, u64); 7] = [(21, 48), (4, 32), (7, 24), (6, 16), (8, 12), (8, 8), (10, 4)];
@@ -33,8 +33,9 @@ fn space_map(sizes: &[u64], unit_bytes: u64, piece_bytes: u64) -> SpaceMap {
     let mut space_map = SpaceMap::new(piece_bytes);
     for (node, size) in (0..).map(NodeId).zip(sizes) {
         let (capacity_bytes, spindles) = (size * unit_bytes, (size / 4) as u32);
-        let standing = Standing::Accepting;
-        space_map.set_node(node, NodeSpec { capacity_bytes, domain: node.to_string(), spindles, standing });
+        let availability = Availability::Accepting;
+        space_map
+            .set_node(node, NodeSpec { capacity_bytes, domain: node.to_string(), spindles, availability });
     }
     space_map
 }
@@ -135,7 +136,7 @@ fn time_space_map(name: &str, sizes: &[u64], unit_bytes: u64, scheme: Scheme, pi
         "  ask, place, add: mean {overall:.1?}, last 1% {brim:.1?}, p99.9 {p999:.1?}, worst {worst:.1?}"
     );
 
-    space_map.set_standing(NodeId(0), Standing::Gone);
+    space_map.set_availability(NodeId(0), Availability::Gone);
     let start = Instant::now();
     let stranded = space_map.plan_repair(&damage).stranded.len();
     println!("  repair of {} pieces planned in {:.1?}, {stranded} stranded", damage.len(), start.elapsed());

@@ -11,7 +11,7 @@ use weir_core::{NodeId, Scheme};
 
 use crate::draw::Candidates;
 use crate::headroom::{Headroom, WhatIf};
-use crate::{Nodes, SpaceMap, Standing};
+use crate::{Availability, Nodes, SpaceMap};
 
 /// After this many random draws that would waste space, the domains with the most free space are taken.
 const MAX_DRAWS: usize = 8;
@@ -31,7 +31,7 @@ pub enum Mode {
 
 /// A scheme in use, whose free bytes other placements must protect.
 #[derive(Clone, Copy, Debug)]
-pub struct Guarded {
+pub struct ProtectedScheme {
     pub scheme: Scheme,
     /// Its free bytes may be lowered only this far, even while a piece moves and so takes room twice.
     pub floor_bytes: u64,
@@ -50,13 +50,13 @@ pub struct Request<'a> {
     ///
     /// On unequal nodes, raw bytes do not tell what a placement costs. Two copies may fall on just the nodes that
     /// three need, and a stripe may take more from the small nodes than the copies that it replaces give back.
-    pub guarded: &'a [Guarded],
+    pub protected: &'a [ProtectedScheme],
 }
 
 impl Request<'_> {
     /// Makes a request that avoids no node and keeps the headroom.
     pub fn new(scheme: Scheme, piece_bytes: u64) -> Self {
-        Self { scheme, piece_bytes, avoid: &[], mode: Mode::KeepHeadroom, guarded: &[] }
+        Self { scheme, piece_bytes, avoid: &[], mode: Mode::KeepHeadroom, protected: &[] }
     }
 }
 
@@ -86,9 +86,9 @@ impl SpaceMap {
     /// Chooses the nodes for a stripe that will replace the copies on `old_nodes`, which are in the space
     /// map.
     ///
-    /// Headroom holds while the new pieces are loose bytes, after the switch when the old ones are, and so
+    /// Headroom holds while the new pieces are transient bytes, after the switch when the old ones are, and so
     /// also once those are deleted. To keep later admissions from using the room that the switch needs,
-    /// [`Self::add`] the stripe at once instead of counting it as loose.
+    /// [`Self::add`] the stripe at once instead of counting it as transient.
     pub fn place_replacing(
         &self,
         request: Request,
@@ -123,7 +123,7 @@ impl SpaceMap {
             _ if mode == Mode::RoomOnly => return Ok(()),
             _ => {}
         }
-        let before_switch = change.retired.map(|_| WhatIf { loose: true, retired: None, ..change });
+        let before_switch = change.retired.map(|_| WhatIf { transient: true, retired: None, ..change });
         let stages = before_switch.into_iter().chain([change]);
         match stages.map(|stage| Headroom::new(self, stage).deficit_bytes()).max() {
             Some(short_bytes @ 1..) => Err(Refusal::NoHeadroom { short_bytes }),
@@ -131,12 +131,12 @@ impl SpaceMap {
         }
     }
 
-    fn check_floors(&self, change: WhatIf, guarded: &[Guarded]) -> Result<(), Refusal> {
-        let is_breached = |&Guarded { scheme, floor_bytes }: &Guarded| {
+    fn check_floors(&self, change: WhatIf, protected: &[ProtectedScheme]) -> Result<(), Refusal> {
+        let is_breached = |&ProtectedScheme { scheme, floor_bytes }: &ProtectedScheme| {
             let after = Headroom::new(self, WhatIf { deleted: true, ..change }).free_bytes(scheme);
             after < floor_bytes.into() && after < Headroom::now(self).free_bytes(scheme)
         };
-        if guarded.iter().any(is_breached) { Err(Refusal::UnderFloor) } else { Ok(()) }
+        if protected.iter().any(is_breached) { Err(Refusal::UnderFloor) } else { Ok(()) }
     }
 
     fn choose(
@@ -145,7 +145,7 @@ impl SpaceMap {
         retired: Option<(&[NodeId], u64)>,
         rng: &mut impl Rng,
     ) -> Result<Nodes, Refusal> {
-        let Request { scheme, piece_bytes, mode, guarded, .. } = request;
+        let Request { scheme, piece_bytes, mode, protected, .. } = request;
         let width = scheme.width();
         let candidates = Candidates::new(self, request);
         self.check_domains(request, candidates.len())?;
@@ -154,12 +154,13 @@ impl SpaceMap {
         // The level of the request's own scheme comes first.
         let levels_after = |taking: &[NodeId]| -> SmallVec<[i128; 3]> {
             let after = Headroom::new(self, WhatIf { taking, ..base });
-            let others = guarded.iter().map(|guarded| guarded.scheme.width()).filter(|&other| other != width);
+            let others =
+                protected.iter().map(|protected| protected.scheme.width()).filter(|&other| other != width);
             [width].into_iter().chain(others).map(|width| after.level(width)).collect()
         };
         let admit = |taking: &[NodeId]| {
             let change = WhatIf { taking, ..base };
-            self.admit_change(change, mode).and_then(|()| self.check_floors(change, guarded))
+            self.admit_change(change, mode).and_then(|()| self.check_floors(change, protected))
         };
 
         let freest = candidates.freest();
@@ -194,7 +195,7 @@ impl SpaceMap {
             return Ok(());
         }
         let available = self.sum_by_domain(|node, account| {
-            u64::from(account.standing == Standing::Accepting && !request.avoid.contains(&node))
+            u64::from(account.availability == Availability::Accepting && !request.avoid.contains(&node))
         });
         let members = available.iter().flatten().count();
         let available = available.iter().flatten().filter(|&&nodes| nodes > 0).count();

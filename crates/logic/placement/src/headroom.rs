@@ -30,9 +30,9 @@ pub(crate) struct WhatIf<'a> {
     /// Each of these nodes is given `piece_bytes`.
     pub taking: &'a [NodeId],
     pub piece_bytes: u64,
-    /// Whether those pieces are only loose bytes so far.
-    pub loose: bool,
-    /// An extent, as nodes and piece bytes, whose pieces have become loose bytes.
+    /// Whether those pieces are only transient bytes so far.
+    pub transient: bool,
+    /// An extent, as nodes and piece bytes, whose pieces have become transient bytes.
     pub retired: Option<(&'a [NodeId], u64)>,
     /// Whether those have been deleted too.
     pub deleted: bool,
@@ -82,7 +82,7 @@ impl<'a> Headroom<'a> {
         }
 
         let mut demand_changes = SmallVec::new();
-        if !change.loose {
+        if !change.transient {
             demand_changes.push((space_map.domains_of(change.taking), change.piece_bytes.cast_signed()));
         }
         if let Some((nodes, piece_bytes)) = change.retired {

@@ -4,7 +4,7 @@
 //! An extent is `width` equal pieces on distinct failure domains. The [`SpaceMap`] counts them, and admits a
 //! new one only if any single domain could still be lost and rebuilt. The controller uses it like this:
 //!
-//! - [`SpaceMap::set_node`] whenever a node joins or changes its [`Standing`], then
+//! - [`SpaceMap::set_node`] whenever a node joins or changes its [`Availability`], then
 //!   [`SpaceMap::set_largest_piece`] from the new [`SpaceMap::reserves`].
 //! - To open an extent, compare [`SpaceMap::free_bytes`] with the [`Reserves`], [`SpaceMap::place`] it and
 //!   [`SpaceMap::add`] it at its full size. A seal is a [`SpaceMap::remove`] and a smaller `add`.
@@ -27,7 +27,7 @@ mod shares;
 mod space;
 mod space_map;
 
-pub use admission::{Guarded, Mode, Refusal, Request};
+pub use admission::{Mode, ProtectedScheme, Refusal, Request};
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
 pub use plan::{Plan, SchemePlan};
@@ -36,4 +36,4 @@ pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use reserves::{Reserves, less_block_maps, less_copied_leaves};
 pub use shares::Share;
 pub use space::Breakdown;
-pub use space_map::{NodeSpec, Nodes, SpaceMap, Standing};
+pub use space_map::{Availability, NodeSpec, Nodes, SpaceMap};

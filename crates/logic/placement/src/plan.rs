@@ -9,7 +9,7 @@ use weir_core::{NodeId, Policy, Scheme, Urgency};
 
 use crate::bound::water_level;
 use crate::{
-    Breakdown, LostPiece, NodeSpec, Rebuild, RepairModel, SpaceMap, Standing, Survivor, bound_bytes,
+    Availability, Breakdown, LostPiece, NodeSpec, Rebuild, RepairModel, SpaceMap, Survivor, bound_bytes,
 };
 
 /// The maps are keyed by scheme: `2`, `3`, `4+1` and `4+2`.
@@ -45,7 +45,7 @@ impl Plan {
             capacity_bytes,
             domain: index.to_string(),
             spindles: usual_spindles(capacity_bytes),
-            standing: Standing::Accepting,
+            availability: Availability::Accepting,
         };
         Self::new(&node_bytes.iter().enumerate().map(spec).collect::<Vec<_>>(), model)
     }

@@ -14,7 +14,7 @@ use weir_core::{NodeId, Scheme};
 
 use crate::headroom::{Headroom, clamp};
 use crate::space_map::demand::DomainSet;
-use crate::{Guarded, Nodes, SpaceMap};
+use crate::{Nodes, ProtectedScheme, SpaceMap};
 
 /// Each trial searches the space map several times, so a plan ends after this many have failed.
 const MAX_FAILED_TRIALS: usize = 32;
@@ -58,16 +58,16 @@ impl SpaceMap {
     pub fn plan_rebalancing(
         &mut self,
         scheme: Scheme,
-        guarded: &[Guarded],
+        protected: &[ProtectedScheme],
         movable: &[Movable],
         most: usize,
     ) -> Vec<PieceMove> {
         let free = |space_map: &Self| {
-            guarded.iter().map(|kept| space_map.free_bytes(kept.scheme)).collect::<Vec<_>>()
+            protected.iter().map(|kept| space_map.free_bytes(kept.scheme)).collect::<Vec<_>>()
         };
         let (free_before, aimed_before) = (free(self), self.free_bytes(scheme));
         let floors: Vec<u64> =
-            guarded.iter().zip(&free_before).map(|(kept, &before)| kept.floor_bytes.min(before)).collect();
+            protected.iter().zip(&free_before).map(|(kept, &before)| kept.floor_bytes.min(before)).collect();
         let is_at_least = |space_map: &Self, least: &[u64]| {
             free(space_map).iter().zip(least).all(|(is, least)| is >= least)
         };
@@ -145,12 +145,12 @@ impl SpaceMap {
         movable: &[Movable],
         holds: impl FnOnce(&Self) -> bool,
     ) -> bool {
-        moves
-            .iter()
-            .for_each(|piece_move| self.add_loose(piece_move.from, movable[piece_move.extent].piece_bytes));
+        moves.iter().for_each(|piece_move| {
+            self.add_transient(piece_move.from, movable[piece_move.extent].piece_bytes)
+        });
         let verdict = holds(self);
         moves.iter().for_each(|piece_move| {
-            self.remove_loose(piece_move.from, movable[piece_move.extent].piece_bytes)
+            self.remove_transient(piece_move.from, movable[piece_move.extent].piece_bytes)
         });
         verdict
     }

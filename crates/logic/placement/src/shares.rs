@@ -45,7 +45,7 @@ mod tests {
     use weir_core::size::GIB;
 
     use super::*;
-    use crate::{NodeSpec, Standing};
+    use crate::{Availability, NodeSpec};
 
     #[test]
     fn the_shares_add_up_to_the_breakdown_and_only_the_oversized_domain_is_stranded() {
@@ -55,7 +55,7 @@ mod tests {
             let (capacity_bytes, domain) = (gib * GIB, domain.into());
             space_map.set_node(
                 node,
-                NodeSpec { capacity_bytes, domain, spindles: 1, standing: Standing::Accepting },
+                NodeSpec { capacity_bytes, domain, spindles: 1, availability: Availability::Accepting },
             );
         }
         space_map.add([0, 2, 4].map(NodeId), GIB / 64);

@@ -5,7 +5,7 @@
 
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, NodeId, PieceId};
-use weir_placement::{NodeSpec, SpaceMap, Standing};
+use weir_placement::{Availability, NodeSpec, SpaceMap};
 use weir_wire::control::Extent;
 
 use crate::FailureDomain;
@@ -58,8 +58,10 @@ impl StandbyState {
     fn locate(&mut self, node: NodeId) {
         let Some(profile) = self.records.nodes.get(&node).map(|record| &record.profile) else { return };
         let domain = self.failure_domain.of(profile).unwrap_or(&profile.name).into();
-        self.space_map
-            .set_node(node, NodeSpec { capacity_bytes: 0, domain, spindles: 1, standing: Standing::Gone });
+        self.space_map.set_node(
+            node,
+            NodeSpec { capacity_bytes: 0, domain, spindles: 1, availability: Availability::Gone },
+        );
     }
 
     fn count_in(&mut self, id: ExtentId) {

@@ -13,7 +13,7 @@ use super::Damage;
 use crate::bound::water_level;
 use crate::draw::cap_by_spindles;
 use crate::space_map::demand::{Domain, DomainSet};
-use crate::{Nodes, SpaceMap, Standing};
+use crate::{Availability, Nodes, SpaceMap};
 
 pub(super) fn assign(space_map: &SpaceMap, damage: &[Damage]) -> Vec<Nodes> {
     let mut assignment = Assignment::new(space_map, damage);
@@ -65,8 +65,10 @@ struct Assignment<'a> {
 
 impl<'a> Assignment<'a> {
     fn new(space_map: &'a SpaceMap, damage: &'a [Damage]) -> Self {
-        let accepting: Vec<_> =
-            space_map.members().filter(|(_, account)| account.standing == Standing::Accepting).collect();
+        let accepting: Vec<_> = space_map
+            .members()
+            .filter(|(_, account)| account.availability == Availability::Accepting)
+            .collect();
         let mut shares: Vec<u64> = accepting.iter().map(|(_, account)| account.free_bytes()).collect();
         cap_by_spindles(&mut shares, accepting.iter().map(|(_, account)| account.spindles.into()));
 

@@ -4,7 +4,7 @@ use weir_core::NodeId;
 
 use super::Damage;
 use crate::headroom::{Headroom, WhatIf};
-use crate::{Nodes, Refusal, SpaceMap, Standing};
+use crate::{Availability, Nodes, Refusal, SpaceMap};
 
 /// The drain itself takes the extents in another order than its dry run, so it shares them out a little
 /// differently. To allow for that, a dry run holds back this many largest pieces on each node instead of one.
@@ -25,11 +25,12 @@ impl SpaceMap {
             return Ok(());
         }
         let mut dry_run = self.clone();
-        staying.into_iter().for_each(|member| dry_run.set_standing(member, Standing::Accepting));
-        dry_run.set_standing(node, Standing::Gone);
+        staying.into_iter().for_each(|member| dry_run.set_availability(member, Availability::Accepting));
+        dry_run.set_availability(node, Availability::Gone);
         let stranded_bytes = dry_run.rebuild_everything();
         let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_DRY_RUN);
-        let afterwards = Headroom::new(&dry_run, WhatIf { piece_bytes, loose: true, ..WhatIf::default() });
+        let afterwards =
+            Headroom::new(&dry_run, WhatIf { piece_bytes, transient: true, ..WhatIf::default() });
         match stranded_bytes.max(afterwards.deficit_bytes()) {
             0 => Ok(()),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
@@ -50,7 +51,7 @@ impl SpaceMap {
         dry_run.accounts[node.0 as usize].capacity_bytes = account.capacity_bytes.saturating_sub(bytes);
         for (member, other) in others().filter(|_| excess_bytes > 0) {
             let share = u128::from(excess_bytes) * u128::from(other.free_bytes()) / u128::from(free_bytes);
-            dry_run.add_loose(member, share as u64);
+            dry_run.add_transient(member, share as u64);
         }
         match Headroom::now(&dry_run).deficit_bytes() {
             0 => Ok(()),

@@ -2,6 +2,8 @@
 //!
 //! Extents have no identity here. Those on the same nodes are summed, so a small cluster's space map stays
 //! small however many extents it has.
+//!
+//! *Transient* bytes take room but would need no rebuild, like a piece that is being written or awaits deletion.
 
 pub(crate) mod demand;
 
@@ -19,7 +21,7 @@ use demand::{Demand, Domain, DomainSet};
 pub type Nodes = SmallVec<[NodeId; 6]>;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
-pub enum Standing {
+pub enum Availability {
     /// A member that takes new pieces.
     Accepting,
     /// A member that is suspect or in maintenance. Its room counts, but it gets no new pieces.
@@ -37,7 +39,7 @@ pub struct NodeSpec {
     /// Nodes with the same label fail together.
     pub domain: String,
     pub spindles: u32,
-    pub standing: Standing,
+    pub availability: Availability,
 }
 
 /// The domain of nodes that hold pieces but were never described. It has no members.
@@ -51,9 +53,9 @@ pub(crate) struct Account {
     pub capacity_bytes: u64,
     pub domain: Domain,
     pub spindles: u32,
-    pub standing: Standing,
+    pub availability: Availability,
     pub piece_bytes: u64,
-    pub loose_bytes: u64,
+    pub transient_bytes: u64,
 }
 
 impl Account {
@@ -66,11 +68,11 @@ impl Account {
     }
 
     pub fn is_member(&self) -> bool {
-        self.standing != Standing::Gone
+        self.availability != Availability::Gone
     }
 
     pub fn free_bytes(&self) -> u64 {
-        self.capacity_bytes.saturating_sub(self.piece_bytes + self.loose_bytes)
+        self.capacity_bytes.saturating_sub(self.piece_bytes + self.transient_bytes)
     }
 }
 
@@ -130,15 +132,15 @@ impl SpaceMap {
         account.spindle_bytes = spec.capacity_bytes;
         account.domain = domain;
         account.spindles = spec.spindles.max(1);
-        account.standing = spec.standing;
+        account.availability = spec.availability;
         account.measure(largest_piece_bytes);
         if moves_pieces {
             self.recount_demand();
         }
     }
 
-    pub fn set_standing(&mut self, node: NodeId, standing: Standing) {
-        self.account_mut(node).standing = standing;
+    pub fn set_availability(&mut self, node: NodeId, availability: Availability) {
+        self.account_mut(node).availability = availability;
     }
 
     /// Counts an extent with one piece on each of `nodes`, in any order. It checks nothing, since it only
@@ -159,24 +161,24 @@ impl SpaceMap {
     }
 
     /// Counts bytes that take room but need no rebuild: a piece awaiting deletion, or one being written.
-    pub fn add_loose(&mut self, node: NodeId, bytes: u64) {
-        self.account_mut(node).loose_bytes += bytes;
+    pub fn add_transient(&mut self, node: NodeId, bytes: u64) {
+        self.account_mut(node).transient_bytes += bytes;
     }
 
-    pub fn remove_loose(&mut self, node: NodeId, bytes: u64) {
-        let loose = &mut self.account_mut(node).loose_bytes;
-        *loose = loose.checked_sub(bytes).expect("only loose bytes that were added are removed");
+    pub fn remove_transient(&mut self, node: NodeId, bytes: u64) {
+        let transient = &mut self.account_mut(node).transient_bytes;
+        *transient = transient.checked_sub(bytes).expect("only transient bytes that were added are removed");
     }
 
-    /// Returns a node's pieces and loose bytes together.
+    /// Returns a node's pieces and transient bytes together.
     pub fn used_bytes(&self, node: NodeId) -> u64 {
-        self.account(node).map_or(0, |account| account.piece_bytes + account.loose_bytes)
+        self.account(node).map_or(0, |account| account.piece_bytes + account.transient_bytes)
     }
 
     /// Whether `node` could be given a piece of an extent whose other pieces are on `siblings`.
     pub fn can_take(&self, node: NodeId, piece_bytes: u64, siblings: &[NodeId]) -> bool {
         self.account(node).is_some_and(|account| {
-            account.standing == Standing::Accepting
+            account.availability == Availability::Accepting
                 && account.free_bytes() >= piece_bytes
                 && siblings.iter().all(|&sibling| self.domain_of(sibling) != account.domain)
         })

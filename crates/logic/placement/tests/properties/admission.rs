@@ -2,18 +2,18 @@ use proptest::prelude::*;
 use rand::Rng;
 use rand::seq::IteratorRandom;
 use weir_core::NodeId;
-use weir_placement::{Guarded, Mode, Nodes, Refusal, Request, Standing};
+use weir_placement::{Availability, Mode, Nodes, ProtectedScheme, Refusal, Request};
 
 use crate::model::{Cluster, any_scheme, any_shape, scheme, spec};
 
 const LARGEST: u64 = 7;
 
-/// One step of a history that no placer would choose: random nodes, deletions, loose bytes and new labels.
+/// One step of a history that no placer would choose: random nodes, deletions, transient bytes and new labels.
 fn stir(cluster: &mut Cluster) -> Result<(), TestCaseError> {
     let count = cluster.nodes.len();
     let node = cluster.rng.random_range(0..count);
     match cluster.rng.random_range(0..20) {
-        0 => cluster.add_loose(NodeId(node as u32), 3),
+        0 => cluster.add_transient(NodeId(node as u32), 3),
         1 => {
             cluster.nodes[node].0 += 10;
             cluster.nodes[node].1 = cluster.rng.random_range(0..9);
@@ -89,13 +89,13 @@ proptest! {
             let Ok(new) = cluster.space_map.place_replacing(request, &old, old_bytes, &mut cluster.rng) else { break };
 
             let mut writing = cluster.clone();
-            new.iter().for_each(|&node| writing.add_loose(node, 2));
+            new.iter().for_each(|&node| writing.add_transient(node, 2));
             prop_assert_eq!(writing.deficit(), 0);
 
             cluster.remove(index);
             cluster.add(new, 2);
             let mut deleting = cluster.clone();
-            old.iter().for_each(|&node| deleting.add_loose(node, old_bytes));
+            old.iter().for_each(|&node| deleting.add_transient(node, old_bytes));
             prop_assert_eq!(deleting.deficit(), 0);
             prop_assert!(deleting.frees().iter().all(|&free| free >= 0));
         }
@@ -110,7 +110,7 @@ fn a_refusal_says_why() {
     assert_eq!(cluster.write(scheme("2"), 10), Ok(()));
     assert_eq!(cluster.write(scheme("2"), 10), Err(Refusal::NoHeadroom { short_bytes: 10 }));
 
-    cluster.space_map.set_standing(NodeId(0), Standing::Paused);
+    cluster.space_map.set_availability(NodeId(0), Availability::Paused);
     let request = Request { avoid: &[NodeId(1)], ..Request::new(scheme("2"), 1) };
     let refusal = Refusal::TooFewAvailable { needed: 2, available: 1 };
     assert_eq!(cluster.space_map.place(request, &mut cluster.rng), Err(refusal));
@@ -120,7 +120,7 @@ fn a_refusal_says_why() {
 fn a_paused_node_takes_nothing_and_still_counts() {
     let mut cluster = Cluster::of_sizes(&[100; 5], 1, 1);
     let free_bytes = cluster.space_map.free_bytes(scheme("2"));
-    cluster.space_map.set_standing(NodeId(2), Standing::Paused);
+    cluster.space_map.set_availability(NodeId(2), Availability::Paused);
     assert_eq!(cluster.space_map.free_bytes(scheme("2")), free_bytes);
     while cluster.write(scheme("2"), 1).is_ok() {}
     assert_eq!(cluster.space_map.used_bytes(NodeId(2)), 0);
@@ -142,20 +142,20 @@ fn once_a_loss_has_broken_the_headroom_only_background_work_is_placed() {
 }
 
 #[test]
-fn two_copies_keep_off_the_small_nodes_that_a_guarded_third_copy_needs() {
-    let lost_bytes = |guarded: &[Guarded]| {
+fn two_copies_keep_off_the_small_nodes_that_a_protected_third_copy_needs() {
+    let lost_bytes = |protected: &[ProtectedScheme]| {
         let mut cluster = Cluster::of_sizes(&[600, 600, 600, 100, 100], 1, 1);
         (0..150).for_each(|_| cluster.add([0, 1, 2].map(NodeId).into_iter().collect(), 1));
         let before = cluster.space_map.free_bytes(scheme("3"));
         for _ in 0..100 {
-            let request = Request { guarded, ..Request::new(scheme("2"), 1) };
+            let request = Request { protected, ..Request::new(scheme("2"), 1) };
             let nodes = cluster.space_map.place(request, &mut cluster.rng).unwrap();
             cluster.add(nodes, 1);
         }
         before - cluster.space_map.free_bytes(scheme("3"))
     };
     assert!(lost_bytes(&[]) > 0);
-    assert_eq!(lost_bytes(&[Guarded { scheme: scheme("3"), floor_bytes: 0 }]), 0);
+    assert_eq!(lost_bytes(&[ProtectedScheme { scheme: scheme("3"), floor_bytes: 0 }]), 0);
 }
 
 #[test]
@@ -163,9 +163,9 @@ fn under_the_floor_a_stripe_replaces_copies_only_if_it_gives_back_all_that_it_ta
     let mut cluster = Cluster::of_sizes(&[1000, 1000, 100, 100, 100, 100], 16, 1);
     let copies = [NodeId(0), NodeId(2)];
     cluster.add(copies.into_iter().collect(), 16);
-    let guarded = &[Guarded { scheme: scheme("2"), floor_bytes: u64::MAX }];
+    let protected = &[ProtectedScheme { scheme: scheme("2"), floor_bytes: u64::MAX }];
     let mut replace = |stripe, piece_bytes| {
-        let request = Request { guarded, ..Request::new(scheme(stripe), piece_bytes) };
+        let request = Request { protected, ..Request::new(scheme(stripe), piece_bytes) };
         cluster.space_map.place_replacing(request, &copies, 16, &mut cluster.rng).map(drop)
     };
     // Either has fewer raw bytes than the copies.

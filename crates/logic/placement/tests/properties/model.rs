@@ -4,7 +4,7 @@ use proptest::prelude::*;
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
 use weir_core::{NodeId, Scheme};
-use weir_placement::{Damage, NodeSpec, Nodes, Refusal, Request, SpaceMap, Standing};
+use weir_placement::{Availability, Damage, NodeSpec, Nodes, Refusal, Request, SpaceMap};
 
 pub fn scheme(name: &str) -> Scheme {
     name.parse().map_or_else(|_| Scheme::Stripe(name.parse().unwrap()), Scheme::Copies)
@@ -29,7 +29,7 @@ pub struct Cluster {
     /// Each node's capacity and domain.
     pub nodes: Vec<(u64, usize)>,
     pub extents: Vec<(Nodes, u64)>,
-    pub loose: Vec<u64>,
+    pub transient: Vec<u64>,
     pub largest_piece: u64,
     pub rng: SmallRng,
 }
@@ -40,12 +40,12 @@ impl Cluster {
         for (node, &(capacity_bytes, domain)) in (0..).map(NodeId).zip(&nodes) {
             space_map.set_node(node, spec(capacity_bytes, domain));
         }
-        let loose = vec![0; nodes.len()];
+        let transient = vec![0; nodes.len()];
         Self {
             space_map,
             nodes,
             extents: Vec::new(),
-            loose,
+            transient,
             largest_piece,
             rng: SmallRng::seed_from_u64(seed),
         }
@@ -66,9 +66,9 @@ impl Cluster {
         (nodes, piece_bytes)
     }
 
-    pub fn add_loose(&mut self, node: NodeId, bytes: u64) {
-        self.space_map.add_loose(node, bytes);
-        self.loose[node.0 as usize] += bytes;
+    pub fn add_transient(&mut self, node: NodeId, bytes: u64) {
+        self.space_map.add_transient(node, bytes);
+        self.transient[node.0 as usize] += bytes;
     }
 
     pub fn write(&mut self, scheme: Scheme, piece_bytes: u64) -> Result<(), Refusal> {
@@ -81,7 +81,7 @@ impl Cluster {
     /// Marks the nodes gone, and lists the extents that they held, by position.
     pub fn lose(&mut self, lost: impl Fn(NodeId) -> bool) -> (Vec<usize>, Vec<Damage>) {
         for node in (0..self.nodes.len() as u32).map(NodeId).filter(|&node| lost(node)) {
-            self.space_map.set_standing(node, Standing::Gone);
+            self.space_map.set_availability(node, Availability::Gone);
         }
         let damage = self.extents.iter().map(|(nodes, piece_bytes)| {
             let siblings: Nodes = nodes.iter().copied().filter(|&node| !lost(node)).collect();
@@ -100,8 +100,12 @@ impl Cluster {
 
     /// This is negative on a node that is overfull.
     pub fn frees(&self) -> Vec<i64> {
-        let mut frees: Vec<_> =
-            self.nodes.iter().zip(&self.loose).map(|(node, &loose)| node.0 as i64 - loose as i64).collect();
+        let mut frees: Vec<_> = self
+            .nodes
+            .iter()
+            .zip(&self.transient)
+            .map(|(node, &transient)| node.0 as i64 - transient as i64)
+            .collect();
         for (nodes, piece_bytes) in &self.extents {
             nodes.iter().for_each(|node| frees[node.0 as usize] -= *piece_bytes as i64);
         }
@@ -128,7 +132,12 @@ impl Cluster {
 }
 
 pub fn spec(capacity_bytes: u64, domain: usize) -> NodeSpec {
-    NodeSpec { capacity_bytes, domain: domain.to_string(), spindles: 1, standing: Standing::Accepting }
+    NodeSpec {
+        capacity_bytes,
+        domain: domain.to_string(),
+        spindles: 1,
+        availability: Availability::Accepting,
+    }
 }
 
 /// The most of these pieces that can be given targets, if all have size one: a textbook matching.

@@ -4,7 +4,7 @@ use rand::rngs::SmallRng;
 use rand::seq::SliceRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::{NodeId, Scheme};
-use weir_placement::{Guarded, Movable, NodeSpec, Request, SpaceMap, Standing, bound_bytes};
+use weir_placement::{Availability, Movable, NodeSpec, ProtectedScheme, Request, SpaceMap, bound_bytes};
 
 const PIECE: u64 = 1000;
 
@@ -25,7 +25,7 @@ fn grow(old: &[u64], new: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Outcome
             let (capacity_bytes, domain) = ((pieces + 1) * PIECE, index.to_string());
             space_map.set_node(
                 NodeId(index),
-                NodeSpec { capacity_bytes, domain, spindles: 1, standing: Standing::Accepting },
+                NodeSpec { capacity_bytes, domain, spindles: 1, availability: Availability::Accepting },
             );
         }
     };
@@ -46,7 +46,8 @@ fn grow(old: &[u64], new: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Outcome
         extents.shuffle(rng);
         let free_before = space_map.free_bytes(scheme);
         let promised = space_map.rebalancing_gain_bytes(scheme, &extents, 1);
-        let planned = space_map.plan_rebalancing(scheme, &[Guarded { scheme, floor_bytes: 0 }], &extents, 64);
+        let planned =
+            space_map.plan_rebalancing(scheme, &[ProtectedScheme { scheme, floor_bytes: 0 }], &extents, 64);
         assert_eq!(space_map.free_bytes(scheme), free_before, "planning changes nothing");
         if planned.is_empty() {
             return Outcome { holds_before, holds_after: holds(&space_map), moves };
@@ -57,10 +58,10 @@ fn grow(old: &[u64], new: &[u64], scheme: Scheme, rng: &mut SmallRng) -> Outcome
             space_map.remove(nodes.clone(), PIECE);
             *nodes = piece_move.applied_to(nodes);
             space_map.add(nodes.clone(), PIECE);
-            space_map.add_loose(piece_move.from, PIECE);
+            space_map.add_transient(piece_move.from, PIECE);
             assert_eq!(space_map.deficit_bytes(), 0);
         }
-        planned.iter().for_each(|piece_move| space_map.remove_loose(piece_move.from, PIECE));
+        planned.iter().for_each(|piece_move| space_map.remove_transient(piece_move.from, PIECE));
         assert!(space_map.free_bytes(scheme) > free_before && promised > 0, "every plan gains");
         moves += planned.len();
     }

@@ -54,7 +54,7 @@ proptest! {
         cram(&mut cluster, 1);
         for (node, free) in (0..).map(NodeId).zip(cluster.frees()) {
             let bytes = cluster.rng.random_range(0..=free as u64);
-            cluster.add_loose(node, bytes);
+            cluster.add_transient(node, bytes);
         }
         let loss = cluster.lose(|node| node == NodeId(0));
         let mut frees = cluster.frees();

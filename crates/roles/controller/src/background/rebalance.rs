@@ -9,7 +9,7 @@ use rand::Rng;
 use rand::seq::SliceRandom;
 use weir_core::{ExtentId, Scheme, slot};
 use weir_host::Instant;
-use weir_placement::{Guarded, Movable, bound_bytes};
+use weir_placement::{Movable, ProtectedScheme, bound_bytes};
 use weir_wire::control::Extent;
 use weir_wire::status::RebalanceReport;
 
@@ -63,9 +63,9 @@ impl Rebalancing {
         if env.cx.now < self.not_before || !may_change_disks {
             return Vec::new();
         }
-        let guarded = env.space.schemes_in_use(env.volumes, |level| 2 * level.growth_bytes);
+        let protected = env.space.schemes_in_use(env.volumes, |level| 2 * level.growth_bytes);
         let (gain_bytes, moves) =
-            guarded.iter().find_map(|kept| self.plan_round(env, kept.scheme, &guarded)).unzip();
+            protected.iter().find_map(|kept| self.plan_round(env, kept.scheme, &protected)).unzip();
         let report = &mut self.report;
         match (std::mem::replace(&mut report.gain_bytes, gain_bytes.unwrap_or(0)), gain_bytes) {
             (0, Some(gain_bytes)) => tracing::info!(gain_bytes, "rebalancing, to free stranded space"),
@@ -82,7 +82,7 @@ impl Rebalancing {
         &self,
         env: &mut Resources,
         scheme: Scheme,
-        guarded: &[Guarded],
+        protected: &[ProtectedScheme],
     ) -> Option<(u64, Vec<(ExtentId, Move)>)> {
         let least_bytes = self.worthwhile_bytes(env.space, scheme);
         if env.space.map().rebalancing_ceiling_bytes(scheme) < least_bytes {
@@ -105,13 +105,13 @@ impl Rebalancing {
             return None;
         }
 
-        let shifts = env.space.plan_rebalancing(scheme, guarded, &movable, MOVES_PER_ROUND);
-        let moves = shifts.iter().map(|shift| {
+        let piece_moves = env.space.plan_rebalancing(scheme, protected, &movable, MOVES_PER_ROUND);
+        let moves = piece_moves.iter().map(|shift| {
             let id = ids[shift.extent];
             let piece = env.extents[&id].layout.pieces().iter().find(|piece| piece.node == shift.from);
             (id, Move { piece: *piece.expect("a plan moves what is there"), to: shift.to })
         });
-        (!shifts.is_empty()).then(|| (gain_bytes, moves.collect()))
+        (!piece_moves.is_empty()).then(|| (gain_bytes, moves.collect()))
     }
 
     fn worthwhile_bytes(&self, space: &SpaceAccounts, scheme: Scheme) -> u64 {

@@ -18,7 +18,7 @@ use rollback_quorum::RollbackQuorum;
 use rustc_hash::FxHashMap;
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
-use weir_placement::{NodeSpec, Standing};
+use weir_placement::{Availability, NodeSpec};
 use weir_wire::control::{Extent, NodeProfile, NodeView};
 use weir_wire::status::{Counters, NodeLoad, NodeState};
 
@@ -119,13 +119,13 @@ impl Node {
         self.heard && !self.record.forgotten && now - self.last_heard < SUSPECT_AFTER
     }
 
-    fn standing(&self) -> Standing {
+    fn availability(&self) -> Availability {
         if self.is_leaving() {
-            Standing::Gone
+            Availability::Gone
         } else if self.takes_pieces() {
-            Standing::Accepting
+            Availability::Accepting
         } else {
-            Standing::Paused
+            Availability::Paused
         }
     }
 }
@@ -310,7 +310,7 @@ impl Membership {
             capacity_bytes: node.record.profile.usable_bytes,
             domain: node.domain.clone(),
             spindles: node.record.profile.spindles,
-            standing: node.standing(),
+            availability: node.availability(),
         }
     }
 

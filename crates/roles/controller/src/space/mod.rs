@@ -24,7 +24,7 @@ use reserve::ReserveGrant;
 use weir_core::compat::ClusterVersion;
 use weir_core::{NodeId, Piece, PieceId, Policy, Scheme};
 use weir_host::Instant;
-use weir_placement::{Guarded, Movable, NoGain, NodeSpec, Nodes, PieceMove, SpaceMap};
+use weir_placement::{Movable, NoGain, NodeSpec, Nodes, PieceMove, ProtectedScheme, SpaceMap};
 use weir_wire::control::{Extent, Settings, Space, WriteAdmission};
 
 use crate::background::{Move, planned_node};
@@ -178,19 +178,19 @@ impl SpaceAccounts {
         self.map.add(planned_nodes(new), bytes);
         self.note_change(bytes * (old.len() + new.len()) as u64);
         let leaves = |planned: &&Move| planned.to != planned.piece.node;
-        old.iter().filter(leaves).for_each(|dropped| self.map.remove_loose(dropped.piece.node, bytes));
-        new.iter().filter(leaves).for_each(|planned| self.map.add_loose(planned.piece.node, bytes));
+        old.iter().filter(leaves).for_each(|dropped| self.map.remove_transient(dropped.piece.node, bytes));
+        new.iter().filter(leaves).for_each(|planned| self.map.add_transient(planned.piece.node, bytes));
     }
 
     /// This tries moves out on the space map, and leaves it as it was.
     pub fn plan_rebalancing(
         &mut self,
         scheme: Scheme,
-        guarded: &[Guarded],
+        protected: &[ProtectedScheme],
         movable: &[Movable],
         most: usize,
     ) -> Vec<PieceMove> {
-        self.map.plan_rebalancing(scheme, guarded, movable, most)
+        self.map.plan_rebalancing(scheme, protected, movable, most)
     }
 
     pub fn issue_piece(&mut self, node: NodeId) -> Piece {

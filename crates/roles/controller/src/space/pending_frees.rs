@@ -1,6 +1,6 @@
 //! Bringing disks into line with the records: sealing pieces at their final lengths, and deleting them.
 //!
-//! The room that this gives back stays in the space map, as loose bytes, until the node has confirmed it. None of
+//! The room that this gives back stays in the space map, as transient bytes, until the node has confirmed it. None of
 //! it is durable: what a term leaves undone, the next term's inventories find.
 
 use std::collections::btree_map::Entry;
@@ -93,8 +93,8 @@ impl SpaceAccounts {
             }
         }
         let before = replace(&mut self.frees_on_mut(id).foreign_bytes, foreign_bytes);
-        self.map.remove_loose(id, before);
-        self.map.add_loose(id, foreign_bytes);
+        self.map.remove_transient(id, before);
+        self.map.add_transient(id, foreign_bytes);
         self.note_change(before.abs_diff(foreign_bytes));
     }
 
@@ -177,14 +177,14 @@ impl SpaceAccounts {
     }
 
     fn hold(&mut self, id: NodeId, bytes: u64) {
-        self.map.add_loose(id, bytes);
+        self.map.add_transient(id, bytes);
         self.frees_on_mut(id).bytes += bytes;
         self.pending_free_bytes += bytes;
         self.note_change(bytes);
     }
 
     fn give_back(&mut self, id: NodeId, bytes: u64) {
-        self.map.remove_loose(id, bytes);
+        self.map.remove_transient(id, bytes);
         self.frees_on_mut(id).bytes -= bytes;
         self.pending_free_bytes -= bytes;
         self.note_change(bytes);

@@ -199,9 +199,10 @@ impl SpaceAccounts {
         open: &Open,
         limits: &Limits,
     ) -> Option<Placement> {
-        let (piece_bytes, Limits { mode, guarded }) = (slot::piece_bytes(scheme.piece_slots(slots)), limits);
+        let (piece_bytes, Limits { mode, protected }) =
+            (slot::piece_bytes(scheme.piece_slots(slots)), limits);
         let mut place = |avoid: &[NodeId]| {
-            self.map.place(Request { scheme, piece_bytes, avoid, mode: *mode, guarded }, &mut cx.rng).ok()
+            self.map.place(Request { scheme, piece_bytes, avoid, mode: *mode, protected }, &mut cx.rng).ok()
         };
         let chosen = match place(&open.avoid) {
             None if !open.avoid.is_empty() => place(&[])?,

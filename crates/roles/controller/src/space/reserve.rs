@@ -12,7 +12,7 @@ use std::time::Duration;
 use smallvec::SmallVec;
 use weir_core::{Policy, Scheme, VolumeId};
 use weir_host::Instant;
-use weir_placement::{Guarded, Mode};
+use weir_placement::{Mode, ProtectedScheme};
 use weir_wire::control::{Open, Purpose};
 
 use super::SpaceAccounts;
@@ -32,7 +32,7 @@ pub struct ReserveGrant {
 /// What a new extent may take.
 pub struct Limits {
     pub mode: Mode,
-    pub guarded: Vec<Guarded>,
+    pub protected: Vec<ProtectedScheme>,
 }
 
 impl SpaceAccounts {
@@ -40,9 +40,9 @@ impl SpaceAccounts {
     pub(super) fn common_limits(&self, volumes: &Volumes, policy: Policy, purpose: Purpose) -> Limits {
         let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
         if is_for_clients || !self.is_broken(policy) {
-            Limits { mode: Mode::KeepHeadroom, guarded: self.floors(volumes, Level::last_bytes) }
+            Limits { mode: Mode::KeepHeadroom, protected: self.floors(volumes, Level::last_bytes) }
         } else {
-            Limits { mode: Mode::RoomOnly, guarded: Vec::new() }
+            Limits { mode: Mode::RoomOnly, protected: Vec::new() }
         }
     }
 
@@ -70,9 +70,9 @@ impl SpaceAccounts {
                 return SmallVec::new();
             }
         };
-        let within = Limits { mode: Mode::KeepHeadroom, guarded: self.floors(volumes, floor) };
+        let within = Limits { mode: Mode::KeepHeadroom, protected: self.floors(volumes, floor) };
         let beyond =
-            level.has_lost_its_reserve(now).then(|| Limits { mode: Mode::RoomOnly, guarded: Vec::new() });
+            level.has_lost_its_reserve(now).then(|| Limits { mode: Mode::RoomOnly, protected: Vec::new() });
         [within].into_iter().chain(beyond).collect()
     }
 
@@ -80,13 +80,13 @@ impl SpaceAccounts {
     /// tight, it must give back all that it takes.
     pub fn encoding_limits(&self, volumes: &Volumes, policy: Policy) -> Limits {
         let mode = if self.is_broken(policy) { Mode::RoomOnly } else { Mode::KeepHeadroom };
-        Limits { mode, guarded: self.floors(volumes, Level::tight_bytes) }
+        Limits { mode, protected: self.floors(volumes, Level::tight_bytes) }
     }
 
     /// A conversion that `grows` is held to what new blocks may take.
     pub fn conversion_limits(&self, volumes: &Volumes, policy: Policy, grows: bool) -> Limits {
         let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(volumes, policy).mode };
-        Limits { mode, guarded: self.floors(volumes, |level| level.growth_bytes) }
+        Limits { mode, protected: self.floors(volumes, |level| level.growth_bytes) }
     }
 
     pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {
@@ -123,19 +123,20 @@ impl SpaceAccounts {
     }
 
     /// None while room is ample: each costs a search, and no one extent could reach it.
-    fn floors(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<Guarded> {
-        let mut guarded = if self.is_tight() { self.schemes_in_use(volumes, floor) } else { Vec::new() };
-        guarded.retain(|guarded| self.domains > guarded.scheme.width());
-        guarded
+    fn floors(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
+        let mut protected = if self.is_tight() { self.schemes_in_use(volumes, floor) } else { Vec::new() };
+        protected.retain(|protected| self.domains > protected.scheme.width());
+        protected
     }
 
     /// Copies first, since they are what new writes need. Stripes have no reserve, but their room must not be wasted.
-    pub fn schemes_in_use(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<Guarded> {
-        let copies = volumes
-            .copies_in_use()
-            .map(|copies| Guarded { scheme: Scheme::Copies(copies), floor_bytes: floor(self.level(copies)) });
+    pub fn schemes_in_use(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
+        let copies = volumes.copies_in_use().map(|copies| ProtectedScheme {
+            scheme: Scheme::Copies(copies),
+            floor_bytes: floor(self.level(copies)),
+        });
         let encoded = volumes.policies().filter(|policy| !self.useless_stripes.contains_key(policy));
         let stripes = encoded.filter_map(|policy| policy.stripe()).map(Scheme::Stripe);
-        copies.chain(stripes.map(|scheme| Guarded { scheme, floor_bytes: 0 })).collect()
+        copies.chain(stripes.map(|scheme| ProtectedScheme { scheme, floor_bytes: 0 })).collect()
     }
 }

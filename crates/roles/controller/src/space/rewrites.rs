@@ -46,9 +46,9 @@ impl SpaceAccounts {
         self.map.add(after.clone(), bytes);
         let space_after = space(&self.map);
         // Until the old piece is deleted, it takes room twice.
-        self.map.add_loose(planned.piece.node, bytes);
+        self.map.add_transient(planned.piece.node, bytes);
         let keeps_headroom = self.map.deficit_bytes() == 0;
-        self.map.remove_loose(planned.piece.node, bytes);
+        self.map.remove_transient(planned.piece.node, bytes);
         self.map.remove(after, bytes);
         self.map.add(before.iter().copied(), bytes);
         space_after >= space_before && (keeps_headroom || self.may_enter_headroom(now, volumes))
@@ -82,7 +82,7 @@ impl SpaceAccounts {
         let old_nodes: Vec<NodeId> = extent.layout.nodes().collect();
         let request = Request {
             mode: limits.mode,
-            guarded: &limits.guarded,
+            protected: &limits.protected,
             ..Request::new(scheme, slot::piece_bytes(scheme.piece_slots(slots)))
         };
         match self.map.place_replacing(request, &old_nodes, piece_bytes(extent), &mut cx.rng) {

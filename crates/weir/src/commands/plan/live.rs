@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result};
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
-use weir_placement::{NodeSpec, Nodes, SpaceMap, Standing};
+use weir_placement::{Availability, NodeSpec, Nodes, SpaceMap};
 use weir_wire::status::{NodeReport, NodeState};
 
 use super::Node;
@@ -36,7 +36,7 @@ fn describe(node: &NodeReport) -> Node {
         capacity_bytes: node.capacity_bytes,
         domain: node.domain.clone(),
         spindles: node.spindles,
-        standing: if is_gone { Standing::Gone } else { Standing::Accepting },
+        availability: if is_gone { Availability::Gone } else { Availability::Accepting },
     };
     Node { name: node.name.clone(), spec }
 }
@@ -64,7 +64,7 @@ impl Contents {
             let refused = space_map.can_drain(id).err();
             refusal =
                 refusal.or(refused.map(|why| format!("{} could not be drained: {why}", nodes[index].name)));
-            space_map.set_standing(id, Standing::Gone);
+            space_map.set_availability(id, Availability::Gone);
         }
         space_map.rebuild_everything();
         let free = |copies: u8| {

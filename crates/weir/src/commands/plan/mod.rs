@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
 use weir_core::size::{Size, usual_spindles};
-use weir_placement::{NodeSpec, Plan, RepairModel, Standing};
+use weir_placement::{Availability, NodeSpec, Plan, RepairModel};
 
 use crate::client::Client;
 use crate::terminal::Output;
@@ -78,7 +78,7 @@ impl Args {
         };
         let forecast = |nodes: &[Node], retired: &[usize]| {
             let mut specs: Vec<NodeSpec> = nodes.iter().map(|node| node.spec.clone()).collect();
-            retired.iter().for_each(|&index| specs[index].standing = Standing::Gone);
+            retired.iter().for_each(|&index| specs[index].availability = Availability::Gone);
             let (free_bytes, refused_because) = contents.as_ref().map(|held| held.on(nodes, retired)).unzip();
             Forecast {
                 plan: Plan::new(&specs, &RepairModel::default()),
@@ -114,7 +114,7 @@ fn with_added(mut nodes: Vec<Node>, groups: &[Group], prefix: &str) -> Result<Ve
             // The leading space keeps this apart from every label that an operator can give.
             domain: group.domain.clone().unwrap_or_else(|| format!(" {name}")),
             spindles: usual_spindles(group.size.0),
-            standing: Standing::Accepting,
+            availability: Availability::Accepting,
         };
         Node { name, spec }
     }));
@@ -129,7 +129,8 @@ fn choose(nodes: &[Node], wanted: &[String]) -> Result<Vec<usize>> {
     let (sizes, names): (Vec<_>, Vec<_>) = wanted.iter().partition(|text| text.parse::<Size>().is_ok());
     for text in names.into_iter().chain(sizes) {
         let left = || {
-            (0..nodes.len()).filter(|at| nodes[*at].spec.standing != Standing::Gone && !chosen.contains(at))
+            (0..nodes.len())
+                .filter(|at| nodes[*at].spec.availability != Availability::Gone && !chosen.contains(at))
         };
         let by_size = || left().find(|&at| text.parse() == Ok(Size(nodes[at].spec.capacity_bytes)));
         match left().find(|&at| nodes[at].name == *text).or_else(by_size) {
