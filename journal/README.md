@@ -77,6 +77,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
+- [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
 - [failover](failover.md): a dead gateway's lease across failovers, replacing a starved controller, and where the time after the lease goes
 - [gateway-restarts](gateway-restarts.md): proving that a gateway's predecessor is dead, and keeping its port open

@@ -22,7 +22,8 @@ const MAX_RELEASE_BYTES: usize = 64;
 /// Says whether the store holds all that a metadata version stands for.
 pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 
-/// It never gives out an identifier twice, and saves its record whenever that changes.
+/// The cell's identity and counters. It never gives out an identifier twice, and saves its record whenever that
+/// changes.
 pub struct CellInfo {
     record: CellRecord,
     history: History,
@@ -90,14 +91,14 @@ impl CellInfo {
         if seen.store != cx.metadata_version.store {
             self.foreign_caller = Some((cx.now, caller));
         } else if self.record.rolled_back.is_none() {
-            // Recorded, because the witness may not live to tell the next controller.
+            // This is recorded, because the caller may not live to tell the next controller.
             self.record.rolled_back = Some(caller);
             self.save(cx);
         }
         Err(Refusal::StaleStore)
     }
 
-    /// Why the store is not believed, and what would help.
+    /// Returns why the store is not trusted and what would help, or None if it is trusted.
     pub fn stale_store(&self, now: Instant) -> Option<String> {
         const STOPPED: &str = "Nothing is granted, repaired or deleted.";
         if let Some(caller) = &self.record.rolled_back {
@@ -127,7 +128,8 @@ impl CellInfo {
         Ok((first..self.record.next_volume).map(move |serial| VolumeId { cell, serial }))
     }
 
-    /// Since nobody who is behind gets in, all have the cell's version from when it is switched on.
+    /// Refuses a release that does not fit the cell's version. So once a version has been switched on, every process in
+    /// the cell has it.
     pub fn admit_software(&self, software: &Software) -> Result<(), String> {
         if software.release.len() > MAX_RELEASE_BYTES {
             return Err(format!("the name of a release has at most {MAX_RELEASE_BYTES} bytes"));
@@ -135,7 +137,7 @@ impl CellInfo {
         self.cluster_version().admit(software.version).map_err(|mismatch| mismatch.to_string())
     }
 
-    /// Names are unique only if nobody goes round the directory.
+    /// Fails if the cell has a directory. Names are unique only if all changes to them go through that.
     pub fn check_stands_alone(&self, cx: &Context) -> Result<(), String> {
         match cx.config.has_directory {
             true => Err(format!("this is only cell {}: ask the cluster's directory", self.id())),

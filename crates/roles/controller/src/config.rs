@@ -30,7 +30,7 @@ pub struct Config {
 }
 
 impl Config {
-    /// The defaults, for a controller that listens on `address` and is reached there.
+    /// Returns the defaults for a controller that listens on `address` and is reached there.
     pub fn new(name: &str, address: &str) -> Self {
         Self {
             name: name.into(),
@@ -48,7 +48,7 @@ impl Config {
     }
 }
 
-/// What no two pieces of an extent may share.
+/// The unit of failure. No two pieces of an extent may be in the same one.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FailureDomain {
@@ -63,7 +63,7 @@ pub enum FailureDomain {
 pub struct UnknownFailureDomain(String);
 
 impl FailureDomain {
-    /// The name of the node's domain. None if it lacks the label.
+    /// Returns the name of the node's domain, or None if the node lacks the label.
     pub fn of(self, node: &NodeProfile) -> Option<&str> {
         match self {
             FailureDomain::Node => Some(&node.name),

@@ -9,7 +9,7 @@ use weir_wire::control::{Extent, ExtentState};
 
 use crate::membership::Membership;
 
-/// It dereferences to the table for reading. The sums are kept in step with every change.
+/// The table of extents, to which it dereferences for reading. The sums are kept in step with every change.
 #[derive(Default)]
 pub struct Extents {
     all: BTreeMap<ExtentId, Extent>,
@@ -115,7 +115,7 @@ impl Extents {
     }
 }
 
-/// Its length, or while it is open, its capacity.
+/// Returns the extent's length, or its capacity while it is open.
 pub fn slots(extent: &Extent) -> u32 {
     match extent.state {
         ExtentState::Open { capacity_slots: slots, .. } | ExtentState::Sealed { slots } => slots,
@@ -134,7 +134,7 @@ pub fn raw_bytes(scheme: Scheme, slots: u32) -> u64 {
     slot::piece_bytes(scheme.piece_slots(slots)) * scheme.width() as u64
 }
 
-/// `bytes` times `part` over `whole`, where the part is no more than the whole.
+/// Returns `bytes` times `part` over `whole`, where the part is no more than the whole.
 pub fn share_of(bytes: u64, part: u64, whole: u64) -> u64 {
     (u128::from(bytes) * u128::from(part) / u128::from(whole.max(1))) as u64
 }

@@ -17,7 +17,7 @@ pub struct StandbyState {
     pub records: Records,
     /// It has every extent, and of each node only the failure domain.
     pub space_map: SpaceMap,
-    /// By node.
+    /// The pieces of each node, in the order of the nodes' identifiers.
     pub pieces: Vec<FxHashMap<PieceId, ExtentId>>,
     failure_domain: FailureDomain,
 }
@@ -85,7 +85,7 @@ fn fits(node: NodeId) -> bool {
     (node.0 as usize) < MAX_NODES
 }
 
-/// One that is on a node which cannot exist is left out. [`Records::check`] refuses it.
+/// An extent on a node that cannot exist is left out. [`Records::check`] refuses it.
 fn countable(records: &Records, id: ExtentId) -> Option<&Extent> {
     records.extents.get(&id).filter(|extent| extent.layout.nodes().all(fits))
 }

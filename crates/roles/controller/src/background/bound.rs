@@ -1,4 +1,5 @@
-//! The promise of when redundancy will be whole. `docs/repair.md` explains each term.
+//! Works out the bound, which is the time by which status promises that nothing will be degraded. `docs/repair.md`
+//! explains each of its terms.
 
 use std::time::Duration;
 
@@ -18,9 +19,10 @@ use crate::space::SpaceAccounts;
 
 /// This allows for a heartbeat's delay in showing a second failure of the same moment, planning, and one round of retries.
 const SLACK: Duration = Duration::from_secs(5);
-/// What an open extent waits for if its owner has died: the lease, and then offering the volume, fencing and sealing.
+/// An open extent waits this long if its owner has died: for the lease to end, and then for another gateway to take the
+/// volume over, fence the extent and seal it.
 pub(super) const SEALING: Duration = LONGEST_LEASE.saturating_add(Duration::from_secs(5));
-/// A longer bound stands for work that nobody is left to do.
+/// A longer bound would mean that no node is left to do the work.
 const LONGEST_BOUND: Duration = Duration::from_secs(NO_BOUND_SECONDS - 1);
 /// If more extents than this are degraded, the bound is worked out from a sample.
 const MAX_SAMPLED_EXTENTS: usize = 8192;
@@ -28,13 +30,13 @@ const MAX_SAMPLED_EXTENTS: usize = 8192;
 pub struct Forecast {
     /// The bytes in the extents that are not known to have their full redundancy.
     pub degraded_bytes: u64,
-    /// When they will have it at the latest, or why that cannot be said.
+    /// This is the longest time until they have it again, or the reason why no time can be promised.
     pub bound: Result<Duration, String>,
-    /// When they will probably have it, if there is a bound.
+    /// This is the likely time until they have it again. There is none without a bound.
     pub estimate: Option<Duration>,
 }
 
-/// The extents in doubt, of which one in `step` is in the sample.
+/// The extents that are degraded or may be. One in every `step` of them is in the sample.
 #[derive(Default)]
 struct SuspectExtents<'a> {
     degraded_bytes: u64,
@@ -118,7 +120,7 @@ impl Repairs {
         detection.max(hold_off).unwrap_or_default().max(self.pace.delay(cx.now))
     }
 
-    /// Assumes that no absent node returns.
+    /// Models the work of the rebuild, assuming that no absent node returns.
     fn rebuild_of(
         &self,
         now: Instant,

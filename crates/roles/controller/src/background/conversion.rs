@@ -20,17 +20,17 @@ use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
 use crate::versions::Versions;
 
-/// After this many extents that could not be started on, the queue rests.
+/// After this many extents that could not be started on, the queue pauses.
 const MAX_FRUITLESS_TRIALS: usize = 16;
-const REST: Duration = Duration::from_millis(100);
-const REST_AFTER_A_FAILURE: Duration = Duration::from_secs(1);
+const PAUSE: Duration = Duration::from_millis(100);
+const PAUSE_AFTER_A_FAILURE: Duration = Duration::from_secs(1);
 /// Status warns once no conversion has found room for this long.
 const STALLED_AFTER: Duration = Duration::from_secs(3);
 
 #[derive(Clone, Copy)]
 struct Due {
     data_bytes: u64,
-    /// The raw bytes that the extent will take more. It is negative if it will take fewer.
+    /// The extent will take this many more raw bytes. It is negative if the extent will shrink.
     growth_bytes: i64,
 }
 
@@ -46,17 +46,17 @@ pub struct Conversions {
 }
 
 impl Conversions {
-    /// The size of the data that has yet to be converted.
+    /// Returns the size of the data that has yet to be converted.
     pub fn data_bytes(&self) -> u64 {
         self.data_bytes
     }
 
-    /// The part of that which a version can refer to.
+    /// Returns the size of the data that has yet to be converted, among the extents that a version can refer to.
     pub fn data_bytes_in(&self, lineage: &Lineage) -> u64 {
         lineage.spans().flat_map(|span| self.due.range(span.ids())).map(|(_, due)| due.data_bytes).sum()
     }
 
-    /// The raw bytes that are spoken for, since the conversions will take them.
+    /// Returns the raw bytes that must be kept free, since the conversions will take them.
     pub fn reserved_bytes(&self) -> u64 {
         u64::try_from(self.growth_bytes).unwrap_or(0)
     }
@@ -70,7 +70,7 @@ impl Conversions {
     }
 
     pub(super) fn note_failure(&mut self, now: Instant) {
-        self.not_before = now + REST_AFTER_A_FAILURE;
+        self.not_before = now + PAUSE_AFTER_A_FAILURE;
     }
 
     fn take_turn(&mut self) -> Option<ExtentId> {
@@ -104,7 +104,8 @@ impl Rewrites {
         }
     }
 
-    /// By how much more an extent would grow under another policy than it is due to.
+    /// Returns how many more raw bytes the extent would take under `policy` than its pending conversion, if any, allows
+    /// for.
     pub fn further_growth_bytes(
         &self,
         cx: &Context,
@@ -128,7 +129,7 @@ impl Rewrites {
                 fruitless += 1;
             }
             if fruitless >= MAX_FRUITLESS_TRIALS.min(self.conversions.due.len()) {
-                self.conversions.not_before = env.cx.now + REST;
+                self.conversions.not_before = env.cx.now + PAUSE;
             }
         }
     }

@@ -12,9 +12,9 @@ use crate::extents::{Extents, is_open, piece_bytes};
 use crate::membership::Membership;
 use crate::space::SpaceAccounts;
 
-/// A piece moves only to a node that has this many times its size more room.
+/// A piece moves only if its target has more free space than its source, by this many times the piece's size.
 const LEAST_GAP_PIECES: u64 = 4;
-/// Each trial searches the space map.
+/// Trials are limited, because each of them searches the space map.
 const MAX_TRIALS_PER_TICK: usize = 16;
 const MAX_PIECES_PER_NODE: usize = 32;
 
@@ -43,7 +43,7 @@ impl Rebalancing {
     }
 }
 
-/// From the fullest nodes to the freest.
+/// Returns a few moves to try, from the fullest nodes to those with the most free space.
 fn moves_to_try(
     nodes: &Membership,
     extents: &Extents,

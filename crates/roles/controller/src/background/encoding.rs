@@ -22,7 +22,7 @@ use crate::versions::Versions;
 
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
 const RETRY_AFTER_NO_GAIN: Duration = Duration::from_secs(1);
-/// Each takes several searches of the space map.
+/// Trials are limited, because each of them takes several searches of the space map.
 const MAX_FRUITLESS_TRIALS: usize = 16;
 const RETRY_AFTER_BAD_TARGET: Duration = Duration::from_secs(1);
 const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
@@ -43,14 +43,15 @@ pub struct Encoding {
     queued: FxHashMap<ExtentId, (Policy, Instant)>,
     /// Extents whose turn came while they awaited repair.
     set_aside: FxHashSet<ExtentId>,
-    /// Until when, and the place in its queue that each then takes.
+    /// The extents that wait for a retry. Each has the time of the retry, and the time by which it is then sorted into
+    /// its queue.
     backing_off: BTreeSet<(Instant, ExtentId, Instant)>,
     /// Whether the last job that ended had failed.
     is_failing: bool,
 }
 
 impl Encoding {
-    /// The raw bytes that encoding everything now would free.
+    /// Returns the raw bytes that encoding everything now would free.
     pub(super) fn gain_bytes(&self, space: &SpaceAccounts) -> u64 {
         let useful = self.queues.iter().filter(|(policy, _)| !space.useless_stripes().contains_key(policy));
         useful.map(|(_, queue)| queue.gain_bytes).sum()
@@ -94,7 +95,8 @@ impl Rewrites {
         queue.gain_bytes -= gain_bytes(policy, slots(&extents[&id]));
     }
 
-    /// Takes the youngest extent for cold, since it is the likeliest to be rewritten or cleaned meanwhile.
+    /// Treats the youngest extent as cold. The simulator uses this, since that extent is the likeliest to be rewritten
+    /// or cleaned while it is being encoded.
     pub fn hurry_encoding(
         &mut self,
         cx: &Context,

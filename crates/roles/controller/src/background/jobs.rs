@@ -1,10 +1,10 @@
 //! Jobs that build new pieces for an extent, and the switch to them.
 //!
-//! The order is: record the new pieces' identifiers, build them, commit the new layout, and only then delete
-//! the pieces that it replaces. A crash at any step leaves one whole layout, and orphans that inventories find.
+//! The order is: record the new pieces' identifiers, build them, commit the new layout, and only then delete the pieces
+//! that it replaces. A crash at any step leaves one whole layout, and orphans that inventories find.
 //!
-//! A job whose extent changes, or whose node is in doubt, is abandoned. It cannot be stopped, so its pieces are
-//! counted until it ends, and then deleted.
+//! A job is abandoned if its extent changes or one of its nodes becomes suspect. It cannot be stopped, so its pieces
+//! are counted until it ends, and then deleted.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
@@ -22,8 +22,8 @@ use crate::membership::Membership;
 use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
 
-/// Replaced pieces stay for reads under way, and for the owner to take their heat. The longer time applies if
-/// the owner has not confirmed the news.
+/// Replaced pieces are kept this long, for reads that are under way and for the owner to carry their heat over. The
+/// longer time applies if the owner has not confirmed the notification.
 const LINGER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 const MAX_RELAYS: usize = 8;
 
@@ -33,11 +33,12 @@ pub struct JobId(u64);
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Kind {
     Repair,
-    /// A move of a piece whose extent is whole, as in a drain. It has been promised no time, so it uses nothing of repair's.
+    /// This moves a piece whose extent is whole, as in a drain. No time has been promised for it, so it takes none of
+    /// the jobs or the pace that are meant for repair.
     Move,
     Encode,
     Squeeze,
-    /// A rewrite for a new policy.
+    /// This rewrites an extent for a new policy.
     Convert,
 }
 
@@ -63,22 +64,22 @@ pub struct Job {
     pub piece_bytes: u64,
     /// The length of the extent in the new layout.
     pub slots: u32,
-    /// Only a repair has one.
+    /// What the job was counted as against the pace. Only a repair is counted.
     pub(super) charge: Option<Charge>,
 }
 
-/// Whose fault the failure of a job is taken to be.
+/// What is taken to have caused the failure of a job.
 #[derive(Clone, Copy, PartialEq, Eq)]
 pub enum FailureCause {
     Sources,
-    /// It may do better next time.
+    /// This node could not write its piece, but may succeed next time.
     Target(NodeId),
-    /// It has tried every path to a source, so only another node could do better.
+    /// This worker has tried every path to a source, so only another node could do better.
     IsolatedWorker(NodeId),
 }
 
 impl Job {
-    /// `error` is the worker's answer, if there was one.
+    /// Returns the likely cause of the job's failure. `error` is the worker's answer, if there was one.
     pub fn cause_of(&self, error: Option<&JobError>) -> FailureCause {
         match error {
             Some(JobError::Unreadable { .. } | JobError::Inconsistent) => FailureCause::Sources,
@@ -130,15 +131,15 @@ pub(super) struct NewJob {
     pub extent: ExtentId,
     pub layout: Layout,
     pub worker: NodeId,
-    /// Only a squeeze has one.
+    /// The slots to keep, if the job is a squeeze.
     pub selection: Option<Selection>,
-    /// Only a repair has one.
+    /// What the job has been counted as against the pace, if it is a repair.
     pub charge: Option<Charge>,
 }
 
 struct Replaced {
     at: Instant,
-    /// The owner, and how far it must confirm its news to know of the switch.
+    /// The sessions that read the extent, each with how many notifications it must confirm to know of the switch.
     readers: Vec<(SessionId, u64)>,
     pieces: Vec<Piece>,
 }
@@ -202,7 +203,7 @@ impl Jobs {
         self.replaced.push_back(Replaced { at: now, readers, pieces });
     }
 
-    /// Where a job may read an extent. Faulty pieces and doubtful nodes are offered only if they may be needed.
+    /// Says where a job may read an extent. Faulty pieces and suspect nodes are offered only if they may be needed.
     pub(super) fn source(&self, now: Instant, nodes: &Membership, extent: &Extent) -> Source {
         let layout = &extent.layout;
         let good = layout.pieces().iter().filter(|&&piece| nodes.is_good(piece)).count();
@@ -219,7 +220,8 @@ impl Jobs {
         }
     }
 
-    /// The addresses of a few nodes from all over the cell. Each job gets others, so a retry has new paths to try.
+    /// Returns the addresses of a few nodes from all over the cell. Each job gets others, so a retry has new paths to
+    /// try.
     fn relays(&self, nodes: &Membership) -> Vec<String> {
         let up = || nodes.iter().filter(|(_, node)| node.is_up());
         let step = up().count().div_ceil(MAX_RELAYS).max(1);
@@ -273,7 +275,7 @@ impl Jobs {
             slots,
             charge,
         };
-        // A repair's homes are in the space map since they were planned.
+        // A repair's targets have been in the space map since they were planned.
         if kind.is_rewrite() {
             space.reserve_rewrite(&job.layout, piece_bytes);
         }

@@ -27,7 +27,7 @@ pub enum Deadline {
     #[default]
     NoneStated,
     Earliest(Instant),
-    /// It has passed. At the time `checked`, the bound would have ended at `due`.
+    /// The earliest deadline has passed. At the time `checked`, the bound would have ended at `due`.
     Missed {
         checked: Instant,
         due: Instant,
@@ -50,7 +50,8 @@ impl Deadline {
 }
 
 impl Repairs {
-    /// What keeps some degraded extent from being repaired, as a phrase. The warnings say what would help.
+    /// Returns a phrase that says what keeps some degraded extent from being repaired. The warnings say what would
+    /// help.
     pub(super) fn obstacle_to_repair(
         &self,
         now: Instant,

@@ -28,7 +28,7 @@ const CATCH_UP: Duration = TICK.saturating_mul(3);
 /// Requests that take longer at the gateway are slow. The goals at the client are 10 ms and 20 ms.
 const SLOW_READ: Duration = Duration::from_micros(8192);
 const SLOW_WRITE: Duration = Duration::from_micros(16_384);
-/// Half of what the goal for the 99th percentile allows.
+/// This share of slow requests is half of what the goal for the 99th percentile allows.
 const HARMLESS_SLOW_SHARE: f64 = 0.005;
 /// A load that misses that goal by itself may have this many times its usual slow requests.
 const HARMLESS_SLOW_GROWTH: f64 = 1.2;
@@ -39,7 +39,7 @@ const CHANCE_SECONDS: f64 = 0.03;
 /// The usual latency is that of this many windows.
 const REMEMBERED_WINDOWS: usize = 40;
 
-/// Some reads, or some writes.
+/// A summary of the reads, or of the writes, in one window.
 #[derive(Clone, Copy, Default)]
 struct Requests {
     count: f64,
@@ -87,7 +87,7 @@ impl Usual {
 }
 
 pub struct Pace {
-    /// How many times the floor it is. Never less than one.
+    /// The pace as a multiple of the floor. It is never less than one.
     speed: f64,
     next_start: Instant,
     /// Whether a job is waiting for `next_start`, and whether one has in this window.
@@ -147,7 +147,7 @@ impl Pace {
         self.is_holding_back
     }
 
-    /// How long the next repair may have to wait on account of those before it.
+    /// Returns how long the next repair may have to wait on account of those before it.
     pub fn delay(&self, now: Instant) -> Duration {
         self.next_start - now
     }

@@ -1,8 +1,8 @@
 //! The extents that lack a good piece or must give one up.
 //!
-//! A layout goes on naming a lost piece until its replacement is durable, so a node that returns is as good as
-//! a repair. The space map, though, counts the extent at its planned homes from the moment of the loss. New writes
-//! then cannot take the room that repair needs, and headroom is measured against the nodes that are left.
+//! A layout goes on naming a lost piece until its replacement is durable, so a node that returns is as good as a
+//! repair. The space map, though, counts the extent at its planned targets from the moment of the loss. New writes then
+//! cannot take the room that repair needs, and headroom is measured against the nodes that are left.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -31,7 +31,7 @@ pub type Moves = SmallVec<[Move; 2]>;
 pub struct PendingRepair {
     /// This is zero while all pieces are good, as in a drain.
     pub degraded_bytes: u64,
-    /// How many more good pieces it could lose. Negative if it may be unreadable already.
+    /// How many more good pieces the extent could lose. It is negative if the extent may be unreadable already.
     pub redundancy: i8,
     pub moves: Moves,
     pub failures: u32,
@@ -44,9 +44,9 @@ pub struct PendingRepair {
 
 /// The failures of one extent's repair.
 pub(super) struct Failure {
-    /// When the first of them was.
+    /// The time of the first failure.
     pub since: Instant,
-    /// Of the latest one. It completes the sentence "The repair keeps failing".
+    /// This describes the latest failure. It completes the sentence "The repair keeps failing".
     pub description: String,
 }
 
@@ -93,7 +93,7 @@ pub struct Repairs {
     /// Each target's queue, with the most endangered first. Entries may be out of date, and are checked when they come up.
     pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
-    /// Until when only extents with no redundancy left are repaired.
+    /// Until this time, only extents with no redundancy left are repaired.
     pub(super) held_off_until: Option<Instant>,
     pub(super) next_review: Instant,
     pub(super) next_reminder: Instant,
@@ -174,7 +174,8 @@ impl Repairs {
         }
     }
 
-    /// After a change among their nodes, earlier failures say nothing about the next attempt.
+    /// Updates the extents' health, and forgets their failures. After a change among their nodes, earlier failures say
+    /// nothing about the next attempt.
     pub fn update_health_and_retry(&mut self, env: &mut Resources, ids: Vec<ExtentId>) {
         let rank_of = |repairs: &Self, id| repairs.pending.get(&id).map(PendingRepair::rank);
         for id in ids {
@@ -216,7 +217,7 @@ impl Repairs {
         }
         let is_outdated = |planned: &Move| {
             let target = &env.nodes[planned.to];
-            // A node in maintenance is not waited for, except to mend a piece of its own that may stay there.
+            // A node in maintenance is not waited for, except to rebuild a piece of its own that may stay there.
             let is_in_place =
                 planned.to == planned.piece.node && !env.nodes.must_leave_its_node(extent, planned.piece);
             let is_in_maintenance = target.record.maintenance.is_some() && !is_in_place;
@@ -267,7 +268,7 @@ impl Repairs {
         self.queue_repair(id);
     }
 
-    /// Returns whether there was one.
+    /// Removes the extent's pending repair, and returns whether there was one.
     pub fn remove_pending_repair(&mut self, env: &mut Resources, id: ExtentId) -> bool {
         if !self.pending.contains_key(&id) {
             return false;

@@ -1,4 +1,4 @@
-//! Where the new pieces of the extents that await repair will go.
+//! Chooses the nodes that will get the new pieces of the extents that await repair.
 
 use std::cell::LazyCell;
 use std::mem::take;
@@ -106,8 +106,8 @@ impl Repairs {
         });
     }
 
-    /// A bad piece on a member is rebuilt where it is, which no admission can object to. Returns the moves so
-    /// far, and the pieces that still need a home.
+    /// A bad piece on a member is rebuilt where it is, which takes no more room. Returns the moves so far, and the
+    /// pieces that still need a target.
     fn plan_in_place(
         &self,
         nodes: &Membership,
@@ -125,7 +125,7 @@ impl Repairs {
             if nodes.must_leave_its_node(extent, piece)
                 || repair.avoided.contains(&piece.node)
                 || prefers_another_node(nodes, space, piece)
-                || (has_lost_much(nodes, piece.node, piece_bytes(extent)) && may_spread())
+                || (lacks_many_pieces(nodes, piece.node, piece_bytes(extent)) && may_spread())
             {
                 unplaced.push(piece);
             } else {
@@ -146,7 +146,7 @@ fn prefers_another_node(nodes: &Membership, space: &SpaceAccounts, piece: Piece)
         || space.is_overfull(nodes, piece.node)
 }
 
-/// Where homes are too few, a good piece stays where it is, though it had found one first.
+/// Where targets are too few, a good piece stays where it is and gives its target to a lost one.
 fn give_targets_to_lost_pieces(nodes: &Membership, moves: &mut [Move], unplaced: &mut [Piece]) {
     let domain = |node: NodeId| &nodes[node].domain;
     let targets: Vec<NodeId> = moves.iter().map(|planned| planned.to).collect();
@@ -159,7 +159,7 @@ fn give_targets_to_lost_pieces(nodes: &Membership, moves: &mut [Move], unplaced:
 }
 
 /// Whether a node lacks so many pieces of this size, as after it was wiped, that the whole cell should write them.
-fn has_lost_much(nodes: &Membership, id: NodeId, piece_bytes: u64) -> bool {
+fn lacks_many_pieces(nodes: &Membership, id: NodeId, piece_bytes: u64) -> bool {
     let node = &nodes[id];
     node.faults.len() as u64 * piece_bytes > MAX_REBUILT_IN_PLACE_BYTES * node.spindles() as u64
 }

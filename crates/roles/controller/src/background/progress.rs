@@ -1,4 +1,4 @@
-//! How fast repair has been going lately, for an estimate of when it will end.
+//! Measures how fast repair has been going lately, for an estimate of when it will end.
 
 use std::time::Duration;
 
@@ -31,7 +31,7 @@ impl Progress {
         self.recent_work += cell_seconds;
     }
 
-    /// The part of all spindles' time that repair is getting.
+    /// Returns the part of all spindles' time that repair is getting.
     pub fn part_of_spindles(&self, has_clients: bool) -> f64 {
         let guess = if has_clients { GUESS_WITH_CLIENTS } else { GUESS_WITHOUT_CLIENTS };
         if self.recent_work == 0.0 {

@@ -1,7 +1,7 @@
-//! Moving good pieces in the background when that frees stranded space, as after nodes have been added.
+//! Moves good pieces in the background when that frees stranded space, as after nodes have been added.
 //!
-//! It goes in rounds, each planned on a space map in which the last has settled, and only while nothing needs repair.
-//! Nothing of it is durable: a new term sees the same stranded space, and carries on.
+//! It goes in rounds, and only while nothing needs repair. Each round is planned once the pieces that the last one
+//! replaced are gone. Nothing of it is durable: a new term sees the same stranded space, and carries on.
 
 use std::time::Duration;
 
@@ -19,12 +19,13 @@ use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
 use crate::versions::Versions;
 
-/// It starts for one part in this many of the bound, and goes on for a quarter of that. Chance alone strands less.
+/// Rebalancing starts if it would gain one part in this many of the most that the cell could hold, and goes on until
+/// the gain is a quarter of that. Random placement alone strands less.
 const WORTHWHILE_ONE_IN: u64 = 100;
 const MOVES_PER_ROUND: usize = 64;
-/// Of more extents than this, a sample is looked at.
+/// If there are more extents than this, only a sample is looked at.
 const MAX_EXTENTS_WEIGHED: usize = 8192;
-/// Longer than replaced pieces linger.
+/// This is longer than replaced pieces are kept.
 const BETWEEN_ROUNDS: Duration = Duration::from_millis(1500);
 /// A look may walk over all extents, so in a large cell the looks that find nothing are further apart.
 const EXTENTS_PER_PAUSE: usize = 50_000;

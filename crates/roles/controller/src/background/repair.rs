@@ -41,13 +41,13 @@ const MASS_FAILURE_SHARE: f64 = 0.25;
 /// Repair is held off for this many times `rebuild_after`, counted from when they vanished.
 const HELD_OFF_FOR: u32 = 6;
 
-/// What a running repair has been counted as.
+/// What a running repair has been counted as against the pace.
 #[derive(Clone, Copy)]
 pub(super) struct Charge {
     pub urgency: Urgency,
-    /// For how long its work would keep all of the cell's spindles busy.
+    /// Its work would keep all of the cell's spindles busy for this long.
     pub cell_seconds: f64,
-    /// By how much it has put off the next repair.
+    /// It has put off the next repair by this much.
     pub gap: Duration,
 }
 
@@ -76,7 +76,7 @@ impl Repairs {
             self.queue_repair(id);
         }
         if env.cx.now >= self.next_review {
-            // Planning takes time in proportion, and must not become all that the controller does.
+            // Planning takes longer the more extents there are, and must not become all that the controller does.
             self.next_review = env.cx.now + REVIEW_EVERY * (1 + self.unplaceable.len() as u32 / 10_000);
             self.unplanned.extend(&self.unplaceable);
         }
@@ -185,7 +185,8 @@ impl Repairs {
         Charge { urgency, cell_seconds, gap: self.pace.charge(now, cell_seconds, urgency) }
     }
 
-    /// Whatever makes this false queues the extent again when it changes, or a retry is set here.
+    /// Whether the repair can start now. If not, either a retry is set here, or the extent is queued again when the
+    /// obstacle has gone.
     fn can_repair(&mut self, env: &mut Resources, id: ExtentId, rank: Rank, worker: NodeId) -> bool {
         let Some(repair) = self.pending.get(&id) else { return false };
         let is_current =
@@ -250,7 +251,8 @@ impl Repairs {
 }
 
 impl Jobs {
-    /// A move waits for repairs, but no repair for a move.
+    /// Returns how many of the worker's jobs count against one of this kind. A move waits for repairs, but no repair
+    /// waits for a move.
     fn jobs_ahead(&self, worker: NodeId, kind: Kind) -> usize {
         let moves = if kind == Kind::Move { self.running_on(worker, Kind::Move) } else { 0 };
         self.running_on(worker, Kind::Repair) + moves

@@ -116,7 +116,8 @@ impl Jobs {
         has_room && 2 * running < concurrency.sum()
     }
 
-    /// A node with an old piece reads it locally. Failing that, one of the `targets` at least writes a piece locally.
+    /// Chooses the node that runs a rewrite. One with an old piece reads it locally. Failing that, one of the `targets`
+    /// at least writes a piece locally.
     pub(super) fn worker_for_rewrite(
         &self,
         nodes: &Membership,
@@ -136,7 +137,7 @@ impl Jobs {
     }
 }
 
-/// How many rewrites a node runs at once.
+/// Returns how many rewrites a node runs at once.
 fn encode_concurrency(nodes: &Membership, node: NodeId) -> usize {
     nodes[node].spindles().clamp(JOBS_PER_NODE.0, JOBS_PER_NODE.1)
 }

@@ -1,4 +1,4 @@
-//! Looking for rot: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
+//! Looks for damage: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
 //!
 //! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term
 //! starts it at a random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
@@ -31,7 +31,7 @@ const RETRY: Duration = Duration::from_millis(500);
 /// A pass goes on without a node that has failed it this often, or has been away for this long.
 const MAX_FAILURES: u32 = 10;
 const MAX_ABSENCE: Duration = Duration::from_secs(10);
-/// Bounds the search for the next stripe.
+/// This limits the search for the next stripe.
 const MAX_EXTENTS_PER_STEP: usize = 4096;
 
 /// How far a scrub has come through one node's pieces.
@@ -57,7 +57,7 @@ struct Pass {
     horizon: PieceId,
     /// There is one for each node that has not finished.
     cursors: BTreeMap<NodeId, Cursor>,
-    /// The last extent looked at for parity. None once all have been.
+    /// The last extent whose parity has been looked at. The outer option is None once all of them have been.
     parity_after: Option<Option<ExtentId>>,
     parity_checks: usize,
 }
@@ -65,8 +65,8 @@ struct Pass {
 #[derive(Default)]
 pub struct Scrubbing {
     report: ScrubReport,
-    /// Stripes whose data disagrees with all of their parity, so that no piece can be blamed. They are recorded, since
-    /// a background scrub would take up to two weeks to find them again.
+    /// Stripes whose data disagrees with all of their parity, so that it is not known which piece is wrong. They are
+    /// recorded, since a background scrub would take up to two weeks to find them again.
     inconsistent: BTreeSet<ExtentId>,
     passes: u64,
     pass: Option<Pass>,
@@ -89,7 +89,8 @@ impl Scrubbing {
         &self.inconsistent
     }
 
-    /// A pass that is under way starts again, since what it has passed may have rotted since.
+    /// Begins a pass, and returns its number. One that is under way starts again, since what it has checked may have
+    /// been damaged since.
     pub fn begin_pass(&mut self, nodes: &Membership, extents: &Extents, space: &SpaceAccounts) -> u64 {
         self.passes += 1;
         self.pass = Some(Pass {
@@ -141,7 +142,7 @@ impl Scrubbing {
             node.is_up() || (node.state == NodeState::Suspect && cx.now - node.absent_since < MAX_ABSENCE)
         });
 
-        // Checksums first: a stripe with a damaged piece is repaired, not compared.
+        // Checksums come first, because a stripe with a damaged piece is repaired and not compared.
         let concurrency = 2 * nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
         for _ in 0..MAX_EXTENTS_PER_STEP {
             let Some(after) =
@@ -215,7 +216,7 @@ impl Scrubbing {
         }
     }
 
-    /// `outcome` is the node's answer, if there was one.
+    /// Moves a node's cursor on. `outcome` is the node's answer, if there was one.
     pub fn note_scrubbed(
         &mut self,
         now: Instant,
@@ -278,8 +279,8 @@ impl Scrubbing {
         wrong
     }
 
-    /// Only for an extent that is deleted. A later check proves nothing: a repair may have made parity from the
-    /// wrong data.
+    /// Call this only for an extent that is deleted. A later check proves nothing: a repair may have made parity from
+    /// the wrong data.
     pub fn forget_inconsistency(&mut self, cx: &mut Context, extent: ExtentId) {
         if self.inconsistent.remove(&extent) {
             cx.delete(Key::Inconsistent(extent));
@@ -309,7 +310,7 @@ fn parity_check(
     ))
 }
 
-/// The time that `read_bytes` earn, at the pace that covers a full node in one period.
+/// Returns the pause after reading `read_bytes`, at the pace that covers a full node in one period.
 fn background_pause(read_bytes: u64, node_bytes: u64) -> Duration {
     BACKGROUND_PERIOD.mul_f64((read_bytes as f64 / node_bytes.max(1) as f64).min(1.0))
 }

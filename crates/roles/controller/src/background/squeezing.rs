@@ -25,7 +25,7 @@ use crate::versions::Versions;
 /// The bitmaps of this many of the largest extents take 35 MiB.
 const MAX_QUEUED: usize = 1024;
 const RETRY_PLACEMENT_AFTER: Duration = Duration::from_millis(100);
-/// Each takes several searches of the space map.
+/// Trials are limited, because each of them takes several searches of the space map.
 const MAX_FRUITLESS_TRIALS: usize = 4;
 
 #[derive(Default)]
@@ -138,7 +138,8 @@ impl Rewrites {
     }
 }
 
-/// The schemes in which the squeezed extent would be smaller than it is now, the best first. Frozen data is cold.
+/// Returns the schemes in which the squeezed extent would be smaller than it is now, the best first. A snapshot's data
+/// counts as cold.
 fn schemes_for_squeezing(
     cx: &Context,
     volumes: &Volumes,

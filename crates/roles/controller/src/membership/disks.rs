@@ -25,7 +25,7 @@ const ERRORS_SAVED_EVERY: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 pub struct NodeDisks {
-    /// From the last heartbeat.
+    /// The reports in the node's last heartbeat.
     pub reports: Vec<DiskReport>,
     pub evacuating: FxHashSet<PieceId>,
     pub refuses_new_data: bool,
@@ -47,7 +47,7 @@ pub struct DiskChange {
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct DiskErrors {
     identity: u64,
-    /// Those from before the disk was last opened.
+    /// The errors from before the disk was last opened.
     earlier: ErrorCounts,
     opening: u64,
     latest: ErrorCounts,
@@ -69,7 +69,7 @@ impl DiskErrors {
 }
 
 impl Node {
-    /// The reports with all the errors that are remembered.
+    /// Returns the reports of the node's disks, with all the errors that are remembered.
     pub fn disk_reports(&self) -> Vec<DiskReport> {
         let with_history =
             |report: &DiskReport| DiskReport { errors: self.errors_of(report).total(), ..report.clone() };

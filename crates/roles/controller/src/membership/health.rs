@@ -1,4 +1,4 @@
-//! Up, suspect, lost, and up again.
+//! How a node's silence makes it suspect and then lost, and how it comes up again.
 
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use crate::context::{Context, OWN_PAUSE, TICK};
 
 /// A node must be up for this many seconds to work off one of downtime.
 const UPTIME_PER_DOWNTIME: u32 = 4;
-/// How long a process that was turned away stays in status.
+/// A process that was refused stays in status for this long.
 const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(10);
 
 impl Membership {
@@ -35,7 +35,8 @@ impl Membership {
         TICK
     }
 
-    /// Its heartbeat went unanswered, so it will be trying the other controllers for a while.
+    /// The node's heartbeat went unanswered, so it will be trying the other controllers for a while, and is given time
+    /// for that.
     pub fn expect_failover(&mut self, name: &str, now: Instant) {
         if let Ok(id) = self.named(name) {
             self.node_mut(id).last_heard = self[id].last_heard.max(now + FAILOVER_GRACE);

@@ -1,4 +1,4 @@
-//! Letting nodes in, and telling a restart from an impostor.
+//! Registers nodes by their heartbeats, and tells a restart from another process with the same name.
 
 use weir_core::NodeId;
 use weir_core::size::TIB;
@@ -12,7 +12,7 @@ use crate::context::Context;
 use crate::counters::add_reported;
 use crate::records::NodeRecord;
 
-/// Far more than a cell should have. It bounds what a stream of made-up names can cost.
+/// This is far more than a cell should have. It bounds what a stream of made-up names can cost.
 pub const MAX_NODES: usize = 2048;
 const MAX_NODE_BYTES: u64 = 4096 * TIB;
 const MAX_SPINDLES: u32 = 4096;

@@ -24,7 +24,7 @@ const LONGEST_REPEAT: Duration = Duration::from_secs(3600);
 /// Inventories are asked for at this pace, which is slower than they are compared. All of a full cell's at once
 /// would keep the controller from answering for so long that it would be replaced.
 const TIME_PER_PIECE: Duration = Duration::from_nanos(1500);
-/// How far ahead of that pace they may be. A node that is waiting to be up again goes first.
+/// Inventories may be this far ahead of that pace. A node that is waiting to be up again goes first.
 const BURST: Duration = Duration::from_millis(150);
 const BURST_FOR_RETURNING: Duration = Duration::from_millis(400);
 
@@ -41,19 +41,20 @@ pub enum Finding {
 }
 
 #[derive(Default)]
-pub struct Progress {
+pub struct InventoryState {
     /// The last incarnation whose inventory was compared in this term.
     pub compared: Option<Incarnation>,
-    /// Whether that comparison was made since the node was last in doubt.
+    /// Whether that comparison was made since the node was last suspect.
     current: bool,
     serial: u64,
-    /// While one is under way: the pieces that have become final since it was asked for. It cannot judge them.
+    /// While an inventory is under way, these are the pieces that have got their final length since it was asked for.
+    /// It cannot check them.
     too_new: Option<FxHashSet<PieceId>>,
     due: Instant,
     interval: Duration,
 }
 
-impl Progress {
+impl InventoryState {
     pub fn is_current(&self) -> bool {
         self.current
     }
@@ -77,7 +78,7 @@ impl Progress {
     }
 
     /// Somebody may yet write a piece there that nothing refers to.
-    fn expect_leak(&mut self, now: Instant) {
+    fn expect_orphan(&mut self, now: Instant) {
         self.due = self.due.min(now + FIRST_REPEAT);
         self.interval = Duration::ZERO;
     }
@@ -156,7 +157,7 @@ impl Membership {
 
     /// Somebody may yet write a piece on the node that nothing refers to, so its next inventory comes soon.
     pub fn expect_orphan(&mut self, now: Instant, id: NodeId) {
-        self.node_mut(id).inventory.expect_leak(now);
+        self.node_mut(id).inventory.expect_orphan(now);
     }
 
     pub fn compare_pieces(

@@ -20,7 +20,7 @@ const LONGEST: Duration = Duration::from_secs(24 * 3600);
 const RECORDED_EVERY_SECONDS: u64 = 10;
 
 impl Membership {
-    /// Takes the other nodes in maintenance to be down.
+    /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down.
     fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), String> {
         let others = self.iter().filter(|&(other, node)| other != id && node.takes_pieces());
         let domains = others.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
@@ -42,7 +42,8 @@ impl Membership {
         }
     }
 
-    /// Comes before the node's downtime is judged, so that it is lost at once if it has overstayed.
+    /// Call this before the node's downtime is checked, so that it is lost at once if it is still away when its
+    /// maintenance ends.
     pub fn count_down_maintenance(&mut self, cx: &mut Context, id: NodeId, elapsed: Duration) -> NodeChange {
         let record = &mut self.node_mut(id).record;
         let Some(before) = record.maintenance else { return NodeChange::None };
@@ -56,13 +57,13 @@ impl Membership {
         if left.is_zero() { NodeChange::Availability } else { NodeChange::None }
     }
 
-    /// It has been away for `rebuild_after`, and would be lost by now.
+    /// The node has been away for `rebuild_after`, and would be lost by now without its maintenance.
     pub(super) fn note_overdue(&mut self, id: NodeId) -> NodeChange {
         let was_overdue = std::mem::replace(&mut self.node_mut(id).is_overdue, true);
         if was_overdue { NodeChange::None } else { NodeChange::Availability }
     }
 
-    /// A repeat starts the time afresh.
+    /// Begins a node's maintenance, and returns the node. A repeat starts the time afresh.
     pub fn start_maintenance(
         &mut self,
         cx: &mut Context,

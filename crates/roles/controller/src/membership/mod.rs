@@ -39,11 +39,11 @@ const FAILOVER_GRACE: Duration = Duration::from_millis(2500);
 /// Why a piece on a node that answers must be rebuilt all the same.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum PieceFault {
-    /// Absent or short. A later inventory may find it whole.
+    /// It is absent or short. A later inventory may find it whole.
     Missing,
     /// Some slots fail their checksums. The others are still worth reading.
     Damaged,
-    /// Parity that passes its checksums and disagrees with the data. It must never be read.
+    /// It is parity that passes its checksums and disagrees with the data. It must never be read.
     Wrong,
 }
 
@@ -51,18 +51,19 @@ pub struct Node {
     pub record: NodeRecord,
     pub domain: String,
     pub state: NodeState,
-    /// Whether it has been welcomed in this term.
+    /// Whether one of its heartbeats has been accepted in this term.
     pub heard: bool,
     ack: rollback_quorum::RevisionAck,
-    /// It may have been given a new extent that the store has forgotten, and so has been waited for since then.
+    /// Since when it has been waited for, if it may have been given a new extent that the store has forgotten.
     awaited_since: Option<Instant>,
     last_heard: Instant,
     /// Since when its heartbeats have come through a standby.
     pub relayed_since: Option<Instant>,
-    /// Grows while it is not up and shrinks slowly while it is, so that a node that flaps is lost in the end.
+    /// This grows while the node is not up and shrinks slowly while it is, so that a node that flaps is lost in the
+    /// end.
     pub downtime: Duration,
     pub absent_since: Instant,
-    /// Only its maintenance keeps it from being lost.
+    /// Whether only its maintenance keeps it from being lost.
     pub is_overdue: bool,
     pub trouble: Option<String>,
     /// The incarnations before this one, newest last.
@@ -71,11 +72,11 @@ pub struct Node {
     pub disks: disks::NodeDisks,
     counters: Counters,
 
-    /// The pieces that layouts name.
+    /// The pieces on it that some layout refers to, each with its extent.
     pub pieces: FxHashMap<PieceId, ExtentId>,
     pub faults: FxHashMap<PieceId, PieceFault>,
     pub striped_bytes: u64,
-    pub inventory: inventory::Progress,
+    pub inventory: inventory::InventoryState,
 }
 
 impl Node {
@@ -91,22 +92,22 @@ impl Node {
         self.state == NodeState::Up
     }
 
-    /// A new term writes to the nodes that were up, but cannot vouch for them before their inventories.
+    /// A new term writes to the nodes that were up, but does not know what they hold before their inventories.
     pub fn is_unchecked(&self) -> bool {
         self.is_up() && !self.inventory.is_current()
     }
 
-    /// How long it has left to speak before it is suspect.
+    /// Returns how much longer it may be silent before it is suspect.
     pub fn grace(&self, now: Instant) -> Duration {
         self.last_heard + SUSPECT_AFTER - now
     }
 
-    /// Whatever it holds is owed a new home.
+    /// Whether all that it holds must be rebuilt elsewhere.
     pub fn is_leaving(&self) -> bool {
         self.state == NodeState::Lost || self.record.draining
     }
 
-    /// At the operator's wish, it is given nothing.
+    /// Whether an operator has said that it is to get no new data.
     pub fn is_cordoned(&self) -> bool {
         self.record.draining || self.record.maintenance.is_some()
     }
@@ -149,10 +150,10 @@ pub struct Membership {
     left_to_compare: Duration,
     all: Vec<Node>,
     by_name: FxHashMap<String, NodeId>,
-    /// Rises with every change that gateways can see.
+    /// This rises with every change that gateways can see.
     version: u64,
     last_watched: Option<Instant>,
-    /// Processes that were turned away, by name: when, and why.
+    /// For the name of each process that was refused, when that happened and why.
     refused: BTreeMap<String, (Instant, String)>,
 }
 
@@ -295,7 +296,7 @@ impl Membership {
             faults: FxHashMap::default(),
             striped_bytes: 0,
 
-            inventory: inventory::Progress::default(),
+            inventory: inventory::InventoryState::default(),
         });
 
         id

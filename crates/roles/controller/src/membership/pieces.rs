@@ -7,7 +7,7 @@ use weir_wire::control::{Extent, ExtentState};
 use super::{Membership, Node, PieceFault};
 
 impl Membership {
-    /// The nodes that a rebuild can count on.
+    /// Returns the nodes that a rebuild can count on.
     pub fn survivors(&self, now: Instant) -> impl Iterator<Item = (NodeId, &Node)> {
         self.iter().filter(move |(_, node)| node.is_up() || node.answers(now))
     }
@@ -22,7 +22,8 @@ impl Membership {
         node.is_up() && !node.faults.contains_key(&piece.id)
     }
 
-    /// No inventory can judge an open piece, so one whose node has restarted is not counted on.
+    /// Counts the extent's good pieces. No inventory can check an open piece, so one whose node has restarted is not
+    /// counted.
     pub fn good_pieces(&self, extent: &Extent) -> usize {
         let has_restarted = |index: usize, node: NodeId| match &extent.state {
             ExtentState::Open { incarnations, .. } => {

@@ -1,4 +1,4 @@
-//! The two ways in which an operator takes a node out of the cell, and the way back.
+//! Draining and forgetting, which are the two ways to take a node out of the cell, and resuming one.
 
 use std::collections::BTreeSet;
 
@@ -50,7 +50,7 @@ impl Membership {
         Ok(id)
     }
 
-    /// Gateways stop waiting for what it may have held.
+    /// Removes a node for good, so that gateways stop waiting for what it may have held.
     pub fn forget(&mut self, cx: &mut Context, name: &str) -> Result<(NodeId, NodeChange), String> {
         let id = self.named(name)?;
         let node = self.node_mut(id);

@@ -1,15 +1,18 @@
-//! Why a new term need not always wait a whole lease before it grants a volume.
+//! The rollback quorum, which is why a new term need not always wait a whole lease before it grants a volume.
 //!
-//! Its store may have been rolled back, and so have forgotten a gateway that is cut off and still serves. Two rules
-//! rule that out, because the nodes that they involve must overlap:
+//! The term's store may have been rolled back, and so have forgotten a gateway that is cut off and still serves. Two
+//! rules prevent harm from that, because the nodes that they involve must overlap:
 //!
-//! - Whatever lets a gateway serve for longer than the store says is **witnessed** first, by nodes in a quorum of failure domains.
-//! - A term is on **grace period**, and grants nothing, until fewer domains than that have yet to vouch for its store.
+//! 1. Whatever lets a gateway serve for longer than the store says is first **recorded** by nodes in a quorum of
+//!    failure domains.
 //!
-//! If the nodes stay silent, grace period ends with the last lease that can have been granted before the term.
+//! 2. A term begins with a **grace period**, in which it grants nothing. That ends early once the nodes that have not
+//!    validated its store are too few to be a quorum.
 //!
-//! The nodes that count are the rollback quorum. A store that is rolled back would not wait for a node that it has never heard
-//! of, so a newcomer is seated only once its own enrolment has been witnessed.
+//! If the nodes stay silent, the grace period ends with the last lease that can have been granted before the term.
+//!
+//! A store that is rolled back would not wait for a node that it has never heard of. So a new node becomes a member of
+//! the quorum only once the older members have recorded its registration.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
@@ -25,30 +28,30 @@ use crate::context::{Context, NodeCommand};
 use crate::ownership::LONGEST_LEASE;
 use crate::records::Key;
 
-/// So the two machines that a policy may lose do not prolong grace period.
+/// With a quorum of three, the two machines that a policy may lose do not prolong the grace period.
 const LARGEST_QUORUM: usize = 3;
-/// Beyond a quorum, in case some have just died. The others hear with their next heartbeat.
+/// This many nodes are asked beyond a quorum, in case some have just died. The others hear with their next heartbeat.
 const SPARE_MEMBERS: usize = 3;
 
 pub struct RollbackQuorum {
-    /// The first so many nodes.
+    /// The members are the nodes whose identifiers are below this.
     members: u32,
     grace_period_ends: Option<Instant>,
-    /// A metadata version of this term from before this revision is also from before grace period began.
+    /// A metadata version of this term from before this revision is also from before the grace period began.
     first_revision: u64,
-    /// Whether grace period has kept anyone waiting.
+    /// Whether the grace period has kept anyone waiting.
     is_awaited: bool,
 }
 
-/// What one node has shown in this term.
+/// What one node has acknowledged of the store's history in this term.
 #[derive(Default)]
 pub struct RevisionAck {
-    /// It would expose a rollback to before this revision.
+    /// The node would expose a rollback to before this revision.
     knows_revision: Option<u64>,
-    /// The last one that it was called to witness.
+    /// The last revision that it was asked to record.
     called_for: Option<u64>,
     has_validated: bool,
-    /// It has sent back a metadata version from after grace period began. An earlier heartbeat may be from before the last writes.
+    /// It has sent back a metadata version from after the grace period began. An earlier heartbeat may be from before the last writes.
     pub(super) is_current: bool,
 }
 
@@ -72,18 +75,18 @@ impl Membership {
         self.iter().take(self.quorum.members as usize).filter(|(_, node)| !node.record.forgotten)
     }
 
-    /// It is there for as long as one domain in three is.
+    /// Returns how many failure domains make a quorum. There is one for as long as a third of the domains are up.
     fn quorum(&self) -> usize {
         count_domains(self.quorum_members()).div_ceil(3).min(LARGEST_QUORUM)
     }
 
-    /// Whether a rollback to before `revision` would be exposed before grace period ended early.
+    /// Whether a rollback to before `revision` would be exposed before the grace period ended early.
     pub fn is_recorded_by_quorum(&self, revision: u64) -> bool {
         let knows = |node: &Node| node.ack.knows_revision.is_some_and(|known| known >= revision);
         count_domains(self.quorum_members().filter(|(_, node)| knows(node))) >= self.quorum()
     }
 
-    /// The quorum members that are away, if the others are too few to witness anything.
+    /// Returns the members that are away, if the others are too few to be a quorum.
     pub fn missing_quorum_members(&self, now: Instant) -> impl Iterator<Item = &Node> {
         let is_away = move |node: &Node| !node.is_up() && !node.answers(now);
         let lacks_quorum =
@@ -110,9 +113,11 @@ impl Membership {
         *known = Some(revision).max(*known);
     }
 
-    /// The store has been found to hold all that the node knows of.
+    /// Notes the metadata version that a heartbeat brings back. The store has been found to hold all that the node
+    /// knows of.
     pub fn note_ack(&mut self, cx: &mut Context, id: NodeId, beat: &Heartbeat) {
-        // Without a metadata version of ours, it may have been sent before the last term called its last witnesses.
+        // Without a metadata version of this term, it may have been sent before the last term asked the node to record
+        // one.
         let is_ours = |seen: &MetadataVersion| {
             seen.term_nonce == cx.metadata_version.term_nonce && seen.revision >= self.quorum.first_revision
         };
@@ -144,7 +149,7 @@ impl Membership {
 
     fn review_grace_period(&mut self, cx: &mut Context) {
         let Some(end) = self.quorum.grace_period_ends else { return };
-        // Not only quorum members: a seat may be just what has been rolled back.
+        // This counts all nodes and not only members, since a node's membership may be just what has been rolled back.
         let unvalidated = self.iter().filter(|(_, node)| !node.record.forgotten && !node.ack.has_validated);
         let is_validated = count_domains(unvalidated) < self.quorum();
         if cx.now > end || is_validated {
@@ -153,13 +158,13 @@ impl Membership {
         }
     }
 
-    /// Whether a grant must wait for the end of grace period.
+    /// Whether a grant must wait for the end of the grace period.
     pub fn wait_for_grace_period(&mut self) -> bool {
         self.quorum.is_awaited = self.quorum.grace_period_ends.is_some();
         self.quorum.is_awaited
     }
 
-    /// For how much longer at most, if anyone is waiting.
+    /// Returns the most that is left of the grace period, if anyone is waiting for its end.
     pub fn grace_period_left(&self, now: Instant) -> Option<Duration> {
         self.quorum.grace_period_ends.filter(|_| self.quorum.is_awaited).map(|end| end - now)
     }
@@ -169,7 +174,7 @@ impl Membership {
         if self.quorum.grace_period_ends.is_some() {
             return;
         }
-        // A newcomer's metadata version is from after its enrolment, and after that of every node before it.
+        // A new node's metadata version is from after its registration, and after that of every node before it.
         let may_join = |node: &Node| {
             cell.has_never_had_volumes()
                 || node.ack.knows_revision.is_some_and(|known| self.is_recorded_by_quorum(known))

@@ -22,11 +22,11 @@ impl Node {
 }
 
 impl Membership {
-    /// Whether a rollback would have come to light by now, if it lost writes that had this many copies. The last
-    /// writes are known only to the nodes that took them, so the silent must be too few to be all of those.
+    /// Whether a rollback would have been exposed by now, if it lost writes that had this many copies. The last writes
+    /// are known only to the nodes that took them, so the silent nodes must be too few to be all of those.
     ///
-    /// Any node can expose a longer rollback, but may have been wiped. So it also takes a majority, until the
-    /// silent are suspect, and never none.
+    /// Any node can expose a longer rollback, but may have been wiped. So at least one node must have been heard, and
+    /// more than those that are silent and not yet suspect.
     pub fn has_heard_enough_nodes(&self, now: Instant, copies: u8) -> bool {
         let heard = self.iter().filter(|(_, node)| node.has_acknowledged_term()).count();
         let awaited = self.iter().filter(|(_, node)| !node.has_acknowledged_term() && node.is_up()).count();
@@ -44,7 +44,7 @@ impl Membership {
         awaited.filter(|(_, left)| !left.is_zero())
     }
 
-    /// At most, whatever the nodes do, provided that one of them has spoken.
+    /// Returns the longest that silent nodes are still waited for, provided that one node has been heard.
     pub fn longest_wait_for_nodes(&self, now: Instant) -> Duration {
         self.awaited_nodes(now).map(|(_, left)| left).max().unwrap_or_default()
     }

@@ -63,7 +63,7 @@ impl Volumes {
             if self.needs_owner(cx.now, space, repairs, id) {
                 let volume = self.volume_mut(id);
                 volume.last_offered = Some(now);
-                // One gateway for a while, so that a slow claim does not race another's. Then the next.
+                // One gateway is asked for a while before the next is, so that a slow claim does not race another's.
                 let turn = id.serial as u64 + now.0 / GARBAGE_OFFER_AGAIN_AFTER.as_nanos() as u64;
                 let notification = Notification::Adopt(volume.record.info.clone());
                 let adopter = adopters[turn as usize % adopters.len()];
@@ -74,7 +74,7 @@ impl Volumes {
         }
     }
 
-    /// Sends news that asks for a claim. Without a live owner it goes to another gateway for each `turn`.
+    /// Sends a notification that asks for a claim. Without a live owner it goes to another gateway for each `turn`.
     pub fn tell_owner_or_adopter(
         &mut self,
         cx: &mut Context,
@@ -122,7 +122,8 @@ impl Volumes {
             // It reports only garbage that is worth a squeeze, but that can wait for a repair.
             return space.under_pressure || (is_rested && repairs.degraded_bytes() == 0);
         }
-        // With no writer, garbage will not ripen, so an idle volume is allowed less than a busy one.
+        // With no writer, no more garbage will come to make cleaning cheaper, so an idle volume is allowed less than a
+        // busy one.
         let allowed_bytes = (live_bytes as f64 * f64::from(space.garbage_allowance.min(1.0)) / 4.0) as u64;
         volume.kept.open_extents > 0 || space.under_pressure || (garbage_bytes > allowed_bytes && is_rested)
     }

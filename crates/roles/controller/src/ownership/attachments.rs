@@ -56,7 +56,7 @@ impl Volumes {
         self.owner_of(sessions, id).is_none_or(|owner| self[id].record.must_release != Some(owner))
     }
 
-    /// News can be lost, so the owners that must release a volume are told until they have.
+    /// Notifications can be lost, so the owners that must release a volume are told until they have.
     pub fn enforce_fences(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         self.fencing.clone().into_iter().for_each(|id| self.enforce_fence(cx, sessions, id));
     }

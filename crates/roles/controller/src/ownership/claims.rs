@@ -54,7 +54,7 @@ impl Volumes {
             .ok_or(Refusal::NotOwner)
     }
 
-    /// As [`Self::check_owner`], for what the owner of a snapshot must never do.
+    /// This is like [`Self::check_owner`], but also fails for the owner of a snapshot.
     pub fn check_writer(&self, sessions: &Sessions, volume: VolumeId, epoch: Epoch) -> Result<(), Refusal> {
         self.check_owner(sessions, volume, epoch)?;
         match self[volume].record.info.is_snapshot {
@@ -68,7 +68,7 @@ impl Volumes {
         let Claim { session, volume: id, held, .. } = claim;
 
         let Some(volume) = self.all.get(&id) else { return ClaimDecision::Answer(Claimed::NoSuchVolume) };
-        // A deleted volume that is still kept has no clients, and is owned only for its upkeep.
+        // A deleted volume that is still kept has no clients, and is owned only so that it can be sealed and cleaned.
         let is_asked = || [volume.adopter, self.owner_of(sessions, id)].contains(&Some(session));
         if volume.record.purged_at.is_some() && (claim.writer.is_some() || !is_asked()) {
             return ClaimDecision::Answer(Claimed::NoSuchVolume);

@@ -14,7 +14,7 @@ use super::sessions::Session;
 use super::{Sessions, Volumes};
 use crate::context::Context;
 
-/// Enough to tell an operator who uses a volume, and small enough for one message.
+/// This is enough to tell an operator who uses a volume, and small enough for one message.
 const MAX_CLIENTS_LISTED: usize = 10_000;
 
 pub struct ClientPoll {
@@ -37,7 +37,7 @@ impl Volumes {
         self.begin_poll(cx, sessions, volumes, None)
     }
 
-    /// A poll that the gateways answer once they have disconnected `whom`.
+    /// Begins a poll that the gateways answer once they have disconnected `whom`.
     pub fn begin_eviction(
         &mut self,
         cx: &mut Context,

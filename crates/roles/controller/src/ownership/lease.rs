@@ -1,4 +1,4 @@
-//! When a gateway has certainly stopped serving.
+//! Decides when a gateway has certainly stopped serving.
 //!
 //! A gateway counts its lease from when it sent a renewal. Here it runs from the renewal's arrival, and for a margin
 //! longer. So a gateway always stops serving before it can be replaced.
@@ -7,16 +7,16 @@
 //! dead gateway's lease again with every failover. So what is left of a silent session's lease is recorded as it runs
 //! down, and that is withdrawn before a renewal is answered.
 //!
-//! A rollback could bring the record back. So a lease is limited to what it had left until the
-//! [rollback quorum](crate::membership::Jury) has witnessed the withdrawal. A new term knows nothing of what other histories of its store
-//! may have on record, so its limit is zero.
+//! A rollback could bring the record back. So a lease is limited to what it had left until the rollback quorum has
+//! recorded the withdrawal. A new term knows nothing of what other histories of its store may have on record, so its
+//! limit is zero.
 
 use std::time::Duration;
 
 use weir_host::Instant;
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 
-/// As a controller counts it.
+/// This is the length of a lease as the controller counts it, with the margin.
 pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
 /// Two renewals are overdue by then.
 const SILENT_AFTER: Duration = Duration::from_secs(1);
@@ -34,7 +34,8 @@ pub struct Lease {
 struct Limit {
     left: Duration,
     set_at: Instant,
-    /// A revision that is known to come after that. Once it is witnessed, the limit may be lifted.
+    /// A revision that is known to come after `set_at`. Once the rollback quorum has recorded it, the limit may be
+    /// lifted.
     revision: Option<u64>,
 }
 
@@ -55,7 +56,7 @@ impl Lease {
         self.limit = Some(Limit { left: Duration::ZERO, set_at: now, revision: None });
     }
 
-    /// Returns whether there is a record to withdraw.
+    /// Renews the lease, and returns whether there is a record of it to withdraw from the store.
     #[must_use]
     pub fn renew(&mut self, now: Instant) -> bool {
         self.end = now + LONGEST_LEASE;
@@ -76,7 +77,7 @@ impl Lease {
         self.limit?.revision
     }
 
-    /// Only the next renewal can call witnesses.
+    /// Whether the limit can be lifted only after another renewal, which will ask the quorum to record a revision.
     pub fn awaits_renewal(&self) -> bool {
         self.limit.is_some_and(|limit| limit.revision.is_none())
     }
@@ -85,7 +86,7 @@ impl Lease {
         self.limit = None;
     }
 
-    /// How long the gateway may serve, from when it sent a renewal.
+    /// Returns how long the gateway may serve, from when it sent a renewal.
     pub fn lasts(&self) -> Duration {
         self.limit.map_or(LEASE, |limit| limit.left.saturating_sub(LEASE_MARGIN).min(LEASE))
     }

@@ -1,4 +1,4 @@
-//! Changing a volume while it is in use, and hearing how it is used.
+//! Changes a volume's size and caps while it is in use, and takes in reports of how it is used.
 
 use std::time::Duration;
 
@@ -88,7 +88,8 @@ impl Volumes {
         sessions.tell_owner(cx, self, id, notification);
     }
 
-    /// From the volume's owner. If that has missed a change, as it may in a failover, it is told again.
+    /// Takes in the owner's report of a volume's use. If the owner has missed a change, as it may in a failover, it is
+    /// told again.
     pub fn note_activity(
         &mut self,
         cx: &mut Context,

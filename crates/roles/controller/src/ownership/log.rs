@@ -47,7 +47,7 @@ impl Volumes {
         self.volume_mut(id).recently_written_bytes += raw_bytes;
     }
 
-    /// The caller saves the record.
+    /// Records a checkpoint, and the garbage that is left after it. The caller saves the record.
     pub fn set_checkpoint(&mut self, commit: Commit) {
         let volume = self.volume_mut(commit.volume);
         volume.is_recovering_log = false;

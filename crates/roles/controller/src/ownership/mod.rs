@@ -24,5 +24,5 @@ pub use notifications::Priority;
 pub use sessions::Sessions;
 pub use tenants::Tenants;
 pub use trash::Trash;
-pub use volumes::{Volume, Volumes};
+pub use volumes::Volumes;
 pub use writers::Writers;

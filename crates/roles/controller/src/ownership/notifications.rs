@@ -10,33 +10,33 @@ use crate::context::Context;
 use crate::membership::Membership;
 use crate::space::SpaceAccounts;
 
-/// News is only hints, so a gateway that is this far behind loses the oldest.
+/// Notifications are only hints, so a gateway that is this far behind loses the oldest.
 const MAX_QUEUED: usize = 16_384;
 const MAX_PER_RENEWAL: usize = 2048;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Priority {
     Quiet,
-    /// Worth an answer, once more has had a moment to gather.
+    /// There is something to tell, once more has had a moment to gather.
     Soon,
     Now,
 }
 
-/// A session's unconfirmed news. Items are numbered from zero in each term.
+/// The notifications that a session has not confirmed. They are numbered from zero in each term.
 #[derive(Default)]
 pub struct NotificationQueue {
     items: VecDeque<Notification>,
     first: u64,
-    /// One past the last item that somebody is waiting on.
+    /// The number after that of the last notification that somebody is waiting on.
     urgent_end: u64,
     told: Option<([WriteAdmission; 2], bool)>,
     lease: LeaseGrant,
-    /// Than the gateway has been told. It may be waiting for them.
+    /// Whether the lease is better than the one that the gateway has been told of. The gateway may be waiting for that.
     has_better_lease: bool,
 }
 
 impl NotificationQueue {
-    /// One past the last item.
+    /// Returns the number after that of the last notification.
     pub fn end(&self) -> u64 {
         self.first + self.items.len() as u64
     }
@@ -87,7 +87,7 @@ impl Sessions {
         }
     }
 
-    /// How soon a renewal that came with `cursor` should be answered.
+    /// Returns how soon a renewal that came with `cursor` should be answered.
     pub fn priority(
         &self,
         cx: &Context,

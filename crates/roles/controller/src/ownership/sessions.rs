@@ -33,9 +33,9 @@ const MAX_WAITS: usize = 16;
 pub struct Session {
     pub record: SessionRecord,
     pub lease: Lease,
-    /// Its last renewal, or the start of the term. The controller's own pauses move it on.
+    /// The time of its last renewal, or of the start of the term. The controller's own pauses are added to it.
     renewed: Instant,
-    /// Since when its renewals have come without a break. None before the first of this term.
+    /// Since when its renewals have come without a break. It is None before the first of this term.
     steady_since: Option<Instant>,
     /// Since when its renewals have come through a standby.
     pub relayed_since: Option<Instant>,
@@ -70,7 +70,7 @@ impl Session {
         }
     }
 
-    /// For how long it has been renewing, if it still is.
+    /// Returns for how long it has been renewing, if it still is.
     pub fn steady_for(&self, now: Instant) -> Option<Duration> {
         self.steady_since.filter(|_| now - self.renewed < SUSPECT_AFTER).map(|since| now - since)
     }
@@ -80,7 +80,7 @@ impl Session {
         self.steady_since.is_none() && now - self.renewed < SUSPECT_AFTER
     }
 
-    /// The controller's own pauses do not count.
+    /// Returns the time since its last renewal, without the controller's own pauses.
     pub(super) fn silent_for(&self, now: Instant) -> Duration {
         now - self.renewed
     }
@@ -196,7 +196,7 @@ impl Sessions {
     ) {
         let Some(session) = self.all.get_mut(&renew.session) else { return };
         add_reported(counters, &mut session.counters, renew.counters);
-        let timed = session.traffic.hear(now, &renew.latencies, session.counters);
+        let timed = session.traffic.note_report(now, &renew.latencies, session.counters);
         *latencies = latencies.plus(&timed);
         session.waits = renew.waits.drain(..).take(MAX_WAITS).collect();
         session.shut_outs = renew.shut_outs.drain(..).take(ShutOuts::MAX_REPORTED).collect();
@@ -214,7 +214,8 @@ impl Sessions {
         awaited.is_some_and(|revision| nodes.is_recorded_by_quorum(revision))
     }
 
-    /// A rollback may have forgotten a successor, and what it wrote. So this takes all that a grant does.
+    /// Whether no other gateway can have been given the session's volumes with this many copies. A rollback may have
+    /// forgotten a successor and what it wrote, so this needs all that a grant does.
     pub fn is_surely_not_replaced(
         &self,
         now: Instant,

@@ -14,7 +14,8 @@ use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
 use super::Sessions;
 use super::sessions::Session;
 
-/// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one pulse at most.
+/// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one heartbeat interval at
+/// most.
 const SILENT_AFTER: Duration = HEARTBEAT_INTERVAL.saturating_add(Duration::from_millis(150));
 /// What a run sent before it died has arrived by then.
 const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
@@ -24,7 +25,7 @@ impl Session {
         self.reported_dead_at.is_some() && self.silent_for(now) > SILENT_AFTER
     }
 
-    /// It has just renewed.
+    /// Call this when the session has just renewed.
     pub(super) fn withdraw_report_of_death(&mut self, now: Instant) {
         if self.reported_dead_at.take_if(|at| now - *at > STRAGGLERS_WITHIN).is_some() {
             let gateway = &self.record.name;

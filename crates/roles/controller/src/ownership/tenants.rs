@@ -45,7 +45,7 @@ impl Tenants {
 }
 
 impl Volumes {
-    /// Snapshots and deleted volumes do not count.
+    /// Returns what each tenant's volumes add up to. Snapshots and deleted volumes do not count.
     pub fn allocations(&self) -> Allocations {
         let mut allocations = Allocations::new();
         for info in self.listed_heads().map(|volume| &volume.record.info) {

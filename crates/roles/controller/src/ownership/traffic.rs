@@ -12,15 +12,16 @@ const WINDOW: Duration = Duration::from_secs(2);
 pub struct Traffic {
     /// The highest totals that it has reported.
     latencies: Latencies,
-    /// None before its first renewal in this term, whose totals are of unknown age.
+    /// When the window began, and the totals then. It is None before the first renewal in this term, whose totals are
+    /// of unknown age.
     window_start: Option<(Instant, Latencies, Counters)>,
-    /// Over the last whole window.
+    /// The load over the last whole window.
     pub load: ClientLoad,
 }
 
 impl Traffic {
     /// Returns what is new in `reported`. An old report that arrives late has nothing new.
-    pub fn hear(&mut self, now: Instant, reported: &Latencies, counters: Counters) -> Latencies {
+    pub fn note_report(&mut self, now: Instant, reported: &Latencies, counters: Counters) -> Latencies {
         let risen = reported.since(&self.latencies);
         self.latencies = self.latencies.plus(&risen);
         if let Some((at, latencies, counted)) = &self.window_start {

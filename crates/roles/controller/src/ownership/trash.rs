@@ -22,7 +22,7 @@ use crate::records::{Key, VolumeRecord};
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(10);
 
 pub struct Trash {
-    /// For how long active controllers have kept anything. It needs no wall clock, and a failover only sets it back.
+    /// For how long leaders have kept any deleted volume. It needs no wall clock, and a failover only sets it back.
     clock: Duration,
     saved_clock: Duration,
     read_at: Instant,

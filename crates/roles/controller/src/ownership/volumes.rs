@@ -1,4 +1,4 @@
-//! The catalogue of volumes.
+//! The table of volumes and snapshots.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Index;
@@ -37,7 +37,8 @@ pub struct Volume {
 }
 
 impl Volume {
-    /// An estimate. The owner reports its garbage late, so that may still count extents that have shrunk or gone.
+    /// Returns an estimate, since the owner reports its garbage late and may still count extents that have shrunk or
+    /// gone.
     pub fn live_raw_bytes(&self) -> u64 {
         self.kept.raw_bytes.saturating_sub(self.record.garbage.0)
     }
@@ -62,15 +63,15 @@ impl Volume {
 /// stay in step with the records.
 #[derive(Default)]
 pub struct Volumes {
-    /// Snapshots too, whether or not they are listed.
+    /// This has snapshots too, whether or not they are listed.
     pub(super) all: BTreeMap<VolumeId, Volume>,
     by_name: BTreeMap<String, VolumeId>,
     snapshots_by_name: BTreeMap<String, VolumeId>,
     /// How many volumes have each policy.
     policies: BTreeMap<Policy, usize>,
-    /// The sum over all volumes.
+    /// The sum of all volumes' garbage.
     pub(super) garbage_bytes: u64,
-    /// Given out in this term.
+    /// How many fencing tokens have been given out in this term.
     pub(super) fencing_tokens: u64,
     /// When to look next at each volume that may have no owner.
     pub(super) offers: BTreeSet<(Instant, VolumeId)>,
@@ -163,7 +164,7 @@ impl Volumes {
         }
     }
 
-    /// The caller saves the record.
+    /// Gives a volume another policy. The caller saves the record.
     pub fn set_policy(&mut self, id: VolumeId, policy: Policy) {
         let record = &mut self.volume_mut(id).record;
         record.info.revision += 1;

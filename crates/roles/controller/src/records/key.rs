@@ -12,11 +12,11 @@ pub enum Key {
     /// A run of piece identifiers, by its first.
     Issued(PieceId),
     Node(NodeId),
-    /// How many of the nodes can witness.
+    /// How many of the nodes are members of the rollback quorum.
     RollbackQuorum,
     /// How many nodes reach the leader.
     Reach,
-    /// Those of all tenants.
+    /// The quotas of all tenants.
     Quotas,
     /// The clock by which deleted volumes are purged.
     TrashClock,

@@ -40,7 +40,7 @@ pub struct CellRecord {
     pub next_session: u64,
     /// No piece is given an identifier below this, whether or not those below it were issued.
     pub piece_floor: PieceId,
-    /// Who has seen a later state of this store. Only a restore clears it.
+    /// The name of a process that has seen a later state of this store. Only a restore clears it.
     pub rolled_back: Option<String>,
 }
 
@@ -51,10 +51,10 @@ pub struct NodeRecord {
     pub incarnation: Incarnation,
     pub lost: bool,
     pub draining: bool,
-    /// The time that is left of it. This runs ahead of the store, and is saved now and then.
+    /// The time that is left of the node's maintenance. This runs ahead of the store, and is saved now and then.
     pub maintenance: Option<Duration>,
     pub forgotten: bool,
-    /// This too runs ahead of the store.
+    /// The error counts also run ahead of the store.
     pub disk_errors: Vec<DiskErrors>,
 }
 
@@ -67,11 +67,11 @@ pub struct SessionRecord {
     pub run: Option<RunId>,
 }
 
-/// A snapshot has one too.
+/// The record of a volume or of a snapshot.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct VolumeRecord {
     pub info: VolumeInfo,
-    /// Of the call that created it.
+    /// The number of the call that created it.
     pub request: u64,
     pub epoch: Epoch,
     /// A session that has ended owns nothing, so ending one rewrites no volume.
@@ -83,7 +83,7 @@ pub struct VolumeRecord {
     pub is_marked_for_deletion: bool,
     /// Its policy has been changed during this epoch, so its owner may still go by the old one.
     pub has_new_policy: bool,
-    /// Above every extent that has been deleted. Those that exist speak for themselves.
+    /// This is above every extent that has been deleted. A new term raises it above those that exist.
     pub next_extent: ExtentNumber,
     /// The serial of this epoch's last commit.
     pub committed: Option<u64>,
@@ -171,7 +171,7 @@ pub enum RecordError {
 /// The store's contents, decoded. A standby keeps this up to date.
 #[derive(Clone, Debug, Default)]
 pub struct Records {
-    /// None in an empty store.
+    /// This is None in an empty store.
     pub cell: Option<CellRecord>,
     /// The first and one past the last piece identifier that each term issued.
     pub issued: BTreeMap<PieceId, PieceId>,

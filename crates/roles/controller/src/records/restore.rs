@@ -13,7 +13,7 @@ use crate::ownership::Writers;
 
 const SKIPPED_PIECES: u64 = 1 << 52;
 const SKIPPED_VOLUMES: u32 = 1 << 24;
-/// Of sessions, epochs, revisions and extent numbers.
+/// Sessions, epochs, revisions and extent numbers jump by this much.
 const SKIPPED: u64 = 1 << 32;
 
 /// Edits the records of a backup before any controller runs on them. On an error they are unchanged.

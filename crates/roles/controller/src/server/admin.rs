@@ -21,7 +21,7 @@ use super::Dispatcher;
 use super::leader::Leader;
 use crate::state::ControllerState;
 
-/// Outlasts a node's hiccup, and is well within a command's patience.
+/// This outlasts a node's short stall, and is well within a command's time-out.
 const NODE_TIMEOUT: Duration = Duration::from_secs(10);
 /// A gateway that takes longer to say who its clients are is reported as silent, if it owns one of the volumes.
 const CLIENTS_LISTED_WITHIN: Duration = Duration::from_secs(1);
@@ -57,7 +57,7 @@ pub fn serve(dispatcher: &Dispatcher, call: AdminCall) {
             dispatcher.answer(to, |leader| change_attachments(leader, call))
         }
         AdminCall::FindGateway(call, to) => {
-            answer(dispatcher, to, |state| state.client_address_of(&call.name))
+            answer(dispatcher, to, |state| state.sessions().client_address_of(&call.name))
         }
         AdminCall::GrowVolume(call, to) => answer(dispatcher, to, |state| state.grow_volume(call)),
         AdminCall::ChangePolicy(call, to) => answer(dispatcher, to, |state| state.change_policy(call)),
@@ -103,7 +103,7 @@ pub fn serve(dispatcher: &Dispatcher, call: AdminCall) {
             answer(dispatcher, to, |state| state.check_stands_alone().and_then(|()| state.set_quota(call)))
         }
         AdminCall::ListQuotas(_, to) => answer(dispatcher, to, |state| state.tenants().quotas().clone()),
-        AdminCall::ListAllocations(_, to) => answer(dispatcher, to, |state| state.allocations()),
+        AdminCall::ListAllocations(_, to) => answer(dispatcher, to, |state| state.volumes().allocations()),
         AdminCall::StartScrub(_, to) => answer(dispatcher, to, ControllerState::start_scrub),
     }
 }
@@ -114,7 +114,7 @@ pub fn serve_directory(dispatcher: &Dispatcher, call: CellCall) {
         CellCall::GetVolumeList(call, to) => answer(dispatcher, to, |state| state.get_volume_list(call.cell)),
         CellCall::CheckClone(call, to) => answer(dispatcher, to, |state| state.check_clone(&call.snapshot)),
         CellCall::CheckDeletion(call, to) => answer(dispatcher, to, |state| {
-            state.check_have_no_snapshots(&state.volumes().existing(&call.names))
+            state.volumes().check_have_no_snapshots(&state.volumes().existing(&call.names))
         }),
         CellCall::ChangeVolumes(call, to) => answer(dispatcher, to, |state| state.change_volumes(call)),
         CellCall::MarkForDeletion(call, to) => {
@@ -148,7 +148,7 @@ async fn after_answers<T>(
     poll: PollId,
     step: impl FnOnce(&mut ControllerState, PollId) -> T,
 ) -> Answer<T> {
-    let answered = leader.wake.until(|| leader.look(|state| state.is_client_poll_answered(poll)));
+    let answered = leader.wake.until(|| leader.look(|state| state.volumes().is_client_poll_answered(poll)));
     let _ = leader.host.timeout(CLIENTS_LISTED_WITHIN, answered).await;
     leader.confirmed(leader.decide(|state| step(state, poll))).await
 }
@@ -166,7 +166,8 @@ async fn evict_clients(
 }
 
 async fn delete_volumes(leader: Rc<Leader>, DeleteVolumes { names, force }: DeleteVolumes) -> Outcome<()> {
-    match leader.look(|state| state.check_stands_alone().and_then(|()| state.find_volumes(&names))) {
+    match leader.look(|state| state.check_stands_alone().and_then(|()| state.volumes().find_volumes(&names)))
+    {
         Ok(volumes) if force => {
             leader.confirmed(leader.decide(|state| state.delete_remaining(&volumes))).await
         }
@@ -186,7 +187,8 @@ async fn delete_unused(leader: Rc<Leader>, volumes: Vec<VolumeId>) -> Outcome<()
 async fn create_snapshots(leader: Rc<Leader>, call: CreateSnapshots) -> Outcome<Creation> {
     let mut outcome = leader.decide(|state| state.create_snapshots(&call));
     if outcome == Ok(Creation::Pending) {
-        let ended = leader.wake.until(|| !leader.look(|state| state.is_taking_snapshots(call.request)));
+        let ended =
+            leader.wake.until(|| !leader.look(|state| state.versions().is_taking_snapshots(call.request)));
         let _ = leader.host.timeout(HOLD_FOR_SNAPSHOTS, ended).await;
         outcome = leader.decide(|state| state.create_snapshots(&call));
     }

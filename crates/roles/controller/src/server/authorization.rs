@@ -94,7 +94,7 @@ fn holder(state: &ControllerState, authority: Authority) -> Option<&str> {
     Some(&state.sessions().get(&session)?.record.name)
 }
 
-/// Confirmed, since the records of a deposed controller may be wrong about whose a session is.
+/// The refusal is confirmed, since the records of a deposed controller may be wrong about whose a session is.
 fn refuse<C: Call<Reply = Answer<T>>, T: 'static>(dispatcher: &Dispatcher, to: Responder<C>, reply: T) {
     let caller = to.caller().map(ToString::to_string);
     tracing::warn!(caller, call = C::NAME, "refusing a call made under another gateway's name");

@@ -17,11 +17,11 @@ use super::{Dispatcher, authorization};
 use crate::ownership::Priority;
 use crate::state::ControllerState;
 
-/// News gathers for this long, so a gateway renews 50 times a second at most.
+/// Notifications gather for this long, so a gateway renews 50 times a second at most.
 const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);
 /// A claim waits this long for a release, or for the owner's lease to run out.
 const HOLD_CLAIM: Duration = Duration::from_millis(250);
-/// Long enough for nodes that cannot be called to learn of a grant by their heartbeats.
+/// This is long enough for nodes that cannot be called to learn of a grant by their heartbeats.
 const HOLD_GRANT: Duration = Duration::from_secs(1);
 const HOLD_MEETING: Duration = Duration::from_millis(250);
 /// A node that is kept waiting for longer would miss its next heartbeat.
@@ -105,12 +105,12 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
         ControlCall::Meet(call, to) => dispatcher.answer(to, |leader| meet(leader, call)),
         ControlCall::FindAttachment(call, to) => {
             dispatcher.answer(to, |leader| {
-                leader.confirmed(leader.look(|state| state.name_of_attached(call.attachment)))
+                leader.confirmed(leader.look(|state| state.volumes().name_of_attached(call.attachment)))
             });
         }
         ControlCall::ListSnapshotNames(call, to) => {
             dispatcher.answer(to, |leader| {
-                leader.confirmed(leader.look(|state| state.snapshot_names_of(&call.volume)))
+                leader.confirmed(leader.look(|state| state.volumes().snapshot_names_of(&call.volume)))
             });
         }
         ControlCall::Squeeze(call, to) => {
@@ -122,7 +122,8 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
     }
 }
 
-/// A controller that has been deposed would refuse callers for knowing more than it does.
+/// Takes a step whose refusal is confirmed, because a deposed controller would refuse callers for knowing more than it
+/// does.
 fn fallible<T, F>(
     leader: &Rc<Leader>,
     step: F,
@@ -178,7 +179,7 @@ fn renew(
         let mut arrival = pin!(arrival);
         let (lease, early_reply) = match host.timeout(HEARTBEAT_INTERVAL, &mut arrival).await {
             Ok(lease) => (lease, None),
-            // The store is slow. The news is taken now, so that it becomes durable during the same wait.
+            // The store is slow. The notifications are taken now, so that they become durable during the same wait.
             Err(_) => {
                 let reply = leader.decide(|state| state.renewal(session, cursor, LeaseGrant::default()));
                 let reply = leader.durable(reply);
@@ -230,7 +231,7 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
         }
         let mut reply = leader.confirmed(reply).await?;
         if let Ok(Claimed::Granted(attachment)) = &mut reply {
-            // The confirmation may have begun it again.
+            // The confirmation may have begun the grace period again.
             if leader.decide(ControllerState::wait_for_grace_period) {
                 return Ok(Ok(Claimed::Wait));
             }
@@ -240,13 +241,13 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
     }
 }
 
-/// Clients' writes wait for this answer, so it does not wait for the store. That all owners have reached a stage is true
-/// whoever is the active controller, and a cut counts only once it is committed.
+/// Clients' writes wait for this answer, so it does not wait for the store. That all owners have reached a stage is
+/// true whoever is the leader, and a cut counts only once it is committed.
 async fn meet(leader: Rc<Leader>, call: Meet) -> Answer<Result<Met, Refusal>> {
     if let Err(refusal) = leader.decide(|state| state.meet(call)) {
         return leader.confirmed(Err(refusal)).await;
     }
-    let met = || leader.look(|state| state.meeting(call));
+    let met = || leader.look(|state| state.versions().meeting(call));
     let _ = leader.host.timeout(HOLD_MEETING, leader.wake.until(|| met() != Met::NotYet)).await;
     Ok(Ok(met()))
 }

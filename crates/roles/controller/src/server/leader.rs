@@ -1,4 +1,4 @@
-//! One term of office: the state machine, and the only door to it.
+//! The leader for one term. It holds the state machine, and all access to that goes through it.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -25,7 +25,7 @@ pub struct Leader {
     pub host: Host,
     pub leadership: Leadership,
     state: RefCell<ControllerState>,
-    /// Raised when a call that is being held should look again.
+    /// This is raised when a call that is being held should look again for its answer.
     pub wake: Signal,
     links: RefCell<BTreeMap<NodeId, Link>>,
     /// For each node, the last write that one of its heartbeats caused.
@@ -34,14 +34,9 @@ pub struct Leader {
 }
 
 impl Leader {
-    pub fn take(
-        host: &Host,
-        config: Config,
-        standby_state: StandbyState,
-        leadership: Leadership,
-    ) -> Rc<Self> {
-        let caller = leadership.clone();
-        let history = Box::new(move |seen| caller.follows(seen));
+    pub fn new(host: &Host, config: Config, standby_state: StandbyState, leadership: Leadership) -> Rc<Self> {
+        let store = leadership.clone();
+        let history = Box::new(move |seen| store.follows(seen));
         let start = TermStart {
             term: leadership.term(),
             metadata_version: leadership.metadata_version(),
@@ -61,7 +56,7 @@ impl Leader {
     }
 
     /// Keeps time until the term ends, and keeps the record of how many nodes are among the `callers`.
-    pub async fn hold(self: Rc<Self>, callers: Rc<RefCell<Callers>>) {
+    pub async fn run(self: Rc<Self>, callers: Rc<RefCell<Callers>>) {
         let leader = self.clone();
         let _clock = self.host.spawn_scoped(async move {
             let mut recorded = None;
@@ -74,7 +69,7 @@ impl Leader {
                     leader.decide(ControllerState::hurry_encoding);
                 }
                 leader.decide(ControllerState::tick);
-                // Also clears out the waiters that have since timed out.
+                // This also clears out the waiters that have timed out.
                 leader.wake.raise();
                 leader.host.sleep(TICK).await;
             }
@@ -119,7 +114,8 @@ impl Leader {
         self.leadership.durable().map_ok(|()| reply).map_err(|_| NotActive)
     }
 
-    /// Yields `reply` once all that the node's heartbeats have changed is durable. The latest `has_changed` something.
+    /// Yields `reply` once all that the node's heartbeats have changed is durable. `has_changed` says whether the
+    /// latest one changed anything.
     pub fn durable_for_node<T>(
         &self,
         node: &str,
@@ -134,17 +130,17 @@ impl Leader {
         self.leadership.durable_up_to(mark).map_ok(|()| reply).map_err(|_| NotActive)
     }
 
-    /// Also proves that no later term had begun when this was called. For replies that a later term could
-    /// have made false.
+    /// This is like [`Self::durable`], and also proves that no later term had begun when it was called. It is for
+    /// replies that a later term could have made false.
     pub fn confirmed<T>(&self, reply: T) -> impl Future<Output = Answer<T>> + use<T> {
         self.leadership.confirm().map_ok(|()| reply).map_err(|_| NotActive)
     }
 
     /// Waits until nodes would expose a rollback of what is durable now. That holds only if the term is then
-    /// [`confirmed`](Self::confirmed): otherwise they may have vouched for its successor first.
+    /// [`confirmed`](Self::confirmed): otherwise they may have validated its successor's store first.
     pub async fn recorded_by_quorum(self: &Rc<Self>) {
         let revision = self.decide(ControllerState::ask_quorum_to_record);
-        self.wake.until(|| self.look(|state| state.is_recorded_by_quorum(revision))).await;
+        self.wake.until(|| self.look(|state| state.nodes().is_recorded_by_quorum(revision))).await;
     }
 
     pub fn with_link<T>(self: &Rc<Self>, node: NodeId, call: impl FnOnce(&Link) -> T) -> T {

@@ -82,9 +82,9 @@ pub async fn run_monitored(
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let standby_state = standby.into_state(config.cell)?;
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
-        let leader = Leader::take(&host, config.clone(), standby_state, leadership);
+        let leader = Leader::new(&host, config.clone(), standby_state, leadership);
         dispatcher.leader.replace(Some(leader.clone()));
-        leader.hold(dispatcher.callers.clone()).await;
+        leader.run(dispatcher.callers.clone()).await;
         dispatcher.leader.replace(None);
     }
 }
@@ -130,7 +130,7 @@ impl Follower for Standby<'_> {
 }
 
 impl Standby<'_> {
-    /// A controller that cannot read every record would take the pieces of the others for rubbish.
+    /// A controller that cannot read every record would take the pieces of the others for garbage.
     fn check_readable(&self) -> Result<(), RecordError> {
         self.trouble.clone().map_or_else(|| self.standby_state.records.check_release(), Err)
     }
@@ -144,7 +144,7 @@ impl Standby<'_> {
     }
 }
 
-/// Where calls arrive, whether or not this controller is active.
+/// Takes every call, and passes it to the leader if this controller is that.
 struct Dispatcher {
     host: Host,
     name: String,

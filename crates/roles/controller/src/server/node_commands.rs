@@ -14,11 +14,11 @@ use crate::space::SealDeleteBatch;
 
 /// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
 const LIMIT: Duration = Duration::from_secs(60);
-/// On top of that, for work on data: about a second for each mebibyte.
+/// Work on data gets this much on top, which is about a second for each mebibyte.
 const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
 
 pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
-    // A witness is told only of what is durable already, and a lease may be waiting for it.
+    // A member of the quorum is told only of what is durable already, and a lease may be waiting for it.
     if !matches!(command, NodeCommand::RecordMetadataVersion) && leader.durable(()).await.is_err() {
         return;
     }
@@ -57,7 +57,7 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
     }
 }
 
-/// None if no answer came. The call may have taken effect all the same.
+/// Returns None if no answer came. The call may have taken effect all the same.
 async fn ask<C: Call>(leader: &Rc<Leader>, node: NodeId, call: &C, slots: u32) -> Option<C::Reply> {
     let pending = leader.with_link(node, |link| link.call(call));
     leader.host.timeout(LIMIT + LIMIT_PER_SLOT * slots, pending).await.ok()?.ok()

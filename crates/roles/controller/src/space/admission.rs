@@ -6,8 +6,8 @@
 //!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
 //!     |  overwrites
 //!     +- GC reserve    client writes wait
-//!     |  upkeep and trims
-//!     +- half of it        the last reserve, which `reserve.rs` lends to one volume at a time
+//!     |  GC and trims
+//!     +- half of it        the last reserve, which `reserve.rs` grants to one volume at a time
 //!     0
 //! ```
 
@@ -28,11 +28,11 @@ use crate::membership::Membership;
 use crate::ownership::Volumes;
 use crate::versions::Versions;
 
-/// Writes wait this long before they are refused, in case the shortage is only the moment's.
+/// Writes wait this long before they are refused, in case the shortage is only brief.
 const TIMEOUT: Duration = Duration::from_secs(3);
-/// And this long after the last progress, if cleaning or encoding could make it up.
+/// They wait this long after the last progress, if cleaning or encoding could make up the shortage.
 const TIMEOUT_WHILE_RECOVERING: Duration = Duration::from_secs(60);
-/// Longer than it takes for idle extents to be sealed, and for nodes to confirm it.
+/// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A writer that was told to wait is taken to be waiting for this long.
 const WAITING_FOR: Duration = Duration::from_millis(300);
@@ -40,7 +40,7 @@ const WAITING_FOR: Duration = Duration::from_millis(300);
 const SEEK_BOUND_SLOTS: u32 = 4096;
 /// A controller holds this many extents in under 2 GiB, and a standby loads them in seconds.
 const AMPLE_EXTENTS: usize = 2 << 20;
-/// What a volume may come to hold in garbage that is too little to clean, or to report.
+/// A volume may hold this much garbage that is too little to clean or to report.
 const GC_FLOOR_SLOTS: u32 = 16;
 
 /// The background work that is outstanding, as far as it bears on which writes can be admitted.
@@ -79,15 +79,16 @@ pub struct Level {
     pub write_admission: WriteAdmission,
     /// Since when headroom has been short without getting better, and by how much.
     shortage: Option<(Instant, u64)>,
-    /// Since when only encoding could make room for overwrites, and it has got nowhere.
+    /// Since when only encoding could make room for overwrites, and has made no progress.
     stalled_at: Option<Instant>,
     /// When there was a fault, if the last reserve has not been whole since.
     fault_at: Option<Instant>,
-    /// New blocks would be taken if all the room in open extents turned out to be unwritten.
+    /// Whether new blocks would be admitted if all the room in open extents turned out to be unwritten.
     could_grow: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     growth_wanted_since: Option<Instant>,
-    /// It could grow at some time since then. The estimate dips while a cleaner's victims are not yet garbage.
+    /// Whether `could_grow` has held at some time since then. The estimate dips while the extents that a cleaner is
+    /// emptying are not yet garbage.
     growth_was_in_sight: bool,
 }
 
@@ -118,12 +119,12 @@ impl Level {
         self.gc_bytes / 2
     }
 
-    /// The part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
+    /// Returns the part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
     pub(super) fn checkpoint_bytes(&self) -> u64 {
         self.gc_bytes / 8
     }
 
-    /// A fault has taken the last reserve, and what was under way has not brought it back.
+    /// Whether a fault has taken the last reserve, and what was under way has not brought it back.
     pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
         self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
     }
@@ -132,7 +133,7 @@ impl Level {
         self.stalled_at.is_some_and(|at| now - at >= time)
     }
 
-    /// Nothing that is under way or could be done is sure to make room for overwrites.
+    /// Whether nothing that is under way or could be done is sure to make room for overwrites.
     pub(super) fn is_short(&self) -> bool {
         self.shortage.is_some()
     }
@@ -148,7 +149,7 @@ impl Level {
         self.growth_bytes + self.growth_bytes / 2
     }
 
-    /// New blocks are about to be refused, so all that can be encoded should be.
+    /// Whether new blocks are about to be refused, so that all that can be encoded should be.
     pub fn is_tight(&self) -> bool {
         self.free_bytes < self.tight_bytes()
     }
@@ -212,7 +213,7 @@ impl SpaceAccounts {
         self.read_levels();
     }
 
-    /// Asks the space map, which searches.
+    /// Reads the free bytes from the space map if it has changed. That takes a search.
     pub fn read_levels(&mut self) {
         if std::mem::take(&mut self.changed_bytes) > 0 {
             self.deficit_bytes = self.map.deficit_bytes();
@@ -222,7 +223,7 @@ impl SpaceAccounts {
         }
     }
 
-    /// Decides what is taken in. Far from the reserves, levels that are a tick old will do.
+    /// Decides which writes are admitted. Far from the reserves, levels that are a tick old will do.
     pub fn update_admission(
         &mut self,
         backlog: Backlog,
@@ -301,7 +302,7 @@ impl SpaceAccounts {
         wider.map(|wider| self.level(wider))
     }
 
-    /// New user data that will be accepted.
+    /// Returns how many bytes of new user data will be accepted.
     pub fn writable_bytes(&self, backlog: Backlog, volumes: &Volumes, copies: u8) -> u64 {
         let shared_bytes = volumes.inherited_bytes();
         let converting_bytes = backlog.conversion_bytes / u64::from(copies);
@@ -335,7 +336,7 @@ impl SpaceAccounts {
         less_block_maps(block_bytes).max(promised_bytes)
     }
 
-    /// Raw bytes that are in use, and will be free without any data being given up or encoded.
+    /// Returns the raw bytes that are in use, and will be free without any data being given up or encoded.
     pub(super) fn returning_bytes(&self, volumes: &Volumes) -> u64 {
         volumes.garbage_bytes() + self.pending_free_bytes + self.building_bytes
     }
@@ -345,7 +346,8 @@ impl SpaceAccounts {
         self.returning_bytes(volumes) + extents.open_raw_bytes() > 0
     }
 
-    /// Room that is about to return to nodes that have plenty. It is the other nodes that set the level.
+    /// Returns the room that is about to be free on nodes that have plenty. It does not help, since the other nodes set
+    /// the level.
     fn pending_frees_on_roomy_nodes(&self, nodes: &Membership) -> u64 {
         let free_bytes = |id| nodes[id].record.profile.usable_bytes.saturating_sub(self.map.used_bytes(id));
         let mut frees: Vec<u64> = nodes.ids().map(free_bytes).collect();
@@ -410,8 +412,8 @@ impl SpaceAccounts {
         level
     }
 
-    /// Whether writes that the write admission rules out must be refused now. Open extents count at their full size, and
-    /// may have taken room that status had just offered. So their owners are first pressed to seal the idle ones.
+    /// Decides whether new blocks must be refused now. Open extents count at their full size, and
+    /// may have taken room that status had just offered. So their owners are first told to seal the idle ones.
     pub fn check_growth(&mut self, now: Instant, policy: Policy) -> Growth {
         let level = &mut self.levels[Self::index_of(policy.copies())];
         match level.write_admission {

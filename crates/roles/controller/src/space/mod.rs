@@ -39,7 +39,8 @@ pub use piece_ids::PieceIds;
 pub use reserve::Limits;
 pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
 
-/// Only these methods change the space map. Each notes by how much, so the levels are read again before they mislead.
+/// The account of the cell's space. Only these methods change the space map, and each notes by how much, so that the
+/// levels are read again in time.
 pub struct SpaceAccounts {
     map: SpaceMap,
     piece_ids: PieceIds,
@@ -110,7 +111,7 @@ impl SpaceAccounts {
         usize::from(copies - Policy::COPIES[0])
     }
 
-    /// For any policy that a volume has.
+    /// Whether room is tight for any policy that a volume has.
     pub fn is_tight(&self) -> bool {
         self.is_tight
     }
@@ -212,7 +213,7 @@ impl SpaceAccounts {
         self.pending_free_bytes
     }
 
-    /// The node is owed more pieces than its remaining disks can hold.
+    /// Whether the node is counted for more pieces than its remaining disks can hold.
     pub fn is_overfull(&self, nodes: &Membership, id: NodeId) -> bool {
         self.map.used_bytes(id) > nodes[id].record.profile.usable_bytes
     }

@@ -1,4 +1,4 @@
-//! Bringing disks into line with the records: sealing pieces at their final lengths, and deleting them.
+//! Brings disks into line with the records, by sealing pieces at their final lengths and deleting them.
 //!
 //! The room that this gives back stays in the space map, as transient bytes, until the node has confirmed it. None of
 //! it is durable: what a term leaves undone, the next term's inventories find.
@@ -33,11 +33,11 @@ pub struct SealDeleteBatch {
 /// What one node has yet to confirm.
 #[derive(Default)]
 pub struct PendingFrees {
-    /// Final lengths, and the bytes beyond them.
+    /// For each piece that is to be sealed, its final length and the bytes beyond that.
     seals: BTreeMap<PieceId, (u32, u64)>,
     /// Pieces that nothing refers to, and their bytes.
     deletes: FxHashMap<PieceId, u64>,
-    /// Those of them that nobody is reading or writing any more.
+    /// The pending deletes that nobody is reading or writing any more.
     deletable: BTreeSet<PieceId>,
     /// The room that all of this will give back.
     bytes: u64,
@@ -101,7 +101,7 @@ impl SpaceAccounts {
     pub fn seal_piece(&mut self, id: NodeId, piece: PieceId, slots: u32, spare_bytes: u64) {
         if let Entry::Vacant(entry) = self.frees_on_mut(id).seals.entry(piece) {
             entry.insert((slots, spare_bytes));
-            self.hold(id, spare_bytes);
+            self.add_pending_bytes(id, spare_bytes);
         }
     }
 
@@ -110,7 +110,7 @@ impl SpaceAccounts {
         let is_lost = nodes[piece.node].state == NodeState::Lost;
         let spare_bytes =
             self.frees_on_mut(piece.node).seals.remove(&piece.id).map_or(0, |(_, spare_bytes)| spare_bytes);
-        self.give_back(piece.node, spare_bytes);
+        self.remove_pending_bytes(piece.node, spare_bytes);
         // If a lost node returns, its inventory will show the piece.
         if !is_lost {
             self.count_pending_delete(piece.node, piece.id, bytes + spare_bytes);
@@ -120,14 +120,14 @@ impl SpaceAccounts {
     fn count_pending_delete(&mut self, id: NodeId, piece: PieceId, bytes: u64) {
         let earlier = self.frees_on_mut(id).deletes.insert(piece, bytes);
         assert!(earlier.is_none(), "a piece loses its last reference once");
-        self.hold(id, bytes);
+        self.add_pending_bytes(id, bytes);
     }
 
     pub fn write_off_deletions(&mut self, id: NodeId) {
         let frees = self.frees_on_mut(id);
         frees.deletable.clear();
         let bytes = take(&mut frees.deletes).values().sum();
-        self.give_back(id, bytes);
+        self.remove_pending_bytes(id, bytes);
     }
 
     pub fn send_batches(&mut self, cx: &mut Context, nodes: &Membership, jobs: &Jobs) {
@@ -173,17 +173,17 @@ impl SpaceAccounts {
             // It is not there if the node has been lost meanwhile, and its deletions written off.
             bytes += work.deletes.remove(&piece).unwrap_or(0);
         }
-        self.give_back(id, bytes);
+        self.remove_pending_bytes(id, bytes);
     }
 
-    fn hold(&mut self, id: NodeId, bytes: u64) {
+    fn add_pending_bytes(&mut self, id: NodeId, bytes: u64) {
         self.map.add_transient(id, bytes);
         self.frees_on_mut(id).bytes += bytes;
         self.pending_free_bytes += bytes;
         self.note_change(bytes);
     }
 
-    fn give_back(&mut self, id: NodeId, bytes: u64) {
+    fn remove_pending_bytes(&mut self, id: NodeId, bytes: u64) {
         self.map.remove_transient(id, bytes);
         self.frees_on_mut(id).bytes -= bytes;
         self.pending_free_bytes -= bytes;

@@ -12,7 +12,7 @@ use weir_core::PieceId;
 use crate::context::Context;
 use crate::records::Key;
 
-/// Leaves room for 2^25 terms.
+/// This leaves room for 2^25 terms.
 const MAX_GAP: u64 = 1 << 40;
 
 pub struct PieceIds {
@@ -34,7 +34,7 @@ impl PieceIds {
         PieceId(self.next.0 - 1)
     }
 
-    /// Above all that have been issued.
+    /// Returns an identifier above all that have been issued.
     pub fn next(&self) -> PieceId {
         self.next
     }

@@ -15,7 +15,7 @@ use crate::ownership::Volumes;
 
 /// Extents shrink with the room that is left, down to this. Only those in the last reserve are smaller.
 const MIN_SLOTS: u32 = 16;
-/// Out of the GC reserve, a checkpoint or trim gets its wish up to this, and otherwise [`MIN_SLOTS`].
+/// Out of the GC reserve, a checkpoint or trim gets the size that it asks for up to this, and otherwise [`MIN_SLOTS`].
 const SMALL_WISH_SLOTS: u32 = 64;
 
 const QUIET_WAITING_SLOTS: u32 = 8;
@@ -81,7 +81,7 @@ impl SpaceAccounts {
         grade.unwrap_or(Grade::Gc).max(least_grade(open.purpose))
     }
 
-    /// The best that a new log extent could be, unless it comes out of the last reserve.
+    /// Returns the best grade that a new log extent could have, unless it comes out of the last reserve.
     fn grade(&self, policy: Policy, open: &Open) -> Grade {
         let level = self.level(policy.copies());
         // While busy writers wait for the cleaners, a quiet one need not queue with them.
@@ -116,14 +116,15 @@ impl SpaceAccounts {
             // If every volume opened one now, they would take no more than what is there for them.
             _ => {
                 let writers = volumes.heads() as u64;
-                // Not less when the cleaners are behind: data would stay in those slivers for good.
+                // The share does not shrink when the cleaners are behind, since data would stay in those small extents
+                // for good.
                 let share_bytes = level.free_bytes.max(level.growth_bytes) - level.gc_bytes;
                 Some(part_of(share_bytes, writers + 2).max(open.waiting_slots.min(wish)))
             }
         }
     }
 
-    /// Gives way on the nodes to avoid, then on the stripe, then on the size.
+    /// Looks for a placement. If there is none, it gives up the nodes to avoid, then the stripe, and then the size.
     fn find_placement(
         &self,
         cx: &mut Context,

@@ -1,7 +1,7 @@
 //! How far down each kind of work may take the free room. `journal/space-accounting.md` has the reasons.
 //!
-//! Freeing room takes room: a cleaner needs an extent for the survivors, and then a checkpoint. If volumes shared the
-//! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is lent to
+//! Freeing room takes room: a cleaner needs an extent for the live slots, and then a checkpoint. If volumes shared the
+//! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is granted to
 //! one volume at a time, until its checkpoint. Floors are checked by admission, against what would be left, and for
 //! every number of copies in use.
 //!
@@ -20,7 +20,7 @@ use super::admission::Level;
 use crate::extents::Extents;
 use crate::ownership::Volumes;
 
-/// A borrower that has had nothing open for this long is taken to have died, or to have nothing to commit.
+/// A holder of the reserve that has had nothing open for this long is taken to have died, or to have nothing to commit.
 const IDLE_GRANT: Duration = Duration::from_secs(1);
 
 #[derive(Clone, Copy)]
@@ -36,7 +36,7 @@ pub struct Limits {
 }
 
 impl SpaceAccounts {
-    /// For whoever has not borrowed the last reserve.
+    /// Returns the limits for a volume that has not been granted the last reserve.
     pub(super) fn common_limits(&self, volumes: &Volumes, policy: Policy, purpose: Purpose) -> Limits {
         let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
         if is_for_clients || !self.is_broken(policy) {
@@ -46,7 +46,8 @@ impl SpaceAccounts {
         }
     }
 
-    /// What to try in turn, for an extent that the common limits keep out. Empty if it must wait.
+    /// Returns the limits to try in turn, for an extent that the common limits keep out. There are none if it must
+    /// wait.
     pub(super) fn last_reserve_limits(
         &self,
         now: Instant,
@@ -111,25 +112,27 @@ impl SpaceAccounts {
         self.reserve_grant.is_some_and(|reserve_grant| reserve_grant.to != asker && is_in_use(reserve_grant))
     }
 
-    /// Once headroom is broken, refusing upkeep would only keep it broken.
+    /// Whether the headroom is broken. Refusing background work would then only keep it broken.
     pub(super) fn is_broken(&self, policy: Policy) -> bool {
         self.deficit_bytes > 0 || self.domains <= policy.copies().into()
     }
 
-    /// Only a fault allows it.
+    /// Whether pieces may be placed in the headroom, which only a fault allows.
     pub(super) fn may_enter_headroom(&self, now: Instant, volumes: &Volumes) -> bool {
         let has_lost_its_reserve = |copies| self.level(copies).has_lost_its_reserve(now);
         self.deficit_bytes > 0 || volumes.copies_in_use().any(has_lost_its_reserve)
     }
 
-    /// None while room is ample: each costs a search, and no one extent could reach it.
+    /// Returns the floors that a placement must keep. There are none while room is ample, since each costs a search and
+    /// no one extent could reach it.
     fn floors(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
         let mut protected = if self.is_tight() { self.schemes_in_use(volumes, floor) } else { Vec::new() };
         protected.retain(|protected| self.domains > protected.scheme.width());
         protected
     }
 
-    /// Copies first, since they are what new writes need. Stripes have no reserve, but their room must not be wasted.
+    /// Returns the schemes in use with their floors. Copies come first, since new writes need them. Stripes have no
+    /// reserve, but their room must not be wasted.
     pub fn schemes_in_use(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
         let copies = volumes.copies_in_use().map(|copies| ProtectedScheme {
             scheme: Scheme::Copies(copies),

@@ -26,7 +26,8 @@ pub enum NotStarted {
 }
 
 impl SpaceAccounts {
-    /// Where several nodes are equally full, no one move gains anything, so it is enough that none loses.
+    /// Whether a move would cost no room. Where several nodes are equally full, no one move gains anything, so that is
+    /// enough.
     pub fn does_no_harm(
         &mut self,
         now: Instant,
@@ -61,7 +62,7 @@ impl SpaceAccounts {
             volumes.policies().chain(versions.shared_policies()).filter_map(verdict).collect();
     }
 
-    /// The stripe that cold data of this length should be written as, if any.
+    /// Returns the stripe that cold data of this length should be written as, if any.
     pub fn stripe_for(&self, cx: &Context, policy: Policy, slots: u32) -> Option<Scheme> {
         let is_worthwhile = slots >= min_striped_slots(&cx.config) && gain_bytes(policy, slots) > 0;
         let stripe = policy.stripe().filter(|_| is_worthwhile && !self.useless_stripes.contains_key(&policy));
@@ -106,8 +107,8 @@ impl SpaceAccounts {
         self.note_change(raw_bytes);
     }
 
-    /// At the brim, any other nodes may be scarcer than those that the extent would leave. Shorter pieces on the same
-    /// nodes give every one of them room.
+    /// On a full cell, any other nodes may be scarcer than those that the extent would leave. Shorter pieces on the
+    /// same nodes give every one of them room.
     pub fn place_on_same_nodes(
         &self,
         volumes: &Volumes,
@@ -124,7 +125,7 @@ impl SpaceAccounts {
     }
 }
 
-/// The raw bytes that a stripe saves over copies.
+/// Returns the raw bytes that a stripe saves over copies.
 pub fn gain_bytes(policy: Policy, slots: u32) -> u64 {
     let copied_bytes = raw_bytes(Scheme::Copies(policy.copies()), slots);
     policy.stripe().map_or(0, |stripe| copied_bytes.saturating_sub(raw_bytes(Scheme::Stripe(stripe), slots)))

@@ -6,11 +6,11 @@ use weir_wire::control::Refusal;
 use weir_wire::node::{JobError, Scrubbed};
 use weir_wire::versions::{Squeeze, Squeezed};
 
+use super::ControllerState;
 use crate::background::{Job, JobId, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites};
 use crate::extents::piece_bytes;
 use crate::membership::PieceFault;
 use crate::space::Backlog;
-use crate::state::ControllerState;
 
 impl ControllerState {
     /// Starts whatever has become possible. When nothing has, this costs one look at each node.
@@ -42,7 +42,7 @@ impl ControllerState {
         }
     }
 
-    /// This is the only way to change the repairs, so their effects on encoding are never left unapplied.
+    /// Takes a step that plans or starts repairs, and then applies its effects on encoding.
     pub(super) fn with_repairs<T>(&mut self, step: impl FnOnce(&mut Repairs, &mut Resources) -> T) -> T {
         let (_, _, repairs, mut env) = self.background();
         let result = step(repairs, &mut env);
@@ -103,14 +103,15 @@ impl ControllerState {
         extent: ExtentId,
         outcome: Option<Result<Vec<PieceId>, JobError>>,
     ) {
-        for piece in self.scrubbing.note_parity_checked(
+        let wrong = self.scrubbing.note_parity_checked(
             &mut self.cx,
             &self.nodes,
             &self.extents,
             pass,
             extent,
             outcome,
-        ) {
+        );
+        for piece in wrong {
             self.mark_faulty(piece.node, piece.id, PieceFault::Wrong);
         }
         self.dispatch();
@@ -209,18 +210,15 @@ impl ControllerState {
         }
     }
 
-    /// A piece that was built before its node restarted may be gone, and no inventory would have judged it.
+    /// A piece that was built before its node restarted may be gone, and no inventory would have checked it.
     pub(super) fn abandon_jobs_of(&mut self, node: NodeId) {
         self.jobs.involving(node).into_iter().for_each(|extent| self.abandon_job_on(extent));
     }
 
     /// Abandons a rewrite that would give the extent a scheme that its policy no longer allows.
     pub(super) fn abandon_outdated_rewrite(&mut self, extent: ExtentId) {
-        if self
-            .jobs
-            .scheme_being_built(extent)
-            .is_some_and(|scheme| !self.versions.policy_of(&self.volumes, extent).allows(scheme))
-        {
+        let scheme = self.jobs.scheme_being_built(extent);
+        if scheme.is_some_and(|scheme| !self.versions.policy_of(&self.volumes, extent).allows(scheme)) {
             self.abandon_job_on(extent);
         }
     }

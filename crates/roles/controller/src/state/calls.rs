@@ -1,4 +1,6 @@
 //! The calls that concern one owner. Each only hands it what it needs of the others.
+//!
+//! The server may read an owner directly, but can change one only through a step of the state machine.
 
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
@@ -9,15 +11,16 @@ use weir_wire::control::{
 };
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
-use weir_wire::tenants::{Allocations, SetQuota};
-use weir_wire::versions::{Meet, Met};
-use weir_wire::writers::{AttachmentId, ClientList, Whom};
+use weir_wire::tenants::SetQuota;
+use weir_wire::versions::Meet;
+use weir_wire::writers::{ClientList, Whom};
 
+use super::ControllerState;
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::{Priority, Sessions, Tenants, Volumes};
 use crate::records::{Key, Reach};
-use crate::state::ControllerState;
+use crate::versions::Versions;
 
 impl ControllerState {
     pub fn now(&self) -> Instant {
@@ -40,6 +43,10 @@ impl ControllerState {
         &self.volumes
     }
 
+    pub fn versions(&self) -> &Versions {
+        &self.versions
+    }
+
     pub fn extents(&self) -> &Extents {
         &self.extents
     }
@@ -53,7 +60,7 @@ impl ControllerState {
     }
 
     pub fn note_expiries(&mut self, report: ReportExpiries) {
-        self.expiries.hear(self.cx.now, report);
+        self.expiries.note_report(self.cx.now, report);
     }
 
     pub fn expect_failover(&mut self, node: &str) {
@@ -78,10 +85,6 @@ impl ControllerState {
 
     pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {
         self.nodes.note_path_of_node(self.cx.now, name, is_relayed)
-    }
-
-    pub fn is_recorded_by_quorum(&self, revision: u64) -> bool {
-        self.nodes.is_recorded_by_quorum(revision)
     }
 
     pub fn ask_quorum_to_record(&mut self) -> u64 {
@@ -136,10 +139,6 @@ impl ControllerState {
         self.volumes.note_clients(&mut self.cx, &self.sessions, call)
     }
 
-    pub fn is_client_poll_answered(&self, id: PollId) -> bool {
-        self.volumes.is_client_poll_answered(id)
-    }
-
     pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
         self.volumes.end_client_poll(self.cx.now, &self.sessions, id)
     }
@@ -164,16 +163,8 @@ impl ControllerState {
         self.sessions.priority(&self.cx, &self.nodes, &self.space, id, cursor)
     }
 
-    pub fn name_of_attached(&self, attachment: AttachmentId) -> Option<String> {
-        self.volumes.name_of_attached(attachment)
-    }
-
     pub fn join(&mut self, join: Join) -> Result<SessionId, Refusal> {
         self.sessions.join(&mut self.cx, &mut self.cell, join)
-    }
-
-    pub fn client_address_of(&self, gateway: &str) -> Option<String> {
-        self.sessions.client_address_of(gateway)
     }
 
     pub fn note_path_of_session(&mut self, id: SessionId, is_relayed: bool) {
@@ -182,10 +173,6 @@ impl ControllerState {
 
     pub fn set_quota(&mut self, call: SetQuota) -> Result<(), String> {
         self.tenants.set_quota(&mut self.cx, &self.cell, call)
-    }
-
-    pub fn allocations(&self) -> Allocations {
-        self.volumes.allocations()
     }
 
     pub fn undelete_volume(&mut self, call: &UndeleteVolume) -> Result<(), String> {
@@ -203,18 +190,6 @@ impl ControllerState {
         self.trash.list_deleted(&self.volumes)
     }
 
-    pub fn find_volumes(&self, names: &[String]) -> Result<Vec<VolumeId>, String> {
-        self.volumes.find_volumes(names)
-    }
-
-    pub fn snapshot_names_of(&self, volume: &str) -> Vec<String> {
-        self.volumes.snapshot_names_of(volume)
-    }
-
-    pub fn check_have_no_snapshots(&self, ids: &[VolumeId]) -> Result<(), String> {
-        self.volumes.check_have_no_snapshots(ids)
-    }
-
     pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, String> {
         self.versions.create_snapshots(
             &mut self.cx,
@@ -226,16 +201,8 @@ impl ControllerState {
         )
     }
 
-    pub fn is_taking_snapshots(&self, request: u64) -> bool {
-        self.versions.is_taking_snapshots(request)
-    }
-
     pub fn meet(&mut self, call: Meet) -> Result<(), Refusal> {
         self.versions.meet(&mut self.cx, &mut self.cell, &self.sessions, &self.volumes, call)
-    }
-
-    pub fn meeting(&self, call: Meet) -> Met {
-        self.versions.meeting(call)
     }
 
     pub fn list_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, String> {

@@ -1,11 +1,11 @@
-//! A cell among several: volumes come and go only at the directory's word.
+//! The directory's calls. In a cell that is one of several, only the directory creates and deletes volumes.
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
 use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::directory::{ChangeVolumes, Declined, GetRoom, Marking, Permit, Room, VolumeList};
 
-use crate::state::ControllerState;
+use super::ControllerState;
 
 impl ControllerState {
     pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, String> {
@@ -26,7 +26,7 @@ impl ControllerState {
     pub fn get_volume_list(&mut self, cell: CellId) -> Result<VolumeList, String> {
         self.cell.check_answers_as(&self.cx, cell)?;
         self.cell.void_permit(&mut self.cx)?;
-        let records = self.volumes.iter().map(|(_, volume)| volume).map(|volume| &volume.record);
+        let records = self.volumes.iter().map(|(_, volume)| &volume.record);
         let marked =
             records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
         Ok(VolumeList {
@@ -45,7 +45,8 @@ impl ControllerState {
             return Err("there has been another volume list".into());
         }
         self.cell.void_permit(&mut self.cx)?;
-        self.find_volumes(&unmark)?
+        self.volumes
+            .find_volumes(&unmark)?
             .into_iter()
             .for_each(|id| self.volumes.set_marked(&mut self.cx, id, false));
         let (delete, spared): (Vec<_>, _) =
@@ -75,7 +76,7 @@ impl ControllerState {
         if permit != self.cell.permit() {
             return Ok(Marking::TryAgain);
         }
-        self.check_have_no_snapshots(volumes)?;
+        self.volumes.check_have_no_snapshots(volumes)?;
         self.cell.void_permit(&mut self.cx)?;
         volumes.iter().for_each(|&id| self.versions.cancel_snapshots_of(&mut self.cx, id));
         volumes.iter().for_each(|&id| self.volumes.set_marked(&mut self.cx, id, true));

@@ -6,12 +6,13 @@
 use weir_core::{ExtentId, Scheme, VolumeId};
 use weir_wire::control::Extent;
 
+use super::ControllerState;
 use crate::extents::piece_bytes;
 use crate::records::Key;
-use crate::state::ControllerState;
 
 impl ControllerState {
-    /// Begins a term. The space map and the nodes know of these already, and most need no second look.
+    /// Counts the extents at the start of a term. The space map and the nodes know of them already, and most need no
+    /// second look.
     pub(super) fn inherit_extents(&mut self) {
         let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
         let keepers = self.extents.keys().copied().map(self.versions.tree().keepers_in_order());
@@ -75,7 +76,8 @@ impl ControllerState {
         extent
     }
 
-    /// The caller saves the volume, whose next number must stay above this extent's.
+    /// Deletes an extent, and later its pieces. The caller saves the volume, whose next number must stay above this
+    /// extent's.
     pub(super) fn delete_extent(&mut self, id: ExtentId) {
         let extent = self.take_extent(id);
         self.cx.delete(Key::Extent(id));

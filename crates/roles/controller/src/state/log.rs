@@ -3,10 +3,10 @@
 use weir_core::{ExtentId, ExtentNumber, VolumeId, slot};
 use weir_wire::control::{Commit, ExtentState, Open, Opened, Origin, Purpose, Refusal, Seal};
 
+use super::ControllerState;
 use crate::extents::{is_open, piece_bytes, raw_bytes, slots};
 use crate::records::MAX_NUMBER;
 use crate::space::Growth;
-use crate::state::ControllerState;
 
 const MAX_CHECKPOINT_BYTES: usize = 256 << 10;
 

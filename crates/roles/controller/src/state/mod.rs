@@ -135,12 +135,13 @@ impl ControllerState {
         self.dispatch();
     }
 
-    /// Comes before every call. Nobody is blamed for a silence that was our own.
+    /// Sets the time, and comes before every call. A pause of the controller's own does not count as anybody's silence.
     pub fn advance(&mut self, now: Instant, metadata_version: MetadataVersion) {
         let gap = now - self.cx.now;
         if gap > OWN_PAUSE {
             self.nodes.discount_pause(gap);
-            // Not all of it, or a controller that only ever runs in bursts would never find a gateway silent.
+            // A part of the pause does count, or a controller that only ever runs in bursts would never find a gateway
+            // silent.
             self.sessions.discount_pause(gap - OWN_PAUSE);
         }
         self.cx.now = now;

@@ -1,6 +1,6 @@
 //! What a change in a node means for the rest of the state.
 //!
-//! [`Membership`](crate::membership::Membership) decides what a node's state is, and returns what has changed. The steps here pass that on to the
+//! `Membership` decides what a node's state is, and returns what has changed. The steps here pass that on to the
 //! space accounts, the jobs and the repairs.
 
 use weir_core::{ExtentId, NodeId, Piece, PieceId};
@@ -8,19 +8,11 @@ use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Heartbeat, HeartbeatReply, Refusal};
 use weir_wire::node::PieceList;
 
+use super::ControllerState;
 use crate::membership::{Finding, NodeChange, PieceFault, Registration};
 use crate::space::SealDeleteBatch;
-use crate::state::ControllerState;
 
 impl ControllerState {
-    /// `faulty` is the node's answer, if there was one. It lists the pieces that could not be sealed.
-    pub fn batch_finished(&mut self, id: NodeId, batch: SealDeleteBatch, faulty: Option<Vec<PieceId>>) {
-        let Some(faulty) = faulty else { return self.space.retry_batch(self.cx.now, id) };
-        self.space.confirm_batch(id, batch);
-        faulty.into_iter().for_each(|piece| self.mark_faulty(id, piece, PieceFault::Missing));
-        self.dispatch();
-    }
-
     pub fn heartbeat(&mut self, beat: Heartbeat) -> Result<HeartbeatReply, Refusal> {
         for &metadata_version in beat.seen.iter().chain(&beat.relayed) {
             self.cell.validate_store(&mut self.cx, &beat.profile.name, Some(metadata_version))?;
@@ -70,7 +62,8 @@ impl ControllerState {
                 self.measure_members();
             }
             Registration::Resized { has_shrunk } => {
-                // A job's piece may have been on the disk that is gone, and no inventory checks a piece that is being built.
+                // A job's piece may have been on the disk that is gone, and no inventory checks a piece that is
+                // being built.
                 self.abandon_jobs_of(id);
                 if has_shrunk {
                     self.with_repairs(|repairs, env| repairs.forget_plans_for(env, id));
@@ -114,6 +107,14 @@ impl ControllerState {
         let change = self.nodes.finish_inventory(&mut self.cx, id);
         self.follow_node_change(id, change);
         self.space.collect_orphans(&self.nodes, &self.jobs, id, &held);
+        self.dispatch();
+    }
+
+    /// `faulty` is the node's answer, if there was one. It lists the pieces that could not be sealed.
+    pub fn batch_finished(&mut self, id: NodeId, batch: SealDeleteBatch, faulty: Option<Vec<PieceId>>) {
+        let Some(faulty) = faulty else { return self.space.retry_batch(self.cx.now, id) };
+        self.space.confirm_batch(id, batch);
+        faulty.into_iter().for_each(|piece| self.mark_faulty(id, piece, PieceFault::Missing));
         self.dispatch();
     }
 

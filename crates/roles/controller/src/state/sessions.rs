@@ -6,8 +6,8 @@ use weir_wire::control::{
     Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Origin, Refusal, Renew, Renewal,
 };
 
+use super::ControllerState;
 use crate::ownership::{ClaimDecision, Writers};
-use crate::state::ControllerState;
 
 impl ControllerState {
     /// Takes in a renewal as it arrives. The term must be confirmed after this, and before [`Self::renewal`] goes out.

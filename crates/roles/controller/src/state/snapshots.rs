@@ -9,8 +9,8 @@ use weir_wire::tenants::Allocation;
 use weir_wire::usage::Caps;
 use weir_wire::versions::{CommitCut, CutCommitted, FinishFlatten, Review};
 
+use super::ControllerState;
 use crate::records::{MAX_NUMBER, VolumeRecord};
-use crate::state::ControllerState;
 use crate::versions::{Branch, TakenCut};
 
 impl ControllerState {
@@ -55,17 +55,16 @@ impl ControllerState {
             commit.garbage = Garbage(head_garbage.0.saturating_add(snapshot_garbage.0));
             self.commit(commit)?;
 
-            // The head may have held some of these back from encoding, because it meant to clean them.
             let taken = TakenCut { cut, head, epoch, at, head_garbage, snapshot_garbage };
-            for id in self.versions.record_cut(
+            let passed = self.versions.record_cut(
                 &mut self.cx,
                 &mut self.sessions,
                 &mut self.volumes,
                 &self.extents,
                 taken,
-            ) {
-                self.consider_for_encoding(id, self.cx.now);
-            }
+            );
+            // The head may have held some of these back from encoding, because it meant to clean them.
+            passed.into_iter().for_each(|id| self.consider_for_encoding(id, self.cx.now));
         }
         Ok(CutCommitted::Done(self.volumes[head].record.info.clone()))
     }
@@ -163,11 +162,9 @@ impl ControllerState {
         let id = call.volume;
         self.volumes.check_writer(&self.sessions, id, call.epoch)?;
         let info = &self.volumes[id].record.info;
-        if info.is_flattening
-            && call.refers_from >= info.keeping.from
-            && let Some(heir) = self.versions.detach(&mut self.cx, &mut self.sessions, &mut self.volumes, id)
-        {
-            self.apply_policy_of(heir);
+        if info.is_flattening && call.refers_from >= info.keeping.from {
+            let heir = self.versions.detach(&mut self.cx, &mut self.sessions, &mut self.volumes, id);
+            heir.into_iter().for_each(|heir| self.apply_policy_of(heir));
         }
         Ok(self.volumes[id].record.info.clone())
     }

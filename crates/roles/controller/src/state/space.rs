@@ -1,6 +1,6 @@
 //! Gives the space accounts what they need of the other owners.
 
-use crate::state::ControllerState;
+use super::ControllerState;
 
 impl ControllerState {
     pub(super) fn measure_members(&mut self) {

@@ -3,7 +3,7 @@
 use weir_core::compat::VERSION;
 use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
 
-use crate::state::ControllerState;
+use super::ControllerState;
 
 impl ControllerState {
     /// Nodes count until they are forgotten, and gateways for as long as their leases may hold.

@@ -1,4 +1,4 @@
-//! Creating and deleting volumes, which touches their records, the tree of versions, their extents and the space accounts.
+//! Creating and deleting volumes, which touches their records, the tree of versions and their extents.
 
 use std::slice;
 
@@ -10,8 +10,8 @@ use weir_wire::tenants::{Allocation, SetTenant};
 use weir_wire::usage::Caps;
 use weir_wire::versions::Keeping;
 
+use super::ControllerState;
 use crate::records::VolumeRecord;
-use crate::state::ControllerState;
 
 impl ControllerState {
     pub fn create_volumes(&mut self, call: CreateVolumes) -> Result<(), String> {
@@ -58,7 +58,7 @@ impl ControllerState {
     }
 
     pub(super) fn delete_volumes(&mut self, names: &[String]) -> Result<(), String> {
-        self.delete_remaining(&self.find_volumes(names)?)
+        self.delete_remaining(&self.volumes.find_volumes(names)?)
     }
 
     /// Deletes a volume that has no snapshots, and keeps its data if the cell is set to.
@@ -135,7 +135,7 @@ impl ControllerState {
     /// Deletes those of the volumes that have not been deleted already.
     pub fn delete_remaining(&mut self, ids: &[VolumeId]) -> Result<(), String> {
         self.cell.check_store(self.cx.now)?;
-        self.check_have_no_snapshots(ids)?;
+        self.volumes.check_have_no_snapshots(ids)?;
         for &id in ids {
             if self.volumes.get(id).is_some_and(|volume| volume.record.is_listed) {
                 self.discard_volume(id);
@@ -178,10 +178,7 @@ impl ControllerState {
         let extents: Vec<ExtentId> =
             freed.flat_map(|span| self.extents.within(span)).map(|(&id, _)| id).collect();
         extents.into_iter().for_each(|extent| self.delete_extent(extent));
-        if let Some(heir) =
-            self.versions.delete_from_tree(&mut self.cx, &mut self.sessions, &mut self.volumes, id)
-        {
-            self.apply_policy_of(heir);
-        }
+        let heir = self.versions.delete_from_tree(&mut self.cx, &mut self.sessions, &mut self.volumes, id);
+        heir.into_iter().for_each(|heir| self.apply_policy_of(heir));
     }
 }

@@ -3,7 +3,7 @@
 //! Every version, whether it is a head or a snapshot, has a volume's record and a place in the `tree`.
 //!
 //! - `requests` follows the snapshots that operators are waiting for, and `cuts` has owners take them.
-//! - `clones` starts heads from snapshots, for clones and rollbacks, and cuts them loose again.
+//! - `clones` starts heads from snapshots, for clones and rollbacks, and detaches them when they have been flattened.
 //! - `deletion` frees extents or passes them on, and `reviews` has the heir look at them.
 //! - `policies` says how well a shared extent is protected, and changes a volume's policy.
 //! - `reports` says what snapshots hold.
@@ -33,7 +33,7 @@ pub use clones::Branch;
 pub use cuts::TakenCut;
 pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 
-/// Only the tree is durable.
+/// The tree of versions, and the work that is pending on it. Only the tree is durable.
 pub struct Versions {
     tree: VersionTree,
     policies: SharedPolicies,
@@ -47,7 +47,7 @@ pub struct Versions {
 }
 
 impl Versions {
-    /// Begins a term. The records must have passed [`records::Records::check`].
+    /// Begins a term. The records must have passed [`Records::check`](crate::records::Records::check).
     pub fn new(versions: &BTreeMap<VolumeId, Version>, volumes: &BTreeMap<VolumeId, VolumeRecord>) -> Self {
         let tree = VersionTree::restore(versions).expect("the records have been checked");
         let nameless = tree
@@ -63,7 +63,7 @@ impl Versions {
         }
     }
 
-    /// The policies that hold for shared extents, where those are not their keepers' own.
+    /// Returns the policies that hold for shared extents, where those are not their keepers' own.
     pub fn shared_policies(&self) -> impl Iterator<Item = Policy> {
         self.policies.all()
     }

@@ -139,9 +139,9 @@ impl Request {
 
 #[derive(Default)]
 pub struct Requests {
-    /// From oldest to newest.
+    /// The requests are in order from oldest to newest.
     pending: Vec<Request>,
-    /// Their numbers. Every call that is being held looks here whenever anything happens.
+    /// The numbers of those requests. Every call that is being held looks here whenever anything happens.
     numbers: BTreeSet<u64>,
     /// The latest requests that failed, with the reasons.
     failures: VecDeque<(u64, String)>,

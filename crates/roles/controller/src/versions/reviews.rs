@@ -1,7 +1,7 @@
 //! Having a version look at the extents that it has inherited.
 //!
 //! Only an owner can read a version's map, and so tell which of them it still needs. A review is due for as long as
-//! the recorded holding was measured by other bounds than the version has now. That is durable, so neither lost news
+//! the recorded holding was measured by other bounds than the version has now. That is durable, so neither a lost notification
 //! nor a second deletion can leave an extent that nobody looks at.
 
 use std::time::Duration;

@@ -33,7 +33,7 @@ pub struct Version {
     parent: Option<VolumeId>,
     /// The parent's cut, if it has a parent.
     kept_from: ExtentNumber,
-    /// [`ExtentNumber::END`] for a head.
+    /// This is [`ExtentNumber::END`] for a head.
     cut: ExtentNumber,
     lineage: Lineage,
 }
@@ -55,7 +55,7 @@ impl Version {
         self.cut
     }
 
-    /// Covers every extent that the version can refer to.
+    /// Returns a lineage that covers every extent that the version can refer to.
     pub fn lineage(&self) -> &Lineage {
         &self.lineage
     }
@@ -157,7 +157,7 @@ impl VersionTree {
         self.kept_span_of(extent).map(|(_, keeper)| keeper)
     }
 
-    /// A quicker [`Self::keeper_of`], for many extents that are asked about in order.
+    /// This is a quicker [`Self::keeper_of`], for many extents that are asked about in order.
     pub fn keepers_in_order(&self) -> impl FnMut(ExtentId) -> Option<VolumeId> {
         let mut last = None::<(ExtentSpan, VolumeId)>;
         move |extent| {
@@ -271,7 +271,7 @@ impl VersionTree {
         assert!(self.versions.insert(id, version).is_none(), "identifiers are not reused");
     }
 
-    /// Its children go on naming it as their parent.
+    /// Removes a version. Its children go on naming it as their parent.
     fn remove(&mut self, id: VolumeId) -> Version {
         let version = self.versions.remove(&id).expect("the version exists");
         version.parent.inspect(|&parent| _ = self.edges.remove(&(parent, id)));

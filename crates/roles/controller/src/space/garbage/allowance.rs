@@ -17,9 +17,10 @@ const DECAY_TIME: Duration = Duration::from_secs(20);
 /// The room that garbage could have, for one number of copies. All sizes are raw bytes.
 #[derive(Clone, Copy, Debug)]
 pub struct SpareRoom {
-    /// With the present members, less any suspects whose loss would leave the cell nearly full.
+    /// The room with the present members, less any suspects whose loss would leave the cell nearly full.
     pub now_bytes: u64,
-    /// After the worst loss that both the policy and the live data would survive. None if there is no such loss.
+    /// The room after the worst loss that both the policy and the live data would survive. It is None if there is no
+    /// such loss.
     pub after_loss_bytes: Option<u64>,
 }
 

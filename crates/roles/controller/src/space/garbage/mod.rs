@@ -20,7 +20,7 @@ use weir_wire::status::NodeState;
 
 use crate::extents::Extents;
 use crate::membership::Membership;
-use crate::ownership::{Volume, Volumes};
+use crate::ownership::Volumes;
 use crate::space::{Backlog, SpaceAccounts};
 
 pub use shares::WriteHistory;
@@ -42,13 +42,12 @@ impl SpaceAccounts {
         if now >= plan.divide_at {
             plan.divide_at = now + DIVIDE_EVERY;
             volumes.age_write_histories();
-            let histories: Vec<_> =
-                volumes.iter().map(|(_, volume)| volume).map(Volume::write_history).collect();
+            let histories: Vec<_> = volumes.iter().map(|(_, volume)| volume.write_history()).collect();
             plan.shares = GarbageShares::among(&histories, self.summary.garbage_allowance.into());
         }
     }
 
-    /// The factor by which the volume's owner multiplies the cell's allowance.
+    /// Returns the factor by which the volume's owner multiplies the cell's allowance.
     pub fn garbage_weight(&self, volumes: &Volumes, volume: VolumeId) -> f32 {
         self.garbage.shares.weight_of(volumes[volume].write_history())
     }
@@ -94,7 +93,7 @@ impl SpaceAccounts {
     }
 }
 
-/// The capacity of the suspects. None counts if they are many, since that is probably the network.
+/// Returns the capacity of the suspect nodes. None of them counts if they are many, since that is probably the network.
 fn at_risk_bytes(nodes: &Membership) -> u64 {
     let suspects = nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect);
     let (count, bytes) = suspects

@@ -24,7 +24,7 @@ impl WriteHistory {
         (self.recently_written_bytes as f64 / self.live_bytes.max(1) as f64 + LEAST_REWRITTEN_SHARE).sqrt()
     }
 
-    /// The garbage that the volume will soon have, if it may keep `allowance` bytes for each live one.
+    /// Returns the garbage that the volume will soon have, if it may keep `allowance` bytes for each live one.
     fn expected_garbage(self, allowance: f64) -> f64 {
         let uncleaned = self.garbage_bytes as f64 + self.recently_written_bytes as f64 * EXPECTED_GROWTH;
         uncleaned.min(allowance * self.live_bytes as f64)
@@ -33,7 +33,7 @@ impl WriteHistory {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct GarbageShares {
-    /// The weight of a volume whose need is one. None while the cell has no live bytes.
+    /// The weight of a volume whose need is one. It is None while the cell has no live bytes.
     weight_per_need: Option<f64>,
 }
 
@@ -59,7 +59,7 @@ impl GarbageShares {
         Self { weight_per_need: Some(fitting) }
     }
 
-    /// The factor by which this volume multiplies the cell's allowance.
+    /// Returns the factor by which this volume multiplies the cell's allowance.
     pub fn weight_of(self, volume: WriteHistory) -> f32 {
         self.weight_per_need.filter(|_| volume.live_bytes > 0).map_or(1.0, |weight| weight * volume.need())
             as f32

@@ -7,7 +7,7 @@ use weir_host::Instant;
 use super::warnings::list;
 use crate::state::ControllerState;
 
-/// A caller that took a relay during a hiccup is back on its direct path by then.
+/// A caller that took a relay during a short stall is back on its direct path by then.
 const WARN_AFTER: Duration = Duration::from_secs(2);
 
 impl ControllerState {

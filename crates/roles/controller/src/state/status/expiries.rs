@@ -21,7 +21,7 @@ pub struct Expiries {
 }
 
 impl Expiries {
-    pub fn hear(&mut self, now: Instant, ReportExpiries { name, mut due }: ReportExpiries) {
+    pub fn note_report(&mut self, now: Instant, ReportExpiries { name, mut due }: ReportExpiries) {
         self.by_reporter.retain(|reporter, (at, _)| *reporter != name && now - *at < KEPT_FOR);
         due.truncate(ReportExpiries::MAX_DUE);
         due.retain(|expiry| expiry.holder.len() <= MAX_NAME_BYTES);

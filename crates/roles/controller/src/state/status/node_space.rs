@@ -10,7 +10,7 @@ use crate::membership::Node;
 use crate::state::ControllerState;
 
 impl ControllerState {
-    /// For every node, such that the members' figures add up to `whole`.
+    /// Returns the space of every node, such that the members' figures add up to `whole`.
     pub(super) fn node_spaces(&self, copies: u8, whole: &SpaceReport) -> BTreeMap<NodeId, NodeSpace> {
         let members = self.nodes.iter().filter(|(_, node)| !node.is_leaving());
         let free = Breakdown {

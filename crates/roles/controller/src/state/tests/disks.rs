@@ -33,7 +33,7 @@ fn take_out(rig: &mut Rig, disk: DiskReport) -> Vec<PieceId> {
 
 #[test]
 fn the_pieces_of_a_failed_disk_are_rebuilt_at_once_and_its_node_stays_up() {
-    // With three nodes, the only home for a third copy is the node that lost it.
+    // With three nodes, the only place for a third copy is the node that lost it.
     for nodes in [3, 6] {
         let mut rig = Rig::new(&vec![256; nodes]);
         let (_, owned) = rig.attach(copies(2 + u8::from(nodes > 3)));

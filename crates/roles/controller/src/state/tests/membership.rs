@@ -117,7 +117,7 @@ fn a_controller_that_is_too_busy_to_tick_asks_for_no_more_inventories() {
 }
 
 #[test]
-fn a_node_that_returns_empty_or_old_is_made_whole_and_keeps_no_rubbish() {
+fn a_node_that_returns_empty_or_old_is_made_whole_and_keeps_no_orphans() {
     let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(3));
     let early = rig.write(owned, 10);
@@ -158,7 +158,8 @@ fn a_rolled_back_store_deletes_nothing_even_on_nodes_that_do_not_notice() {
     rig.run(1.0);
     let pieces = rig.pieces_on_disks();
 
-    // The only witness is the last to call, after a grant has already dropped the cleaner's extent.
+    // The only node that knows of the rollback is the last to call, after a grant has already dropped the cleaner's
+    // extent.
     rig.store = backup;
     rig.fail_over_without_grace_period();
     rig.nodes[..3].iter_mut().for_each(|node| node.beat.seen = None);

@@ -119,7 +119,7 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
 }
 
 #[test]
-fn after_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_spoken_and_no_sooner() {
+fn after_the_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_called_and_no_sooner() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
     rig.fail_over_without_grace_period();
@@ -193,7 +193,7 @@ fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_for_five_minutes_and
 }
 
 #[test]
-fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_grace_period() {
+fn nodes_that_were_drained_and_switched_off_hold_up_no_grant_beyond_the_grace_period() {
     let mut rig = Rig::new(&[64; 7]);
     let (session, owned) = rig.attach(copies(2));
     for node in 0..2 {
@@ -236,7 +236,7 @@ fn once_a_newer_connection_has_written_older_ones_never_write_again() {
     assert!(matches!(claim_held(&mut rig, second, owned, middle), Claimed::Refused(_)));
     assert!(matches!(rig.claim(first, owned.volume, older), Claimed::Refused(_)));
 
-    // Not even after the volume has come back to its gateway.
+    // That holds even after the volume has come back to its gateway.
     let newest = connect(&mut rig);
     assert!(newest.unwrap().fencing_token > newer.unwrap().fencing_token);
     release(&mut rig, owned);

@@ -79,7 +79,7 @@ fn draining(nodes: &[u64], count: u8, extents: usize) -> (Rig, Vec<Extent>) {
 }
 
 #[test]
-fn a_drain_takes_neither_the_lanes_of_a_repair_nor_its_share_of_the_disks() {
+fn a_drain_takes_neither_the_workers_of_a_repair_nor_its_share_of_the_disks() {
     let (mut rig, extents) = draining(&[512; 6], 3, 400);
     assert!(rig.builds.len() >= 20 && rig.builds.iter().all(|(.., build)| !build.class.is_repair()));
     let piece = damage(&mut rig, apart_from_the_drain(&extents), 0);
@@ -118,7 +118,7 @@ fn the_failures_of_a_move_are_not_held_against_the_repair_of_its_extent() {
 }
 
 #[test]
-fn a_lost_piece_takes_the_last_home_from_one_that_is_only_being_drained() {
+fn a_lost_piece_takes_the_last_target_from_one_that_is_only_being_drained() {
     let mut rig = Rig::new(&[512; 4]);
     let (_, owned) = rig.attach(copies(2));
     let extents = rig.write(owned, 60);

@@ -32,7 +32,7 @@ fn overwritten() -> (Rig, [Owned; 2]) {
 }
 
 #[test]
-fn without_a_fault_upkeep_never_enters_the_headroom_however_long_it_waits() {
+fn without_a_fault_gc_never_enters_the_headroom_however_long_it_waits() {
     let (mut rig, volumes) = overwritten();
     for _ in 0..3 {
         for (owned, purpose) in volumes.into_iter().flat_map(|v| [(v, CLEANING), (v, Purpose::Gc)]) {
@@ -44,7 +44,7 @@ fn without_a_fault_upkeep_never_enters_the_headroom_however_long_it_waits() {
 }
 
 #[test]
-fn the_last_reserve_is_lent_to_one_volume_until_its_checkpoint_for_which_cleaning_leaves_room() {
+fn the_last_reserve_is_granted_to_one_volume_until_its_checkpoint_for_which_cleaning_leaves_room() {
     let (mut rig, [first, second]) = overwritten();
     let cleaned = take_all(&mut rig, first, CLEANING);
     assert!([CLEANING, Purpose::Gc].into_iter().all(|purpose| rig.open(second, purpose).is_none()));
@@ -56,7 +56,7 @@ fn the_last_reserve_is_lent_to_one_volume_until_its_checkpoint_for_which_cleanin
 }
 
 #[test]
-fn a_borrower_that_never_commits_does_not_keep_the_last_reserve() {
+fn a_volume_that_never_commits_does_not_keep_the_last_reserve() {
     let (mut rig, [first, second]) = overwritten();
     take_all(&mut rig, first, CLEANING);
     rig.run(2.0);
@@ -148,7 +148,7 @@ fn overwrites_go_on_waiting_for_stripes_while_a_node_is_only_suspect() {
 }
 
 #[test]
-fn trims_borrow_the_last_reserve_rather_than_wait_for_stripes_that_have_no_place() {
+fn trims_use_the_last_reserve_rather_than_wait_for_stripes_that_have_no_place() {
     let (rig, ..) = with_no_place_for_a_stripe();
     let level = rig.cell.space.level(3);
     assert!(level.free_bytes < level.last_bytes());

@@ -171,7 +171,7 @@ impl Rig {
         self.store.metadata_version.term_nonce = TermNonce(term.0);
     }
 
-    /// For tests of what else a new term must wait for.
+    /// This is for tests of what else a new term must wait for.
     pub fn fail_over_without_grace_period(&mut self) {
         self.fail_over();
         self.cell.nodes.skip_grace_period(self.cell.cx.now);

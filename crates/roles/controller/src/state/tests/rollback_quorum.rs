@@ -11,7 +11,7 @@ fn mature(nodes: usize) -> (Rig, SessionId, VolumeId) {
     (rig, session, volume)
 }
 
-/// To the tenth of a second.
+/// The result is exact to a tenth of a second.
 fn seconds_until_granted(rig: &mut Rig, session: SessionId, volume: VolumeId) -> f64 {
     let is_granted = |_: &u32| {
         rig.run(0.1);
@@ -21,7 +21,7 @@ fn seconds_until_granted(rig: &mut Rig, session: SessionId, volume: VolumeId) ->
 }
 
 #[test]
-fn grace_period_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
+fn the_grace_period_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
     for (nodes, quorum) in [(3, 1), (4, 2), (6, 2), (7, 3), (20, 3)] {
         for silent in 0..=quorum.min(2) {
             let (mut rig, session, volume) = mature(nodes);
@@ -34,7 +34,7 @@ fn grace_period_ends_at_once_unless_the_silent_nodes_could_be_a_quorum() {
 }
 
 #[test]
-fn nodes_that_have_just_restarted_cannot_end_grace_period_however_often_the_controller_changes() {
+fn nodes_that_have_just_restarted_cannot_end_the_grace_period_however_often_the_controller_changes() {
     let (mut rig, session, volume) = mature(4);
     (0..2).for_each(|node| rig.restart(node));
     for _ in 0..6 {
@@ -47,7 +47,7 @@ fn nodes_that_have_just_restarted_cannot_end_grace_period_however_often_the_cont
 }
 
 #[test]
-fn a_heartbeat_from_before_the_term_vouches_for_nothing() {
+fn a_heartbeat_from_before_the_term_validates_nothing() {
     let (mut rig, session, volume) = mature(4);
     rig.fail_over();
     rig.nodes.iter().for_each(|node| _ = rig.cell.heartbeat(node.beat.clone()).unwrap());
@@ -67,28 +67,28 @@ fn a_restored_store_waits_a_whole_lease_whatever_the_nodes_say() {
 }
 
 #[test]
-fn a_newcomer_witnesses_nothing_until_older_nodes_know_that_it_has_joined() {
+fn a_new_node_is_in_no_quorum_until_older_nodes_know_that_it_has_joined() {
     let (mut rig, ..) = mature(3);
     (0..3).for_each(|node| rig.kill(node));
     (0..3).for_each(|_| rig.add_node(64));
     rig.run(0.1);
-    // A real welcome has the metadata version from after its commit.
+    // A real reply to a heartbeat has the metadata version from after its commit.
     rig.nodes[3..].iter_mut().for_each(|node| node.beat.seen = Some(rig.store.metadata_version));
     rig.run(1.0);
     let revision = rig.store.metadata_version.revision + 1;
     (3..6).for_each(|node| rig.cell.note_recorded(NodeId(node), revision));
-    assert!(!rig.cell.is_recorded_by_quorum(revision));
+    assert!(!rig.cell.nodes.is_recorded_by_quorum(revision));
 
     rig.restart(0);
     rig.run(1.0);
     rig.kill(0);
     let revision = rig.store.metadata_version.revision + 1;
     (3..5).for_each(|node| rig.cell.note_recorded(NodeId(node), revision));
-    assert!(rig.cell.is_recorded_by_quorum(revision));
+    assert!(rig.cell.nodes.is_recorded_by_quorum(revision));
 }
 
 #[test]
-fn a_newcomer_whose_seat_may_have_been_rolled_back_must_vouch_too() {
+fn a_new_node_whose_membership_may_have_been_rolled_back_must_validate_the_store_too() {
     let (mut rig, session, volume) = mature(4);
     rig.add_node(64);
     rig.hear_nodes();

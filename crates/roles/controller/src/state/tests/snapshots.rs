@@ -138,7 +138,7 @@ impl Rig {
     fn meet(&mut self, Owned { volume, epoch }: Owned, cut: CutId, stage: CutStage) -> Met {
         let call = Meet { cut, volume, epoch, stage };
         self.cell.meet(call).unwrap();
-        self.cell.meeting(call)
+        self.cell.versions.meeting(call)
     }
 }
 

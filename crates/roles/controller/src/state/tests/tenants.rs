@@ -27,7 +27,7 @@ fn a_rename_takes_the_snapshots_along_and_leaves_the_owner_alone() {
     rig.fail_over();
     assert_eq!(rig.cell.volumes.names(), ["v2", "w"]);
     assert_eq!(
-        (rig.cell.snapshot_names_of("v").len(), rig.cell.snapshot_names_of("w")),
+        (rig.cell.volumes.snapshot_names_of("v").len(), rig.cell.volumes.snapshot_names_of("w")),
         (0, vec!["w@a".into()])
     );
     assert_eq!(rig.cell.describe_volume("v2").unwrap().origin.as_deref(), Some("w@a"));
@@ -88,7 +88,7 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
             outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(|why| why.contains("quota"))),
             "{outcomes:?}"
         );
-        assert_eq!(rig.cell.allocations()["red"], Allocation::of(1, GIB));
+        assert_eq!(rig.cell.volumes.allocations()["red"], Allocation::of(1, GIB));
     }
     assert!(grow(&mut rig, 2 * GIB).is_err());
     set(&mut rig, Some(0), Some(2 * GIB));
