@@ -53,7 +53,7 @@ a reload, or a backup that is a moment older.
 Not an etcd lease: it would make a crash cost the whole lease, and the other two stores would have to imitate it.
 Pings alone notice a crash at once, but two controllers that cannot hear each other would duel, and a leader that
 has lost the store would still answer. So the leader also pulses the head four times a second, and says there whether
-anyone has asked it for anything. A silent leader that others still reach is left alone. `election/vigil.rs` has the rules.
+anyone has asked it for anything. A silent leader that others still reach is left alone. `election/failure_detector.rs` has the rules.
 
 ## A rollback must not catch up
 
