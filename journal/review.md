@@ -126,3 +126,23 @@ loses requests, a damaged copy on flash, the time for a disk to return, the seed
 
 It left two doubts. Random storms roll back only one failure domain between healings, so two rollbacks at once are checked only by the model and one scenario. And no planted bug covers the
 journal's copy of a page that is written again, because only the node's own tests noticed it.
+
+## An independent reading
+
+Someone who had never seen Weir followed a write, a takeover, a repair and a snapshot's deletion from the architecture page.
+
+| Stumble | Now |
+|---|---|
+| The page had no path for a takeover or a deletion. That of a write ended before the map, and that of a repair lacked the loss and the switch | It has them |
+| Claim, grant, adoption, heir, review, holding, leaf, summary, inventory, policy and others were not explained | They are in the glossary |
+| The glossary said that each word has one meaning. Version, rollback, fence, session, shard, record, holding and journal have more | It lists them |
+| An "owner" was also a part of the controller's state | The comments say "part" or "module" |
+| "A write waits for no read" left out a cell that is short of room, and "only the tags are fetched" left out a tail that lacks a copy | Both are stated |
+| Several comments on repair, reviews and the watch on nodes could be understood only from their code | They are rewritten |
+
+Left, because they are names in the code: `Answer::MarkedLost` means forgotten and not lost. `Holding::inherited_bytes` counts what a version does not
+keep, while an `Inheritance` is what it comes to keep. Two wire types are called `Holding`. A fragment is `Record::Partial`. Snapshots are deleted in `state/volumes.rs`.
+
+The tests were compared token by token with those of 8753c86, before the controller was reshaped, and none is weaker. `a_tenant_s_lookup_…` now sets its tenant through
+the real call, and asserts the same. But 11 of the 27 planted bugs did not apply at 7c2cb7e, against 4 before, and `make test` still does not try them.
+Reading the three fixes that end at 531475d showed no mistake. Nothing was run for this reading.

@@ -24,7 +24,7 @@ pub struct Holding {
     /// The bounds by which the holding was measured.
     pub keeping: Keeping,
     pub kept_bytes: u64,
-    /// The bytes in all extents that it does not keep.
+    /// The bytes in all extents that an ancestor keeps. Those that passed to it at a deletion count as kept.
     pub inherited_bytes: u64,
     /// The part of those in the extents that its parent keeps.
     pub parent_bytes: u64,

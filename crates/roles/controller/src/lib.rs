@@ -1,7 +1,7 @@
 //! The controller: who is in the cell, who owns each volume, and where each extent lives.
 //!
 //! One controller is the leader, and the others are standbys. All that the leader decides is decided by a state machine
-//! that does no I/O. Each part of its state has one owner, which alone can change it:
+//! that does no I/O. Each part of its state belongs to one module, which alone can change it:
 //!
 //! - `cell_info`: the cell's own record, and whether the store can be trusted.
 //! - `membership`: nodes, their health and their inventories, and the rollback quorum.
@@ -11,7 +11,7 @@
 //! - `space`: what is used on each node, which writes are admitted, and where new pieces go.
 //! - `background`: jobs, repair, rewrites, rebalancing and scrub.
 //!
-//! An owner takes what it needs of the others as arguments, and queues its effects in a `context`. `state` holds them
+//! A module takes what it needs of the others as arguments, and queues its effects in a `context`. `state` holds them
 //! all, and has the steps that involve several. `server` connects that to the store and the network. `records` says
 //! what is durable, and `standby_state` keeps it ready on a standby.
 

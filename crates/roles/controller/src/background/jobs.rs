@@ -23,7 +23,7 @@ use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
 
 /// Replaced pieces are kept this long, for reads that are under way and for the owner to carry their heat over. The
-/// longer time applies if the owner has not confirmed the notification.
+/// longer time applies if a reader has not confirmed the notification. A cell that is short of room does not wait.
 const LINGER: (Duration, Duration) = (Duration::from_millis(200), Duration::from_secs(1));
 const MAX_RELAYS: usize = 8;
 

@@ -4,8 +4,9 @@
 //! through its own queue, most endangered first, with enough jobs at once to keep its spindles busy. The nodes'
 //! schedulers keep that work behind client reads, and [`super::pace`] limits it over the whole cell.
 //!
-//! The bound counts only degraded extents. So whatever a repair can wait for, a move of a whole extent either has
-//! its own or gives way: the plan, the queue, the jobs at a node, the pace, targets and the share of the disks.
+//! The bound counts only degraded extents, so a move of a whole extent, as in a drain, must never delay a repair.
+//! Repairs come first in the plan and in each queue, and they take a move's target if there are too few. Moves do not
+//! count against the pace or against a node's limit of repairs, and they use the disks as background work.
 
 use std::cmp::Reverse;
 use std::time::Duration;

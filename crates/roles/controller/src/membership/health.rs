@@ -21,8 +21,9 @@ impl Membership {
         self.last_watched = self.last_watched.map(|at| at + pause);
     }
 
-    /// Returns the time since the last watch that counts against silent nodes. One that comes late has queued behind
-    /// other work, and so may their heartbeats have. To suspect them all would add minutes of work in a full cell.
+    /// Begins a check of every node's silence, and returns how much of the time since the last check counts against
+    /// them. A late check has queued behind other work, and so may the heartbeats, so it counts as only one tick.
+    /// Suspecting every node by mistake would add minutes of work in a full cell.
     pub fn begin_watch(&mut self, now: Instant) -> Duration {
         self.refused.retain(|_, (at, _)| now - *at < REFUSAL_SHOWN_FOR);
         let elapsed = now - self.last_watched.replace(now).unwrap_or(now);

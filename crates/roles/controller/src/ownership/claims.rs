@@ -21,7 +21,8 @@ pub enum ClaimDecision {
 }
 
 impl Volumes {
-    /// The term must be confirmed before the fencing token goes out, or a later one may have given higher fencing tokens.
+    /// Finds a volume for a new connection, and issues its fencing token. The term must be confirmed before the token
+    /// goes out, because a later term may have issued higher ones.
     pub fn lookup(&mut self, cx: &Context, call: &Lookup) -> Option<LookedUp> {
         let record = self.named(&call.name).map(|volume| &volume.record);
         let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;

@@ -57,7 +57,7 @@ impl ControllerState {
         result
     }
 
-    /// Splits the state into those who start jobs and what they work with.
+    /// Splits the state into the parts that start jobs, and the resources that they need.
     fn background(&mut self) -> (&mut Rewrites, &mut Rebalancing, &mut Repairs, Resources<'_>) {
         let Self { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs, .. } = self;
         let env = Resources { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs };

@@ -1,4 +1,4 @@
-//! The leader's whole state, and the steps that involve several of its owners. Nothing here does I/O.
+//! The leader's whole state, and the steps that involve several of its parts. Nothing here does I/O.
 //!
 //! The server sets the time, makes one call, and then takes the [`Effects`]: changes for the store and commands for
 //! nodes. It lets no reply or command out before the changes so far are durable. So the state here may run ahead of the

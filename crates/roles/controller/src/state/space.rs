@@ -1,4 +1,4 @@
-//! Gives the space accounts what they need of the other owners.
+//! Gives the space accounts what they need of the other parts of the state.
 
 use super::ControllerState;
 

@@ -1,4 +1,5 @@
-//! Creating and deleting volumes, which touches their records, the tree of versions and their extents.
+//! Creating volumes, and deleting volumes and snapshots. That touches their records, the tree of versions and their
+//! extents.
 
 use std::slice;
 

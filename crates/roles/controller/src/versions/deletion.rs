@@ -1,4 +1,5 @@
-//! Deleting volumes and snapshots. It only changes records, so it needs no space and no gateway.
+//! What deleting a volume or a snapshot does to the tree and to the heir's record. It only changes records, so it
+//! needs no space and no gateway. `state::volumes` begins the deletion, and deletes the extents that it frees.
 
 use weir_core::VolumeId;
 use weir_wire::control::Garbage;

@@ -1,8 +1,9 @@
 //! Having a version look at the extents that it has inherited.
 //!
-//! Only an owner can read a version's map, and so tell which of them it still needs. A review is due for as long as
-//! the recorded holding was measured by other bounds than the version has now. That is durable, so neither a lost notification
-//! nor a second deletion can leave an extent that nobody looks at.
+//! Only the version's owner can read its map, and so tell which of them it still needs. The owner reports a
+//! *holding*: how many bytes the map refers to, and which extents the version kept when that was measured. A review
+//! is due for as long as the version keeps other extents than those. The holding is durable, so neither a lost
+//! notification nor a second deletion can leave an extent that nobody looks at.
 
 use std::time::Duration;
 

@@ -86,8 +86,8 @@ impl Squeezer {
             let (Plan { dead, garbage_bytes, .. }, keeping) = (self.plan(map), limits.keeping());
             let garbage = Garbage(garbage_bytes);
             self.extents.set_garbage(garbage);
-            // Renewals carry the garbage meanwhile. When none is left that is recorded, or the snapshot would be
-            // adopted again.
+            // While there is garbage, renewals report it. When none is left, a review must record that, or the
+            // snapshot would be adopted again.
             if is_wanted || !dead.is_empty() || garbage_bytes == 0 {
                 self.extents.remove(&dead);
                 let holding = map.summary.holding(keeping);

@@ -15,7 +15,7 @@ use crate::extents::Location;
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub enum Answer {
     Fenced(Fenced),
-    /// The operator has given the node up.
+    /// The operator has given the node up with `weir node forget`. A node that is only lost counts as silent.
     MarkedLost,
     Silent,
 }

@@ -1,7 +1,8 @@
 //! Brings the map up to date from a checkpoint and the log after it.
 //!
 //! Only the tags are fetched. The tails of all the volumes of a dead gateway may be gigabytes, and their clients are
-//! waiting. The exception is the records of partial blocks, which are fetched last, if nothing has replaced them.
+//! waiting. There are two exceptions. Slots that may lack a copy are fetched whole, since they must be written again.
+//! The records of partial blocks are fetched last, if nothing has replaced them.
 //!
 //! A tail of random writes touches more pages than can be read in a second, so a replayed block waits in the map for
 //! its leaf, which is read when a request needs it, or else in the background.
@@ -26,7 +27,7 @@ use crate::fetch::ReadOptions;
 use crate::log::{Ended, Record};
 use crate::map::{LeafPin, Summary};
 
-/// A tail lies on one spindle of each copy, so the copies take turns, with a read that is not so long as to look late.
+/// A tail lies on one spindle of each copy, so the copies take turns. Each read is short enough not to seem late.
 const READ_SLOTS: u32 = 512;
 const SLOTS_AT_ONCE: usize = 3 * READ_SLOTS as usize;
 /// Small extents make small reads, so many may be needed to fill the window.

@@ -1,6 +1,7 @@
 //! Carries out writes, zeroings and trims. It turns bytes into records, and enters acknowledged records in the map.
 //!
-//! A write waits for no read, of data or of the map, except to keep what is pending within its bounds.
+//! A write waits for no read, of data or of the map, with two exceptions. It waits if too many blocks or fragments
+//! are pending. And when the cell is short of room, it reads its leaves to find out whether it is an overwrite.
 
 use std::ops::Range;
 use std::rc::Rc;

@@ -1,4 +1,4 @@
-//! Short ways for tests to call one owner, where the server has no need to.
+//! Short ways for tests to call one part of the state, where the server has no need to.
 
 use weir_core::{SessionId, VolumeId};
 use weir_wire::control::Garbage;

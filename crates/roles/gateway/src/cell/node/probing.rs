@@ -49,7 +49,7 @@ impl Node {
         }
     }
 
-    /// Says that an answer from the node is late.
+    /// Notes that an answer from the node is late. This is unrelated to the controller's state of a suspect node.
     pub fn suspect(self: &Rc<Self>) {
         self.times_late.update(|times| times + 1);
         self.observe_trouble(Event::Late);
