@@ -45,3 +45,9 @@ The scenario `about_as_much_fits_as_status_expects_of_stripes_on_equal_and_unequ
 | 5 × 16, too few for a stripe | 1.02 | 1.02 |
 
 It is low on unequal nodes because copies can use room that stripes cannot reach.
+
+## Promised room was not kept
+
+At first the room for a conversion was taken only out of the free space that status reports. Seed 9100809 with snapshots then filled the cell with writes and flattening, which go
+by admission and not by that figure, and 3 MiB was never converted. Admission and copying out now leave that room too. A conversion may also use half of the reserve for overwrites,
+because new data is admitted a whole extent at a time and can overshoot.

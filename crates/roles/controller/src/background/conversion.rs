@@ -1,7 +1,7 @@
 //! Rewriting the extents whose scheme is not one that their policy allows, because the policy has been changed.
 //!
 //! Which they are follows from the records alone, so a new controller simply goes on. A conversion that takes more room
-//! than it gives is growth, and leaves the reserves alone.
+//! than it gives has that room kept for it, and new data is refused sooner.
 
 use std::collections::BTreeMap;
 use std::ops::Bound;

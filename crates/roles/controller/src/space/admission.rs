@@ -74,6 +74,8 @@ pub struct Level {
     pub free_bytes: u64,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
+    /// The room that has been promised to the conversions that a change of policy has begun.
+    conversion_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
     pub write_admission: WriteAdmission,
@@ -98,6 +100,7 @@ impl Default for Level {
             free_bytes: 0,
             growth_bytes: 0,
             gc_bytes: 0,
+            conversion_bytes: 0,
             capacity_after_losses: [0; 2],
             write_admission: WriteAdmission::Paused,
             shortage: None,
@@ -143,6 +146,17 @@ impl Level {
         let slots =
             slot::slots_in(self.free_bytes.saturating_sub(self.growth_bytes + gc_floor_bytes), extent_slots);
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
+    }
+
+    /// Returns the free bytes that new data must leave.
+    pub(super) fn new_data_floor_bytes(&self) -> u64 {
+        self.growth_bytes + self.conversion_bytes
+    }
+
+    /// Returns the free bytes that a conversion must leave. New data may have gone somewhat below its own floor, since
+    /// it is admitted a whole extent at a time, so this lies lower. Overwrites keep the rest.
+    pub(super) fn conversion_floor_bytes(&self) -> u64 {
+        self.gc_bytes.midpoint(self.growth_bytes)
     }
 
     pub(super) fn tight_bytes(&self) -> u64 {
@@ -233,7 +247,8 @@ impl SpaceAccounts {
         extents: &Extents,
     ) {
         let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
-        let margin_bytes = in_use.map(|level| level.free_bytes.saturating_sub(level.growth_bytes)).min();
+        let margin_bytes =
+            in_use.map(|level| level.free_bytes.saturating_sub(level.new_data_floor_bytes())).min();
         if self.changed_bytes > margin_bytes.unwrap_or(0) / 4 {
             self.read_levels();
         }
@@ -370,6 +385,7 @@ impl SpaceAccounts {
         copies: u8,
     ) -> Level {
         let mut level = *self.level(copies);
+        level.conversion_bytes = backlog.conversion_bytes / u64::from(copies);
         let deficit_bytes = self.deficit_bytes;
         let is_harmed = deficit_bytes > 0 || backlog.degraded_bytes > 0;
         let fault_at = level.fault_at.or(is_harmed.then_some(now));
@@ -386,11 +402,12 @@ impl SpaceAccounts {
         let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
-            let may_grow = level.free_bytes > level.growth_bytes
-                || with(returning_bytes - self.pending_frees_on_roomy_nodes(nodes)) > level.growth_bytes;
+            let may_grow = level.free_bytes > level.new_data_floor_bytes()
+                || with(returning_bytes - self.pending_frees_on_roomy_nodes(nodes))
+                    > level.new_data_floor_bytes();
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
-            level.could_grow = with(likely_bytes) > level.growth_bytes;
+            level.could_grow = with(likely_bytes) > level.new_data_floor_bytes();
             level.shortage = None;
             return level;
         }

@@ -109,7 +109,7 @@ impl SpaceAccounts {
             _ if grade < least_grade(open.purpose) => None,
             // Nobody is waiting for it, so it does not count on garbage that has yet to come back.
             (Purpose::CopyingOut, _) => {
-                let spare_bytes = level.free_bytes.saturating_sub(level.growth_bytes);
+                let spare_bytes = level.free_bytes.saturating_sub(level.new_data_floor_bytes());
                 (spare_bytes >= slot::bytes_of(MIN_SLOTS)).then(|| part_of(spare_bytes, 2))
             }
             (_, Grade::Trims) => Some(if wish <= SMALL_WISH_SLOTS { wish } else { MIN_SLOTS }),

@@ -84,10 +84,10 @@ impl SpaceAccounts {
         Limits { mode, protected: self.floors(volumes, Level::tight_bytes) }
     }
 
-    /// A conversion that `grows` is held to what new blocks may take.
+    /// A conversion that `grows` never takes the headroom.
     pub fn conversion_limits(&self, volumes: &Volumes, policy: Policy, grows: bool) -> Limits {
         let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(volumes, policy).mode };
-        Limits { mode, protected: self.floors(volumes, |level| level.growth_bytes) }
+        Limits { mode, protected: self.floors(volumes, Level::conversion_floor_bytes) }
     }
 
     pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {

@@ -196,3 +196,18 @@ fn a_conversion_that_is_taken_back_never_weakens_the_data_afterwards() {
         }
     }
 }
+
+#[test]
+fn a_conversion_keeps_its_room_while_another_volume_is_filled_until_it_is_refused() {
+    for seed in 0..3 {
+        let cluster = Cluster::new(seed, Shape::of_mebibytes(&[16; 5]));
+        let blocks = (cluster.status().free_bytes["3"] / BLOCK_BYTES as u64) as u32;
+        let volume = filled(&cluster, blocks * 9 / 10, policy(2, "none"));
+        let other = cluster.create_volume("other", blocks, policy(2, "none"), false);
+        let guest = cluster.attach(&other, 1);
+        change(&cluster, &volume, policy(3, "none")).unwrap();
+        assert!(guest.fill(blocks) < blocks);
+        cluster.wait_until("the conversion", || cluster.status().converting_bytes == 0);
+        cluster.check_headroom();
+    }
+}
