@@ -202,3 +202,16 @@ doubtful tail of the log once it has written the replayed part of it again. By o
 found more of the tail in doubt, replayed none of it, and cut it off all the same. Now only what was replayed may be cut. With that change alone
 the four seeds pass. Reviewing that showed a second way: the checkpoint's own pages may lie in an extent that is still open. Nothing before the
 last summary is cut now, the four seeds pass with that too, and a unit test pins the rule. A scenario and [a model](takeover-model.md#the-cut-which-that-model-left-out) followed.
+
+## 64 machines, after the node was rebuilt
+
+On 531475d. [The figures](../docs/scale.md#harrowgate-on-64-machines) are far worse than any above. The load was the same, but the generator was unchanged this time: each machine ran one copy of it for each
+band of volumes whose rates lay within a factor of three. Controllers and etcd had their own VMs.
+
+- **The busiest volumes decided it.** Seven machines each had one volume of about 12,000 op/s beside a 48 TB node. With 3 copies, 84 to 100% of their reads were slow. Such a volume has one connection
+  with 128 requests in flight, so it falls behind as soon as its mean latency passes 11 ms. The worst carried 7,500 op/s, and ended with 163,000 requests unanswered.
+- **These VMs were slow.** Their hosts took 16 to 17 cores. Only a quarter to two fifths of bare echoes came back within 2 ms, where the median had been 1.3 ms on earlier VMs. On the worst machine a quarter of them took over 10 ms.
+- **Weir used more processor time:** 34 to 36 cores for nodes and gateways, against about 25 before. No thread was full. The busiest gateway used 0.3 of a core, and its node 0.5.
+- Repair kept its bound, and a rebuild added about a third to the slow reads.
+
+**We do not know how much of this is the build.** The older one was not run on the same VMs, and that is the next thing to do. An earlier attempt in this round was interrupted, and left no figures.

@@ -9,7 +9,7 @@ queued there for milliseconds. A profile put 54% of a gateway's time in `sendmsg
 waking the receiver, which on a VM is an exit to the hypervisor. Weir's own code was about a third.
 
 Most figures here are from a shared machine, where the same binary's throughput varied by a factor of two within minutes.
-They show direction only. [Performance](../docs/performance.md) has the figures from a quiet one.
+They show direction only. [Another entry](earlier-figures.md) has the figures from a quiet one.
 
 | Attempt | Result | |
 |---|---|---|
