@@ -68,7 +68,7 @@ Each is a patch in `crates/testing/sim/plants`. `scripts/plant` applies them one
 | `blind-switch` | 13 | Leaked space |
 | `closed-connection` | 0 | An abandoned write landed late |
 | `orphans` | 2 | Leaked space |
-| `no-fencing_token` | 2 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
+| `no-ticket` | 2 | A superseded connection wrote. It had passed 400 seeds, until the checker asked for that outright and clients left unused connections behind |
 | `no-rivals` | 199 | An abandoned write landed late |
 
 The bugs that were planted since are listed with [unaligned writes](unaligned-writes.md#checks), the [checked counts](gateway-floors.md) and [snapshots](checking-snapshots.md#planted-bugs).
