@@ -144,5 +144,5 @@ Left, because they are names in the code: `Answer::MarkedLost` means forgotten a
 keep, while an `Inheritance` is what it comes to keep. Two wire types are called `Holding`. A fragment is `Record::Partial`. Snapshots are deleted in `state/volumes.rs`.
 
 The tests were compared token by token with those of 8753c86, before the controller was reshaped, and none is weaker. `a_tenant_s_lookup_…` now sets its tenant through
-the real call, and asserts the same. But 11 of the 27 planted bugs did not apply at 7c2cb7e, against 4 before, and `make test` still does not try them.
+the real call, and asserts the same. But 11 of the 27 planted bugs did not apply at 7c2cb7e, against 4 before. They have been brought up to date since, but `make test` still does not try them.
 Reading the three fixes that end at 531475d showed no mistake. Nothing was run for this reading.

@@ -106,3 +106,11 @@ costs seconds,** and that is not mended. Nor is the goal of 100 ms for a stall m
 | Rewarming blocks that were read once or twice | Built, as a second pass. No gain could be told from chance on a cluster |
 
 At Zipf 1.0, even true rates would miss 1.8% once an eighth of flash is lost. With six in ten slow, that is over 1% during the repair.
+
+## `long-rebuild` still fails on a real disk
+
+On a quiet VM, 531475d had 3.06% of reads slow from the kill, a write p99 of 126 ms and a stall of 1.1 s. One more run on a busy machine, with the disk's own counters, also failed. Its bad seconds were the
+three after the kill and the first three of the repair. In most of those, reads of the one disk under all sixteen nodes rose from 210 MiB/s to between 500 and 640, and its flushes fell to a quarter, so writes waited for their journals.
+
+So the disk that the stand-ins share probably runs out of bandwidth, while each stand-in spindle still has time. Reading through gaps and fetching whole stretches are nearly free on a spindle, but not there.
+That is not proven. We would next limit rewarming and repair by the latency of the journals' commits, which would also help a real node whose disks share one controller.
