@@ -356,3 +356,34 @@ elsewhere, which logs nothing. The checker now waits for a logged write, or zero
 
 Three checks failed on speed or time: `encode-race` and `garbage-and-loss` on eight-core VMs, and one fill that had not reached a lasting refusal within 100 s, which has not been traced.
 It did not cover TLS, several cells, a slow or rolled-back store, clocks, packet loss, torn sectors, or links between separate machines.
+
+## Repeated at 531475d
+
+After snapshots, clones and upgrades were added, another independent audit **found no broken promise.** It ran for 15 minutes on thirteen VMs of one to six cores, with nine unequal
+nodes, three gateways, three controllers and five etcd members. Its recorder and checker share no code with Weir, and the checker caught all seven faults that were planted in a record.
+
+The power was cut 13 times, eight of them on every server. Direct I/O was disabled on eight nodes, so that a cut dropped what they had not synced. There were also 10 partitions or
+dead links, 65 kills, 55 pauses, 8 failed disks, and 18 nodes that were wiped, set back or lost. Thirteen gateways were started beside a paused predecessor. One run kept the cell full.
+In another, the cluster went to the next release, back, and forward for good, and no client got an error.
+
+- There was no wrong answer, lost write or late write in 7.1 million requests. None of 1,165 attempts to write through an older connection or an ended attachment succeeded.
+- Each of 1,527 snapshots held all that had been acknowledged, was a state that a power cut could have left, and never changed. All 367 groups that were taken together were of one instant.
+- The data stayed right through 272 clones, 341 rollbacks, 106 undeletions, 182 renames, 99 commands to flatten and 176 changes of policy. No change was missed in 449 maps of changed blocks or holes.
+- No extent had two pieces on one node in 457 samples. In one trial all the free space that status offered was accepted, and in two, deleting everything left no byte in use.
+- Eight recoveries kept their bounds, the closest by 5.6 s.
+- A gateway's clients paused for up to 0.8 s when it was restarted, and for up to 1.4 s when it was killed and started again. Others took over from a paused one in 6.3 to 8.4 s.
+
+Three things were seen and not traced. Just after two failovers, `weir disk remove` once removed a disk and then said that there was no such disk. On the full cell, one group of snapshots
+timed out, and none of it was made. Writes stalled for up to 29 s under overlapping faults, or on the full cell after a node was lost. Some of that is the client's own time-out of 20 s.
+
+The code was then renamed and regrouped, and one further run of 100 s at fe05208f found nothing in 0.8 million requests and 189 snapshots. The checker was never loosened.
+
+The audit did not cover TLS, tenants, several cells, shared volumes, drains, a rolled-back store, clocks, torn sectors, bit rot, slow spindles or latency.
+It did not check that flattening and changes of policy come to an end, and it did not compute the headroom.
+
+## Repeated at 65e08e06
+
+A second independent audit, with the same recorder and checker, **found no broken promise** in 3.9 million requests, 653 snapshots and six timed recoveries. Two clusters of thirteen VMs had mixed policies: one was upgraded, and one filled.
+There were 8 power cuts, 6 partitions or dead links, 44 kills, 31 pauses, 5 failed disks, and 7 nodes that were wiped, set back or lost. Two nodes were never destroyed at once, and the gaps listed above remain, except that conversions were seen to end.
+Four accepted conversions finished although the cell was then filled, two of them across a power cut. In three, the fill raced the conversion, and all reported free space was accepted. On one machine, an earlier build stalled in the same trial.
+During a conversion, status understates the free space for two copies (372 MiB offered, 660 accepted). One orderly restart of a gateway paused writes for 1.6 s, on one core and without the socket unit. Overlapping faults stalled writes for up to 21 s.

@@ -107,3 +107,5 @@ Two more designs were weighed and not built:
 - **A journal that borrows flash from the cache.** A fixed journal of 45% of flash, which is the most that it could gain, halved the destages' time. It carried 9,841 op/s and still failed, since degraded reads took the time that was freed.
   It would do nothing for a node of true size.
 - **Syncs of the cleaner that wait for a destage's.** On full spindles most already share one, so it could save only 1.5 of the 52.
+
+After [the journal's rounds were shortened](slow-reads.md), 531475d kept the scenario's rate on a quiet VM, with 9,965 op/s and a stall of 216 ms. It now fails only on its write p99, which was 631 ms against 250.
