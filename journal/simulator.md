@@ -160,3 +160,8 @@ Refusing stale claims at the controller would take a number on every attempt, re
 100,800 from 16,000,000, on 14 eight-core VMs. One failed: in 16116760 a rebuild missed its bound. Each of one node's jobs took half a second, because an order to limp had been held up, and reached it
 after the storm was over. So the test was wrong, and it now cancels such orders. The first attempt waited for that, which an independent check found to start the checks' clocks late.
 The twelve fuzz targets ran for ten minutes each on the same commit, and found nothing.
+
+## After snapshots
+
+At 531475d, 10,650 seeds ran: 6,000 plain, 3,000 with snapshots, and 1,650 with snapshots and several cells. One failed, when [a conversion lost its room](changing-policies.md#promised-room-was-not-kept).
+With that mended, at 65e08e0, that seed and 7,121 new ones were clean, 3,273 of them with snapshots.
