@@ -17,7 +17,7 @@ pub use codec::{DecodeError, UnknownFormat, append, decode, encode, max_encoded_
 use serde::{Deserialize, Serialize, Serializer};
 
 /// This release's version. The first change to a format after a release raises it by one.
-pub const VERSION: u8 = 8;
+pub const VERSION: u8 = 9;
 /// The formats from this one on are read for ever, because what is stored is never converted.
 pub const FIRST_VERSION: u8 = 8;
 
