@@ -8,7 +8,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::status::NodeState;
 
-use crate::{SECOND, replicated};
+use crate::{SECOND, copies, replicated};
 
 const PLENTY_OF_BLOCKS: u32 = 16_384;
 
@@ -23,10 +23,6 @@ fn filled(shape: Shape, policy: Policy) -> (Cluster, Rc<Volume>, u32) {
     let blocks = cluster.attach(&volume, 0).fill(PLENTY_OF_BLOCKS);
     assert!(blocks < PLENTY_OF_BLOCKS);
     (cluster, volume, blocks)
-}
-
-fn copies(count: u8) -> Policy {
-    Policy::new(count, None).unwrap()
 }
 
 #[test]

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::size::MIB;
-use weir_sim::Machine::Node;
+use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState};
@@ -78,6 +78,27 @@ fn a_dead_spindle_costs_only_its_pieces_and_is_replaced_while_its_node_runs() {
         );
         verify_without_two_others(&cluster, &volume);
     }
+}
+
+// R11: inventories skip open extents.
+#[test]
+#[should_panic(expected = "status called it healthy")]
+fn acknowledged_writes_that_have_lost_a_copy_with_a_disk_count_as_degraded() {
+    let cluster = Cluster::new(1, Shape { gateways: 1, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 2, 64);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..4);
+    cluster.process(Gateway(0)).crash();
+    let node = cluster.first_extent_nodes()[0];
+    cluster.command_disk(node, FLASH, DiskAction::InjectFailure).unwrap();
+    cluster.world.run_for(600 * SECOND);
+    let degraded_bytes = cluster.status().degraded_bytes;
+
+    // This shows that a copy was indeed missing.
+    cluster.ensure_running(Gateway(0));
+    cluster.settle();
+    assert!(!cluster.extents().iter().any(|extent| extent.nodes.contains(&format!("n{node}"))));
+    assert!(degraded_bytes > 0, "status called it healthy for ten minutes");
 }
 
 #[test]

@@ -5,9 +5,9 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::GetStatus;
+use weir_wire::admin::{GetStatus, GrowVolume};
 
-use crate::SECOND;
+use crate::{SECOND, plain_client};
 
 fn is_in(cluster: &Cluster, gateway: usize, cell: usize) -> bool {
     cluster.ask_cell(cell, &GetStatus).gateways.contains(&Gateway(gateway).to_string())
@@ -38,6 +38,28 @@ fn connections_to_nodes_are_closed_while_a_guest_is_idle_and_it_never_notices() 
     assert_eq!(nodes_called_by(&cluster, 0), 0);
     guest.verify(0..8);
     guest.write(0..8);
+}
+
+// H13: the last summary looks like garbage, and cleaning it writes another.
+#[test]
+#[should_panic(expected = "extents opened in an idle minute")]
+fn a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle() {
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 1024, ..Shape::of_mebibytes(&[128; 8]) });
+    cluster.create_volume("disk", 64, Policy::with_usual_stripe(3).unwrap(), false);
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 2 << 40 }).unwrap();
+    let client = plain_client(&cluster, 0, "disk");
+    let write = |offset| cluster.wait("a write", client.write(offset, vec![1; 4096].into())).unwrap();
+    // The summary has an entry for each 256 MiB that holds anything, as it has for any full volume of this size.
+    (0..8192).for_each(|nth| write(nth << 28));
+    cluster.stop_gateway(0);
+    cluster.ensure_running(Gateway(0));
+    let client = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", client.write(0, vec![2; 4096].into())).unwrap();
+
+    cluster.world.run_for(300 * SECOND);
+    let before = cluster.status().counters.extents_opened;
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.status().counters.extents_opened - before, 0, "extents opened in an idle minute");
 }
 
 #[test]

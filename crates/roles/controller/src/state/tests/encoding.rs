@@ -26,6 +26,32 @@ fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
     rig.assert_at_rest();
 }
 
+// R10: only the leader remembers that a piece is wrong.
+#[test]
+#[should_panic(expected = "the wrong parity is still there")]
+fn parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (_, owned) = rig.attach(striped(2));
+    let number = rig.write(owned, 1)[0].number;
+    rig.run(12.0);
+    let wrong = *rig.extent(owned, number).layout.pieces().last().unwrap();
+    rig.wrong_parity.push(wrong.id);
+    rig.hold_builds = true;
+    rig.cell.start_scrub();
+    rig.run(1.0);
+    assert!(rig.cell.status().degraded_bytes > 0);
+
+    rig.fail_over();
+    rig.hold_builds = false;
+    rig.run(600.0);
+    let is_still_there = rig.extent(owned, number).layout.pieces().contains(&wrong);
+    assert!(
+        !is_still_there,
+        "the wrong parity is still there, and degraded_bytes is {}",
+        rig.cell.status().degraded_bytes
+    );
+}
+
 #[test]
 fn a_stripe_whose_data_disagrees_with_all_its_parity_is_left_alone_and_reported_until_it_is_gone() {
     let mut rig = Rig::new(&[64; 8]);

@@ -1,0 +1,298 @@
+//! On a full cell, overwrites and trims go on, and no request waits for ever. Times are virtual.
+
+use std::rc::Rc;
+use std::slice;
+use std::time::Duration;
+
+use futures::future::join_all;
+use rand::Rng;
+use weir_nbd::{ClientError, Errno};
+use weir_sim::Machine::Node;
+use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_wire::admin::MaintainNode;
+
+use crate::{SECOND, copies, plain_client};
+
+/// This is five times the longest wait that the promises allow before a refusal.
+const FOR_EVER: Duration = Duration::from_secs(300);
+const PLENTY_OF_BLOCKS: u32 = 32_768;
+
+/// Fills the cell through all volumes at once. Returns a guest of each, and how many blocks it has written.
+fn fill(cluster: &Cluster, volumes: usize, count: u8) -> Vec<(Guest<'_>, u32)> {
+    let policy = copies(count);
+    let create =
+        |nth| cluster.create_volume(&format!("v{nth}"), PLENTY_OF_BLOCKS / volumes as u32, policy, false);
+    let guests: Vec<_> = (0..volumes).map(|nth| cluster.attach(&create(nth), nth % 2)).collect();
+    let fill = async |guest| {
+        let mut blocks = 0;
+        while Guest::begin_write(&guest, blocks..blocks + 4).await == Outcome::Done {
+            blocks += 4;
+        }
+        (guest, blocks)
+    };
+    cluster.world.block_on(join_all(guests.into_iter().map(fill)))
+}
+
+/// Each guest overwrites random blocks, one at a time, until it is refused. Returns whether one got no answer.
+fn an_overwrite_hangs(cluster: &Cluster, guests: &[(Guest<'_>, u32)], overwrites: u32) -> bool {
+    let host = cluster.world.host();
+    let hangs = async |(guest, blocks): &(Guest<'_>, u32)| {
+        let mut rng = host.rng();
+        for _ in 0..overwrites {
+            let block = rng.random_range(0..*blocks);
+            match host.timeout(FOR_EVER, guest.begin_write(block..block + 1)).await {
+                Ok(Outcome::Done) => {}
+                answer => return answer.is_err(),
+            }
+        }
+        false
+    };
+    cluster.world.block_on(join_all(guests.iter().map(hangs))).contains(&true)
+}
+
+fn shape(mebibytes: &[u64], max_extent_slots: u32) -> Shape {
+    Shape { throttle: false, max_extent_slots, ..Shape::of_mebibytes(mebibytes) }
+}
+
+/// It stops at the first seed that hangs. There are enough that one does, however the timing shifts.
+#[track_caller]
+fn check_that_none_hangs(seeds: u64, hangs: impl Fn(&u64) -> bool) {
+    assert_eq!((0..seeds).find(hangs), None, "the seed in which an overwrite had no answer");
+}
+
+/// The extents have the size that a real cell of these nodes would give them.
+// H4: deletions that an absent node cannot confirm count as room that is on its way.
+#[test]
+#[should_panic(expected = "an overwrite had no answer")]
+fn an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance() {
+    check_that_none_hangs(4, |&seed| {
+        let cluster = Cluster::new(seed, shape(&[32, 16, 32, 48, 32], 256));
+        let guests = fill(&cluster, 2, 2);
+        cluster.world.run_for(15 * SECOND);
+        cluster.ask(&MaintainNode { name: Node(4).to_string(), period: 86_400 * SECOND }).unwrap();
+        cluster.process(Node(4)).lose_power();
+        an_overwrite_hangs(&cluster, &guests, 5000)
+    });
+}
+
+/// Nothing fails here. The GC reserve is four extents.
+// H4: the last reserve is granted to rounds of cleaning that free nothing.
+#[test]
+#[should_panic(expected = "an overwrite had no answer")]
+fn cleaning_on_a_full_cell_does_not_use_up_its_reserve_for_good() {
+    check_that_none_hangs(48, |&seed| {
+        let cluster = Cluster::new(seed, shape(&[4, 24, 12, 24, 4, 6], 32));
+        an_overwrite_hangs(&cluster, &fill(&cluster, 4, 2), 150)
+    });
+}
+
+/// Nothing fails here either, and the extents have the size that a real cell of these nodes would give them.
+// H4: the last reserve is granted to rounds of cleaning that free nothing.
+#[test]
+#[should_panic(expected = "an overwrite had no answer")]
+fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
+    check_that_none_hangs(120, |&seed| {
+        let cluster = Cluster::new(seed, shape(&[12, 8, 8, 12], 256));
+        an_overwrite_hangs(&cluster, &fill(&cluster, 1, 3), 3000)
+    });
+}
+
+fn create(cluster: &Cluster, name: &str, blocks: u32) -> Rc<Volume> {
+    cluster.create_volume(name, blocks, copies(3), false)
+}
+
+/// Returns None if the request is never answered.
+fn outcome_of<T>(cluster: &Cluster, request: impl Future<Output = T>) -> Option<T> {
+    cluster.world.try_block_on(FOR_EVER, request)
+}
+
+// H4: writes are admitted against the garbage of snapshots, which cannot be freed while it is degraded.
+#[test]
+#[should_panic(expected = "a new block, and another volume's overwrite")]
+fn a_cell_that_fills_while_a_node_is_in_maintenance_refuses_new_blocks_and_takes_overwrites() {
+    const BLOCKS: u32 = 4096;
+    let shape = Shape { throttle: false, rebuild_after: 600 * SECOND, ..Shape::of_mebibytes(&[32; 6]) };
+    let cluster = Cluster::new(1, shape);
+    let disk = create(&cluster, "disk", BLOCKS);
+    let guest = cluster.attach(&disk, 0);
+    guest.write(0..BLOCKS);
+    let monday = cluster.snapshot(&disk, "monday");
+    (0..BLOCKS).step_by(4).for_each(|first| guest.write(first..first + 3));
+    cluster.snapshot(&disk, "tuesday");
+    let neighbour = cluster.attach(&create(&cluster, "neighbour", 16), 0);
+    neighbour.write(0..16);
+    cluster.world.run_for(20 * SECOND);
+
+    cluster.ask(&MaintainNode { name: "n0".into(), period: 3600 * SECOND }).unwrap();
+    cluster.process(Node(0)).crash();
+    cluster.world.run_for(5 * SECOND);
+    cluster.delete_snapshot(&monday);
+    cluster.world.run_for(20 * SECOND);
+
+    let filler = cluster.attach(&create(&cluster, "filler", PLENTY_OF_BLOCKS), 1);
+    let mut writes = (0..PLENTY_OF_BLOCKS)
+        .step_by(16)
+        .map(|first| outcome_of(&cluster, filler.begin_write(first..first + 16)));
+    let new_block = writes.find(|&outcome| outcome != Some(Outcome::Done)).unwrap();
+    let overwrite = outcome_of(&cluster, neighbour.begin_write(0..1));
+    assert_eq!(
+        (new_block, overwrite),
+        (Some(Outcome::NoSpace), Some(Outcome::Done)),
+        "a new block, and another volume's overwrite\n{:?}",
+        cluster.status().warnings
+    );
+}
+
+/// Writes another volume until new blocks are refused, and returns its guest.
+fn fill_with_another_volume(cluster: &Cluster) -> Guest<'_> {
+    let guest = cluster.attach(&create(cluster, "filler", PLENTY_OF_BLOCKS), 1);
+    let mut taken = guest.fill(PLENTY_OF_BLOCKS);
+    for _ in 0..3 {
+        cluster.world.run_for(20 * SECOND);
+        while guest.try_write(taken..taken + 4) == Outcome::Done {
+            taken += 4;
+        }
+    }
+    guest.write(0..16);
+    guest
+}
+
+// H3: a trim of part of a shared block takes a new slot from the reserves.
+#[test]
+#[should_panic(expected = "another volume's overwrite, and its overwrite")]
+fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
+    const BLOCKS: u32 = 2048;
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let disk = create(&cluster, "disk", BLOCKS);
+    cluster.attach(&disk, 0).write(0..BLOCKS);
+    let snapshot = cluster.snapshot(&disk, "nightly");
+    let neighbour = fill_with_another_volume(&cluster);
+
+    // The client checks nothing, since a server may answer these requests with an error or make them wait.
+    let client = plain_client(&cluster, 0, "disk");
+    for block in (0..u64::from(BLOCKS)).step_by(2) {
+        let answer = cluster.world.try_block_on(120 * SECOND, client.trim(block * 4096, 512));
+        if answer != Some(Ok(())) {
+            break;
+        }
+    }
+    drop(client);
+    cluster.world.run_for(60 * SECOND);
+    let overwrite = outcome_of(&cluster, neighbour.begin_write(0..1));
+
+    cluster.delete_snapshot(&snapshot);
+    cluster.world.run_for(120 * SECOND);
+    let later_overwrite = outcome_of(&cluster, neighbour.begin_write(1..2));
+    let trim = outcome_of(&cluster, neighbour.begin_trim(16..1024));
+    assert_eq!(
+        [overwrite, later_overwrite, trim],
+        [Some(Outcome::Done); 3],
+        "another volume's overwrite, and its overwrite and its trim once the snapshot has been deleted\n{:?}",
+        cluster.status().warnings
+    );
+}
+
+// H3: a trim in a clone copies a leaf of the map, and takes the room for it from the reserves.
+#[test]
+#[should_panic(expected = "another volume's overwrite")]
+fn trims_of_whole_blocks_in_many_clones_leave_a_full_cell_its_overwrites() {
+    const BLOCKS: u32 = 2048;
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let template = create(&cluster, "template", BLOCKS);
+    let guest = cluster.attach(&template, 0);
+    (0..BLOCKS).map(|turn| turn * 997 % BLOCKS).for_each(|block| guest.write(block..block + 1));
+    let snapshot = cluster.snapshot(&template, "base");
+    let clones = Vec::from_iter((0..100).map(|nth| cluster.clone_snapshot(&snapshot, &format!("c{nth}"))));
+    let neighbour = fill_with_another_volume(&cluster);
+
+    for clone in &clones {
+        let guest = cluster.attach(clone, 0);
+        let is_done = |first| {
+            cluster.world.try_block_on(5 * SECOND, guest.begin_trim(first..first + 1)) == Some(Outcome::Done)
+        };
+        (0..BLOCKS).step_by(256).all(is_done);
+    }
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(
+        outcome_of(&cluster, neighbour.begin_write(0..1)),
+        Some(Outcome::Done),
+        "another volume's overwrite"
+    );
+}
+
+// H3: a trim of part of a shared block takes a new slot from the reserves.
+#[test]
+#[should_panic(expected = "the first sector's trim that hung")]
+fn trims_of_single_sectors_under_a_snapshot_leave_a_full_cell_working_for_other_volumes() {
+    const SHARED_BLOCKS: u32 = 4000;
+    let cluster = Cluster::new(1, Shape::of_mebibytes(&[16; 5]));
+    let [trimmed, other] =
+        ["trimmed", "other"].map(|name| cluster.create_volume(name, 16384, copies(2), false));
+    cluster.attach(&trimmed, 0).write(0..SHARED_BLOCKS);
+    cluster.snapshot(&trimmed, "backup");
+    let neighbour = cluster.attach(&other, 1);
+    let filled = neighbour.fill(16384);
+    // The cell is full. It still takes overwrites, and has its headroom.
+    neighbour.write(0..16);
+    cluster.check_headroom();
+
+    let client = plain_client(&cluster, 0, &trimmed.name);
+    let is_never_answered = |&block: &u32| match cluster
+        .world
+        .try_block_on(200 * SECOND, client.trim(u64::from(block) * 4096, 512))
+    {
+        Some(Ok(()) | Err(ClientError::Failed { errno: Errno::NoSpace, .. })) => false,
+        Some(Err(error)) => panic!("{error}"),
+        None => true,
+    };
+    let stuck_at = (0..SHARED_BLOCKS).take(1000).find(is_never_answered);
+
+    let overwrite = cluster.world.try_block_on(200 * SECOND, neighbour.begin_write(0..1));
+    let trim = cluster.world.try_block_on(600 * SECOND, neighbour.begin_trim(0..filled));
+    assert_eq!(
+        (stuck_at, overwrite, trim),
+        (None, Some(Outcome::Done), Some(Outcome::Done)),
+        "the first sector's trim that hung, and the answers to another volume's overwrite and trim"
+    );
+    cluster.check_headroom();
+}
+
+/// Returns how many of twenty overwrites of a neighbour are taken, a minute after everything has come to rest.
+fn overwrites_taken(seed: u64, asks_for_a_snapshot: bool) -> usize {
+    const BLOCKS: u32 = 7000;
+    let cluster = Cluster::new(seed, Shape::of_mebibytes(&[32; 5]));
+    let disk = create(&cluster, "disk", BLOCKS);
+    let guest = cluster.attach(&disk, 0);
+    guest.write(0..BLOCKS);
+    let neighbour = cluster.attach(&create(&cluster, "neighbour", PLENTY_OF_BLOCKS), 1);
+    let taken = neighbour.fill(PLENTY_OF_BLOCKS);
+    cluster.world.run_for(20 * SECOND);
+    neighbour.write(0..16);
+
+    // A sixth of each extent becomes garbage, and the neighbour's new blocks are admitted against it.
+    cluster.wait("trims", join_all((0..BLOCKS).step_by(6).map(|block| guest.begin_trim(block..block + 1))));
+    let firsts = (taken..taken + 1000).step_by(16);
+    let writes = Vec::from_iter(firsts.map(|first| neighbour.begin_write(first..first + 16)));
+    cluster.world.run_for(SECOND * (1 + seed as u32) / 4);
+    if asks_for_a_snapshot {
+        let _taken_or_refused =
+            cluster.wait("a snapshot", cluster.begin_snapshot(slice::from_ref(&disk), "s"));
+    }
+    cluster.wait("the writes", join_all(writes));
+    cluster.world.run_for(60 * SECOND);
+    (0..20).filter(|nth| neighbour.try_write(16 * nth..16 * nth + 16) == Outcome::Done).count()
+}
+
+#[test]
+fn a_full_cell_takes_overwrites_after_it_has_admitted_new_blocks_against_thin_garbage() {
+    assert_eq!([0, 1, 2, 3, 4, 5].map(|seed| overwrites_taken(seed, false)), [20; 6]);
+}
+
+// H9: a snapshot is accepted although it holds garbage that new blocks were admitted against.
+#[test]
+#[should_panic(expected = "overwrites that were taken")]
+fn it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot() {
+    for seed in 0..24 {
+        assert_eq!(overwrites_taken(seed, true), 20, "overwrites that were taken in seed {seed}");
+    }
+}
