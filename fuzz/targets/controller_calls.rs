@@ -102,7 +102,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Describe { extent }),
         model(&ListExtents { after: Some(extent) }),
         model(&create("w")),
-        model(&DeleteVolumes { names: vec!["v".into()], force: false }),
+        model(&DeleteVolumes { names: vec!["v".into()], force: false, seen: Default::default() }),
         model(&ChangeAttachments {
             volume,
             revision: 0,
@@ -113,7 +113,13 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&DrainNode { name: "n0".into() }),
         model(&ForgetNode { name: "n1".into() }),
         model(&StartScrub),
-        model(&CreateSnapshots { request: 1, names: vec!["v@a".into()], together: true, unix_seconds: 1 }),
+        model(&CreateSnapshots {
+            request: 1,
+            names: vec!["v@a".into()],
+            together: true,
+            unix_seconds: 1,
+            seen: Default::default(),
+        }),
     ];
     perform(&world, CONTROLLER, &models, &steps);
     check_controller_and_successor(&world, &store, controller);

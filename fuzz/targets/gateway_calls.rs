@@ -59,8 +59,13 @@ fuzz_target!(|steps: Vec<Step>| {
     });
     let (_reader, outline) = world.block_on(async {
         let controllers = Controllers::new(&world.host(), &[CONTROLLER.into()]);
-        let take =
-            CreateSnapshots { request: 2, names: vec!["v@a".into()], together: false, unix_seconds: 1 };
+        let take = CreateSnapshots {
+            request: 2,
+            names: vec!["v@a".into()],
+            together: false,
+            unix_seconds: 1,
+            seen: Default::default(),
+        };
         while controllers.call(&take).await.unwrap() == Creation::Pending {
             world.host().sleep(Duration::from_millis(10)).await;
         }

@@ -21,7 +21,7 @@ const FIRST: ExtentNumber = ExtentNumber(1);
 /// Several names are taken together.
 fn create(request: u64, names: &[&str]) -> CreateSnapshots {
     let (together, names) = (names.len() > 1, names.iter().map(|&name| name.into()).collect());
-    CreateSnapshots { request, names, together, unix_seconds: 1 }
+    CreateSnapshots { request, names, together, unix_seconds: 1, seen: Default::default() }
 }
 
 fn clone(request: u64, snapshot: &str, name: &str) -> CloneSnapshot {
@@ -31,6 +31,7 @@ fn clone(request: u64, snapshot: &str, name: &str) -> CloneSnapshot {
         names: vec![name.into()],
         shared: false,
         tenant: None,
+        seen: Default::default(),
     }
 }
 
@@ -107,12 +108,12 @@ fuzz_target!(|steps: Vec<Step>| {
         review(&snapshot),
         model(&Squeeze { volume: snapshot.volume, epoch: snapshot.epoch, extent, live }),
         model(&clone(6, "v@b", "d")),
-        model(&FlattenVolume { name: "c".into(), cancel: false }),
+        model(&FlattenVolume { name: "c".into(), cancel: false, seen: Default::default() }),
         model(&FinishFlatten { volume: child.volume, epoch: child.epoch, refers_from: ExtentNumber(2) }),
         model(&RollBack { request: 7, targets: vec![RollbackTarget { volume, snapshot: snapshot.volume }] }),
         model(&DeleteSnapshots { snapshots: vec![snapshot.volume], force: true }),
-        model(&DeleteVolumes { names: vec!["c".into()], force: true }),
-        model(&DeleteVolumes { names: vec!["v".into()], force: true }),
+        model(&DeleteVolumes { names: vec!["c".into()], force: true, seen: Default::default() }),
+        model(&DeleteVolumes { names: vec!["v".into()], force: true, seen: Default::default() }),
         model(&Release { volume, epoch }),
         model(&FindSnapshots { names: vec!["v@a".into()] }),
         model(&ListSnapshotNames { volume: "v".into() }),

@@ -12,6 +12,7 @@ use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_nam
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
+use crate::seen::{Bearer, FindBearers, Seen};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
     RollBack, SnapshotReport,
@@ -66,6 +67,7 @@ crate::service! {
         457: ListQuotas by Operator => Answer<Quotas>,
         458: ListAllocations by Controller | Operator => Answer<Allocations>,
         470: EvictClients by Operator => Answer<ClientList>,
+        475: FindBearers by Operator => Outcome<Vec<Bearer>>,
     }
 }
 
@@ -250,6 +252,7 @@ pub enum Fence {
 pub struct GrowVolume {
     pub name: String,
     pub size_bytes: u64,
+    pub seen: Seen,
 }
 
 /// Replaces both of a volume's rate limits.
@@ -257,6 +260,7 @@ pub struct GrowVolume {
 pub struct CapVolume {
     pub name: String,
     pub caps: Caps,
+    pub seen: Seen,
 }
 
 /// Gives a volume and its snapshots other copies or another stripe. Its report shows how much is left to convert.
@@ -264,6 +268,7 @@ pub struct CapVolume {
 pub struct ChangePolicy {
     pub name: String,
     pub policy: Policy,
+    pub seen: Seen,
 }
 
 /// Deletes all of the named volumes, or none of them.
@@ -272,6 +277,7 @@ pub struct DeleteVolumes {
     pub names: Vec<String>,
     /// Unless this is set, the call is refused if one of the volumes is attached or has a client.
     pub force: bool,
+    pub seen: Seen,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -8,6 +8,7 @@ use weir_core::{CellId, VolumeId};
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
 use crate::names::{RenameVolume, UndeleteVolume};
+use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
 use crate::tenants::{ListQuotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, SwitchOn};
@@ -18,7 +19,7 @@ crate::service! {
     }
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
-        GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn,
+        GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers,
     }
 }
 

@@ -19,6 +19,7 @@ pub mod outline;
 pub mod rpc;
 #[cfg(test)]
 mod samples;
+pub mod seen;
 pub mod slow;
 pub mod snapshots;
 pub mod status;

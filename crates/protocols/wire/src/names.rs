@@ -10,6 +10,7 @@ use weir_core::VolumeId;
 
 use crate::admin::check_names;
 use crate::control::VolumeInfo;
+use crate::seen::Seen;
 
 /// Renames a volume and its snapshots. Its connections go on, and the URIs of its attachments stay valid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -18,6 +19,7 @@ pub struct RenameVolume {
     pub request: u64,
     pub from: String,
     pub to: String,
+    pub seen: Seen,
 }
 
 impl RenameVolume {

@@ -10,6 +10,7 @@ use weir_core::{VolumeId, is_plain_name};
 
 use crate::admin::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
 use crate::control::VolumeInfo;
+use crate::seen::Seen;
 
 /// Splits `VOLUME@NAME`.
 pub fn parse_snapshot_name(name: &str) -> Result<(&str, &str), String> {
@@ -38,6 +39,8 @@ pub struct CreateSnapshots {
     pub together: bool,
     /// The caller's time, in seconds since 1970. It is kept only to show the snapshots' age.
     pub unix_seconds: u64,
+    /// This has the volume of each name.
+    pub seen: Seen,
 }
 
 impl CreateSnapshots {
@@ -129,6 +132,8 @@ pub struct CloneSnapshot {
     pub shared: bool,
     /// By default, the clones belong to the snapshot's tenant.
     pub tenant: Option<String>,
+    /// This has the snapshot.
+    pub seen: Seen,
 }
 
 impl CloneSnapshot {
@@ -146,4 +151,5 @@ pub struct FlattenVolume {
     pub name: String,
     /// Whether to stop flattening instead. What has been copied stays copied.
     pub cancel: bool,
+    pub seen: Seen,
 }

@@ -9,6 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::size::Size;
 
 use crate::admin::check_tenant;
+use crate::seen::Seen;
 
 /// What some volumes count against a quota.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -97,6 +98,7 @@ pub type Allocations = BTreeMap<String, Allocation>;
 pub struct SetTenant {
     pub name: String,
     pub tenant: Option<String>,
+    pub seen: Seen,
 }
 
 impl SetTenant {

@@ -135,6 +135,9 @@ impl Dispatcher {
             DirectoryCall::ListNames(_, to) => {
                 self.answer(to, async |leader| leader.read(|volume_index| volume_index.names()).await);
             }
+            DirectoryCall::FindBearers(call, to) => {
+                self.answer(to, async move |leader| leader.find_bearers(&call.names).await);
+            }
             DirectoryCall::CreateVolumes(call, to) => {
                 self.answer(to, async move |leader| leader.create(&call).await);
             }

@@ -24,6 +24,7 @@ use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
 use weir_wire::directory::{ChangeVolumes, Declined, VolumeList};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
+use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
 
@@ -98,6 +99,15 @@ pub struct Identities(Vec<(String, Option<u64>)>);
 impl VolumeIndex {
     pub fn cell_of(&self, name: &str) -> Option<CellId> {
         self.entries.get(name).map(|entry| entry.cell)
+    }
+
+    pub fn bearer_of(&self, name: &str) -> Option<Bearer> {
+        self.entries.get(name).map(|&Entry { cell, request, .. }| Bearer::Entry { cell, request })
+    }
+
+    /// Fails if one of the names has passed to another volume since the caller saw it.
+    pub fn check_seen(&self, seen: &Seen, names: &[String]) -> Result<(), String> {
+        check_seen(seen, names.iter().map(String::as_str), |name| self.bearer_of(name))
     }
 
     pub fn names(&self) -> Vec<String> {
@@ -217,7 +227,8 @@ impl VolumeIndex {
     }
 
     /// Records a rename. The new name must be free. The old one becomes free once the cell no longer lists it.
-    pub fn rename(&mut self, RenameVolume { request, from, to }: &RenameVolume) -> Result<(), String> {
+    pub fn rename(&mut self, RenameVolume { request, from, to, seen }: &RenameVolume) -> Result<(), String> {
+        self.check_seen(seen, std::slice::from_ref(from))?;
         self.check_not_being_renamed(std::slice::from_ref(from))?;
         let Entry { cell, stage, .. } =
             self.entries.get(from).ok_or_else(|| format!("there is no volume '{from}'"))?;
@@ -329,6 +340,7 @@ impl VolumeIndex {
                         names: Vec::new(),
                         shared: *shared,
                         tenant: tenant.clone(),
+                        seen: Seen::default(),
                     };
                     clone.entry(request).or_insert_with(|| (*snapshot, call())).1.names.push(name.clone());
                 }
@@ -337,6 +349,7 @@ impl VolumeIndex {
                         request,
                         from: from.clone(),
                         to: name.clone(),
+                        seen: Seen::default(),
                     });
                 }
                 (&Stage::Undeleting { volume, .. }, false) => {
@@ -576,9 +589,20 @@ mod tests {
     fn both_names_of_a_renamed_volume_are_held_until_its_cell_is_seen_with_the_new_one() {
         let mut volume_index = VolumeIndex::default();
         volume_index.reconcile(CELL, &volume_list(&["a"]));
-        volume_index.rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into() }).unwrap();
+        volume_index
+            .rename(&RenameVolume { request: 2, from: "a".into(), to: "b".into(), seen: Default::default() })
+            .unwrap();
         let mut volume_index = after_a_crash(volume_index);
-        assert!(volume_index.rename(&RenameVolume { request: 3, from: "a".into(), to: "c".into() }).is_err());
+        assert!(
+            volume_index
+                .rename(&RenameVolume {
+                    request: 3,
+                    from: "a".into(),
+                    to: "c".into(),
+                    seen: Default::default()
+                })
+                .is_err()
+        );
         assert!(["a", "b"].iter().all(|&name| volume_index.delete(&[name.into()]).is_err()));
         assert_eq!(volume_index.reconcile(CELL, &volume_list(&["a"])).unwrap().rename[0].to, "b");
         assert!(volume_index.reconcile(CELL, &volume_list(&["b"])).is_none());

@@ -57,7 +57,11 @@ fn filled_volumes(cluster: &Cluster, policy: Policy) -> Vec<Rc<Client>> {
         let name = format!("v{nth}");
         cluster.create_volume(&name, 1, policy, false);
         cluster
-            .ask(&weir_wire::admin::GrowVolume { name: name.clone(), size_bytes: 64 * MIB })
+            .ask(&weir_wire::admin::GrowVolume {
+                name: name.clone(),
+                size_bytes: 64 * MIB,
+                seen: Default::default(),
+            })
             .expect("room");
         let (host, address) = (cluster.world.host(), Machine::Gateway(0).nbd_address());
         Rc::new(cluster.wait("a handshake", Client::connect(&host, &address, &name)).expect("a volume"))

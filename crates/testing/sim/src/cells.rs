@@ -89,7 +89,9 @@ async fn operate(host: Host, directory: Vec<String>, orders: Creations) {
         let group = if is_contested { rng.random_range(0..CONTESTED_GROUPS as u64) } else { request };
         let names: Vec<_> = (0..NAMES_PER_CALL).map(|index| format!("g{group}-{index}")).collect();
         if is_contested && rng.random() {
-            let _ = directory.call(&DeleteVolumes { names, force: request % 2 == 0 }).await;
+            let _ = directory
+                .call(&DeleteVolumes { names, force: request % 2 == 0, seen: Default::default() })
+                .await;
         } else {
             let size_bytes = rng.random_range(1..=1000) * BLOCK_BYTES as u64;
             let create = CreateVolumes {

@@ -95,8 +95,13 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
 /// Takes snapshots, and returns the time from when they were asked for until they were listed.
 async fn take(rig: &Rig, volumes: usize, nth: usize) -> Result<Range<Instant>> {
     let names = (0..volumes).map(|volume| format!("v{volume}@s{nth}")).collect();
-    let create =
-        CreateSnapshots { request: rig.host.random(), names, together: volumes > 1, unix_seconds: 0 };
+    let create = CreateSnapshots {
+        request: rig.host.random(),
+        names,
+        together: volumes > 1,
+        unix_seconds: 0,
+        seen: Default::default(),
+    };
     let began = rig.host.now();
     while rig.controllers.call(&create).await.map_err(|why| anyhow!(why))? == Creation::Pending {}
     Ok(began..rig.host.now())

@@ -1,6 +1,7 @@
 //! How an operator's command reaches the active controller.
 
 mod cells;
+mod sighting;
 mod software;
 
 use std::cell::{Cell, RefCell};
@@ -18,6 +19,7 @@ use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::status::Status;
 
+pub use self::sighting::Sighting;
 pub use self::software::Unanswered;
 use crate::local::Manifest;
 
@@ -134,11 +136,30 @@ impl Client {
 
     /// Asks all controllers at once, again and again, so that a frozen one costs no time.
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
+        self.ask_while(call, async || Ok(())).await
+    }
+
+    /// Sends the call only while `check` passes, which is made before each try. The tries that are under way when it
+    /// fails are still waited for, since one of them may be the reason.
+    async fn ask_while<C: Call<Reply = Answer<T>>, T>(
+        &self,
+        call: &C,
+        check: impl AsyncFn() -> Result<()>,
+    ) -> Result<T> {
+        let (objection, objected) = (RefCell::new(None), Cell::new(0));
         let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
         let pester = async |index: usize| loop {
+            if let Err(error) = check().await {
+                objection.replace(Some(error));
+                objected.set(objected.get() + 1);
+                if objected.get() < self.controllers.len() {
+                    std::future::pending::<()>().await;
+                }
+                return None;
+            }
             let outcome = self.controllers[index].call(call).await;
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
             refusing[index].set(matches!(
@@ -163,6 +184,7 @@ impl Client {
         if let Ok((Some(reply), ..)) = self.host.timeout(CALL_TIMEOUT, first).await {
             return reply.map_err(|misfit| Error::msg(misfit.to_string()));
         }
+        objection.take().map_or(Ok(()), Err)?;
         let whom = match self.peer {
             Peer::OnlyCell | Peer::Unknown => "controller".into(),
             Peer::Cell(cell) => format!("controller of cell {cell}"),

@@ -20,6 +20,7 @@ mod monitoring;
 mod package;
 mod plan;
 mod policies;
+mod repeated_commands;
 mod security;
 mod snapshots;
 mod support;

@@ -25,9 +25,10 @@ impl Volumes {
         cell: &CellInfo,
         sessions: &mut Sessions,
         tenants: &Tenants,
-        GrowVolume { name, size_bytes }: GrowVolume,
+        GrowVolume { name, size_bytes, seen }: GrowVolume,
     ) -> Result<(), String> {
         check_size(size_bytes)?;
+        self.check_seen(&seen, [&*name])?;
         let info = &self[self.find(&name)?].record.info;
         tenants.check_quota(
             self,
@@ -48,8 +49,9 @@ impl Volumes {
         cx: &mut Context,
         cell: &CellInfo,
         sessions: &mut Sessions,
-        CapVolume { name, caps }: CapVolume,
+        CapVolume { name, caps, seen }: CapVolume,
     ) -> Result<(), String> {
+        self.check_seen(&seen, [&*name])?;
         self.alter_volume(cx, cell, sessions, &name, |info| {
             info.caps = caps;
             Ok(())

@@ -13,7 +13,7 @@ impl Volumes {
         cx: &mut Context,
         sessions: &mut Sessions,
         id: VolumeId,
-        RenameVolume { request, from, to }: &RenameVolume,
+        RenameVolume { request, from, to, .. }: &RenameVolume,
     ) {
         self.volume_mut(id).record.request = *request;
 

@@ -61,6 +61,7 @@ impl Versions {
             return Ok(Creation::Done);
         }
         cell.check_store(cx.now)?;
+        volumes.check_seen(&call.seen, call.names.iter().map(|name| volume_name_of(name)))?;
         let heads = call
             .names
             .iter()

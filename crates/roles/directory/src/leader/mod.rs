@@ -18,6 +18,7 @@ use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::{CheckClone, Room};
+use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
 
@@ -140,6 +141,7 @@ impl Leader {
             let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
             let check = CheckClone { snapshot: call.snapshot.clone() };
             let snapshot = self.reconciler(cell).call(&self.host, &check, CELL_TIMEOUT).await??;
+            check_seen(&call.seen, [&*call.snapshot].into_iter(), |_| Some(Bearer::Volume(snapshot.id)))?;
             let tenant = call.tenant.as_deref().or(snapshot.tenant.as_deref());
             let admission = self.admit(tenant, Allocation::of(call.names.len(), snapshot.size_bytes)).await?;
             Ok::<_, String>((snapshot, admission))
@@ -175,11 +177,11 @@ impl Leader {
         Ok(outcome.and_then(|()| exist.then_some(()).ok_or(too_late)))
     }
 
-    pub async fn delete(&self, DeleteVolumes { names, force }: &DeleteVolumes) -> Outcome<()> {
+    pub async fn delete(&self, DeleteVolumes { names, force, seen }: &DeleteVolumes) -> Outcome<()> {
         let targets = self.volume_index.borrow().identify(names);
         let recorded = match force {
-            true => self.record_forced_deletion(names).await?,
-            false => self.record_deletion_if_unused(names).await?,
+            true => self.record_forced_deletion(names, seen).await?,
+            false => self.record_deletion_if_unused(names, seen).await?,
         };
         let outcome = match recorded {
             Ok(()) => self.wait_for_cells(names, "deleted").await?,
@@ -191,19 +193,23 @@ impl Leader {
     }
 
     /// Records a deletion even while a cell is down. If a volume there turns out to have a snapshot, it is kept.
-    async fn record_forced_deletion(&self, names: &[String]) -> Outcome<()> {
+    async fn record_forced_deletion(&self, names: &[String], seen: &Seen) -> Outcome<()> {
         let by_cell = self.volume_index.borrow().by_cell(names);
         let checks = by_cell
             .into_iter()
             .map(|(cell, names)| self.reconciler(cell).check_deletion(names, ROOM_TIMEOUT));
         let checked: Result<(), String> = join_all(checks).await.into_iter().collect();
-        self.change(|volume_index| checked.and_then(|()| volume_index.delete(names))).await
+        self.change(|volume_index| {
+            volume_index.check_seen(seen, names).and(checked).and_then(|()| volume_index.delete(names))
+        })
+        .await
     }
 
     /// This is a commit in two phases. Each cell marks its volumes if they are unused, which keeps them so, and the
     /// deletion is recorded if all have. Otherwise the next volume list takes the marks off, in this term or a later one.
-    async fn record_deletion_if_unused(&self, names: &[String]) -> Outcome<()> {
-        let begun = self.volume_index.borrow_mut().begin_deletion(names);
+    async fn record_deletion_if_unused(&self, names: &[String], seen: &Seen) -> Outcome<()> {
+        let is_same = self.volume_index.borrow().check_seen(seen, names);
+        let begun = is_same.and_then(|()| self.volume_index.borrow_mut().begin_deletion(names));
         let deletion = match begun {
             Ok(deletion) => deletion,
             Err(refusal) => return self.confirmed(Err(refusal)).await,

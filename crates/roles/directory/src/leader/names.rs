@@ -5,12 +5,23 @@ use std::slice;
 use weir_wire::admin::Outcome;
 use weir_wire::control::VolumeInfo;
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
+use weir_wire::seen::Bearer;
 use weir_wire::tenants::Allocation;
 
 use super::{CELL_TIMEOUT, Leader};
 use crate::volume_index::VolumeIndex;
 
 impl Leader {
+    pub async fn find_bearers(&self, names: &[String]) -> Outcome<Vec<Bearer>> {
+        self.read(|volume_index| {
+            let find = |name: &String| {
+                volume_index.bearer_of(name).ok_or_else(|| format!("there is no volume '{name}'"))
+            };
+            names.iter().map(find).collect()
+        })
+        .await
+    }
+
     pub async fn rename(&self, call: &RenameVolume) -> Outcome<()> {
         if let Err(refusal) = call.check().and(self.learn_all_names().await) {
             return Ok(Err(refusal));

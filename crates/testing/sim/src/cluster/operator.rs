@@ -76,7 +76,11 @@ impl Cluster {
 
     pub fn delete_volume(&self, volume: &Volume) {
         // A repeat finds it gone, so only the list tells whether it worked.
-        let outcome = self.ask_front(&DeleteVolumes { names: vec![volume.name.clone()], force: true });
+        let outcome = self.ask_front(&DeleteVolumes {
+            names: vec![volume.name.clone()],
+            force: true,
+            seen: Default::default(),
+        });
         assert!(self.volumes().iter().all(|left| left.info.name != volume.name), "{outcome:?}");
     }
 

@@ -77,7 +77,13 @@ impl Admin {
         let members: Vec<_> =
             volumes.iter().map(|volume| (format!("{}@{name}", volume.name), volume.clone())).collect();
         let names = members.iter().map(|(name, _)| name.clone()).collect();
-        let create = CreateSnapshots { request: self.host.random(), names, together, unix_seconds: 0 };
+        let create = CreateSnapshots {
+            request: self.host.random(),
+            names,
+            together,
+            unix_seconds: 0,
+            seen: Default::default(),
+        };
         let controllers = self.controllers_of(&volumes[0].name).await;
         tracing::info!(?create);
         let asked = self.timeline.now();
@@ -117,7 +123,14 @@ impl Admin {
         shared: bool,
     ) -> Result<Vec<Rc<Volume>>, String> {
         let (request, names) = (self.host.random(), names.to_vec());
-        let clone = CloneSnapshot { request, snapshot: snapshot.name.clone(), names, shared, tenant: None };
+        let clone = CloneSnapshot {
+            request,
+            snapshot: snapshot.name.clone(),
+            names,
+            shared,
+            tenant: None,
+            seen: Default::default(),
+        };
         tracing::info!(?clone);
         self.front.call(&clone).await.inspect_err(|why| tracing::info!(why, "a clone was refused"))?;
         let content = snapshot.content(&self.host, self.gateways).await;
@@ -159,7 +172,10 @@ impl Admin {
 
     /// It may be refused, since a request for a snapshot that was refused may yet have been granted.
     pub async fn delete_volume(&self, volume: &Volume) {
-        let outcome = self.front.call(&DeleteVolumes { names: vec![volume.name.clone()], force: true }).await;
+        let outcome = self
+            .front
+            .call(&DeleteVolumes { names: vec![volume.name.clone()], force: true, seen: Default::default() })
+            .await;
         tracing::info!(volume.name, ?outcome, "a deletion was asked for");
     }
 
@@ -167,7 +183,7 @@ impl Admin {
         tracing::info!(volume.name, "flattening");
         self.controllers_of(&volume.name)
             .await
-            .call(&FlattenVolume { name: volume.name.clone(), cancel: false })
+            .call(&FlattenVolume { name: volume.name.clone(), cancel: false, seen: Default::default() })
             .await
     }
 
@@ -175,7 +191,7 @@ impl Admin {
         tracing::info!(volume.name, %policy, "changing the policy");
         self.controllers_of(&volume.name)
             .await
-            .call(&ChangePolicy { name: volume.name.clone(), policy })
+            .call(&ChangePolicy { name: volume.name.clone(), policy, seen: Default::default() })
             .await
     }
 
@@ -187,7 +203,12 @@ impl Admin {
 
     /// Asks until it is done.
     pub async fn rename(&self, volume: &Volume, to: &str) {
-        let call = RenameVolume { request: self.host.random(), from: volume.name.clone(), to: to.into() };
+        let call = RenameVolume {
+            request: self.host.random(),
+            from: volume.name.clone(),
+            to: to.into(),
+            seen: Default::default(),
+        };
         tracing::info!(?call);
         while let Err(why) = self.front.call(&call).await {
             tracing::info!(why, "a rename was refused");

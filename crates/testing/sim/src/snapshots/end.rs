@@ -96,7 +96,8 @@ impl Cluster {
             |name: &String| name.starts_with('c') && volumes.iter().all(|known| known.name != *name);
         for name in self.volumes().into_iter().map(|report| report.info.name).filter(is_stray) {
             // A repeat finds it gone.
-            let _ = self.ask_front(&DeleteVolumes { names: vec![name], force: true });
+            let _ =
+                self.ask_front(&DeleteVolumes { names: vec![name], force: true, seen: Default::default() });
         }
     }
 }

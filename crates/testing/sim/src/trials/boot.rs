@@ -63,7 +63,14 @@ impl BootTrial {
         cluster.world.run_for(120 * SECOND);
         let names = Vec::from_iter((0..self.clones).map(|nth| format!("vm{nth}")));
         let snapshot = "template@gold".into();
-        let clone = CloneSnapshot { request: 1, snapshot, names: names.clone(), shared: false, tenant: None };
+        let clone = CloneSnapshot {
+            request: 1,
+            snapshot,
+            names: names.clone(),
+            shared: false,
+            tenant: None,
+            seen: Default::default(),
+        };
         cluster.ask(&clone).expect("there is room");
 
         let host = cluster.world.host();

@@ -39,7 +39,9 @@ impl PlainDisk {
     /// Creates a volume, and writes version 0 of all its blocks in order.
     pub fn filled(cluster: &Cluster, name: &str, blocks: u32, policy: Policy) -> Self {
         cluster.create_volume(name, 1, policy, false);
-        cluster.ask(&GrowVolume { name: name.into(), size_bytes: offset_of(blocks) }).expect("it exists");
+        cluster
+            .ask(&GrowVolume { name: name.into(), size_bytes: offset_of(blocks), seen: Default::default() })
+            .expect("it exists");
         let disk = Self::open(cluster, name, 0);
         cluster.world.block_on(stream::iter(in_bulk(blocks)).for_each(|blocks| disk.write(blocks, 0)));
         disk
@@ -67,7 +69,13 @@ impl PlainDisk {
 
 pub fn take_snapshot(cluster: &Cluster, name: &str) {
     let request = cluster.world.host().random();
-    let create = CreateSnapshots { request, names: vec![name.into()], together: false, unix_seconds: 0 };
+    let create = CreateSnapshots {
+        request,
+        names: vec![name.into()],
+        together: false,
+        unix_seconds: 0,
+        seen: Default::default(),
+    };
     while cluster.ask(&create).expect("there is room") == Creation::Pending {
         cluster.world.run_for(Duration::from_millis(20));
     }

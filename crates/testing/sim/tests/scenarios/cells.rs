@@ -175,7 +175,7 @@ fn clones_stay_in_their_snapshot_s_cell_and_no_deletion_takes_a_volume_that_has_
 
     let directory = Controllers::new(&cluster.world.host(), &[Directory(0).address()]);
     let delete = |force| {
-        let call = DeleteVolumes { names: vec!["v0".into(), "v1".into()], force };
+        let call = DeleteVolumes { names: vec!["v0".into(), "v1".into()], force, seen: Default::default() };
         cluster.world.block_on(directory.try_each(&call, 30 * SECOND)).unwrap()
     };
     for force in [false, true] {

@@ -19,7 +19,8 @@ const BLOCKS: u32 = 1 << 22;
 /// Takes the snapshots `disk@a` and `disk@b`, and returns the bytes that differ between them.
 fn two_snapshots(cluster: &Cluster) -> Vec<Range<u64>> {
     let volume = replicated(cluster, 3, 64);
-    let grow = GrowVolume { name: "disk".into(), size_bytes: u64::from(BLOCKS) * 4096 };
+    let grow =
+        GrowVolume { name: "disk".into(), size_bytes: u64::from(BLOCKS) * 4096, seen: Default::default() };
     cluster.ask(&grow).unwrap();
     let client = connect(cluster, 0, "disk");
     let write = |offset| cluster.wait("a write", client.write(offset, vec![1; 4096].into())).unwrap();

@@ -46,7 +46,7 @@ fn connections_to_nodes_are_closed_while_a_guest_is_idle_and_it_never_notices() 
 fn a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle() {
     let cluster = Cluster::new(1, Shape { max_extent_slots: 1024, ..Shape::of_mebibytes(&[128; 8]) });
     cluster.create_volume("disk", 64, Policy::with_usual_stripe(3).unwrap(), false);
-    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 2 << 40 }).unwrap();
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 2 << 40, seen: Default::default() }).unwrap();
     let client = plain_client(&cluster, 0, "disk");
     let write = |offset| cluster.wait("a write", client.write(offset, vec![1; 4096].into())).unwrap();
     // The summary has an entry for each 256 MiB that holds anything, as it has for any full volume of this size.

@@ -300,7 +300,13 @@ fn a_client_that_races_with_a_deletion_either_finds_no_volume_or_keeps_it() {
             };
             let delete = async {
                 host.sleep(2 * MILLISECOND).await;
-                front.call(&DeleteVolumes { names: vec![volume.name.clone()], force: false }).await
+                front
+                    .call(&DeleteVolumes {
+                        names: vec![volume.name.clone()],
+                        force: false,
+                        seen: Default::default(),
+                    })
+                    .await
             };
             let (connection, deletion) = cluster.wait("both", join(connect, delete));
             let is_left = cluster.volumes().iter().any(|left| left.info.name == volume.name);

@@ -28,7 +28,7 @@ fn filled(cluster: &Cluster, blocks: u32, policy: Policy) -> Rc<Volume> {
 }
 
 fn change(cluster: &Cluster, volume: &Volume, policy: Policy) -> Result<(), String> {
-    cluster.ask(&ChangePolicy { name: volume.name.clone(), policy })
+    cluster.ask(&ChangePolicy { name: volume.name.clone(), policy, seen: Default::default() })
 }
 
 /// Returns the numbers of pieces that the extents have, once nothing is left to convert.

@@ -36,6 +36,7 @@ fn slow_writes_tell_a_cap_from_slow_flash_and_from_a_slow_network() {
     assert_eq!(slow_during(&cluster, write_some), [SlowRequests::default(); 2]);
 
     let cap = |ops| CapVolume {
+        seen: Default::default(),
         name: "disk".into(),
         caps: Caps { ops_per_second: std::num::NonZero::new(ops), ..Caps::default() },
     };

@@ -157,7 +157,9 @@ fn a_clone_is_flattened_through_a_takeover_and_a_failover_while_it_is_written() 
     let clone = cluster.clone_snapshot(&new, "clone");
     let (guest, shared_bytes) = (cluster.attach(&clone, 1), cluster.report_on(&clone).inherited_bytes);
     guest.write(0..8);
-    cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false }).unwrap();
+    cluster
+        .ask(&FlattenVolume { name: clone.name.clone(), cancel: false, seen: Default::default() })
+        .unwrap();
     while cluster.report_on(&clone).inherited_bytes > shared_bytes * 3 / 4 {
         guest.write_part(500, 1);
     }
@@ -180,8 +182,9 @@ fn a_flatten_that_runs_out_of_room_says_so_leaves_the_reserves_alone_and_goes_on
     cluster.attach(&volume, 0).write(0..BLOCKS);
     let snapshot = cluster.snapshot(&volume, "gold");
     let clones = ["a", "b", "c"].map(|name| cluster.clone_snapshot(&snapshot, name));
-    let flatten =
-        |clone: &Rc<Volume>| cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false });
+    let flatten = |clone: &Rc<Volume>| {
+        cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false, seen: Default::default() })
+    };
     clones.iter().for_each(|clone| flatten(clone).unwrap());
     let is_waiting = |warning: &String| warning.contains("cannot be flattened");
     cluster.wait_until("a warning", || cluster.status().warnings.iter().any(is_waiting));

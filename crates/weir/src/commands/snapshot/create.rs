@@ -1,15 +1,17 @@
 //! `weir snapshot create` takes snapshots.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use anyhow::{Result, bail};
+use anyhow::{Result, bail, ensure};
 use futures::future::join_all;
 use serde_json::json;
+use weir_core::VolumeId;
 use weir_host::Backoff;
-use weir_wire::snapshots::{CreateSnapshots, Creation};
+use weir_wire::snapshots::{CreateSnapshots, Creation, volume_name_of};
 
 use super::{delete, find, snapshot_name, unix_seconds};
-use crate::client::Client;
+use crate::client::{Client, Sighting};
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
 
@@ -38,9 +40,19 @@ impl Create {
         let outcomes = join_all(cells.iter().map(|(cell, names)| take(cell, names, together))).await;
         let succeeded = cells.iter().zip(&outcomes).filter(|(_, outcome)| outcome.is_ok());
         let taken: Vec<String> = succeeded.flat_map(|((_, names), _)| names.clone()).collect();
+        let volumes = BTreeSet::from_iter(outcomes.iter().flatten().flatten().copied());
         if let Some(refusal) = outcomes.into_iter().find_map(Result::err) {
             // Each cell takes all of its own or none, so the other cells' are taken back.
-            return Err(match async { delete(&find(client, &taken).await?, false).await }.await {
+            let take_back = async {
+                let found = find(client, &taken).await?;
+                let mut snapshots = found.iter().flat_map(|(_, snapshots)| snapshots);
+                ensure!(
+                    snapshots.all(|it| volumes.contains(&it.volume)),
+                    "a name has passed to another volume"
+                );
+                delete(&found, false).await
+            };
+            return Err(match take_back.await {
                 Ok(()) => refusal,
                 Err(_) => refusal.context(format!("only {} could be taken", some_of(&taken))),
             });
@@ -55,13 +67,16 @@ impl Create {
     }
 }
 
-async fn take(cell: &Client, names: &[String], together: bool) -> Result<()> {
-    let (request, names) = (cell.host().random(), names.to_vec());
-    let call = CreateSnapshots { request, names, together, unix_seconds: unix_seconds() };
+/// Returns the volumes whose snapshots it has taken.
+async fn take(cell: &Client, names: &[String], together: bool) -> Result<Vec<VolumeId>> {
+    let volumes = Vec::from_iter(names.iter().map(|name| volume_name_of(name).to_owned()));
+    let sighting = Sighting::in_cell(cell, &volumes).await?;
+    let (request, names, seen) = (cell.host().random(), names.to_vec(), sighting.seen());
+    let call = CreateSnapshots { request, names, together, unix_seconds: unix_seconds(), seen };
     let mut asks = 0;
-    while cell.order(&call).await? == Creation::Pending {
+    while sighting.order(cell, &call).await? == Creation::Pending {
         cell.host().sleep(BETWEEN_ASKS.after(asks)).await;
         asks += 1;
     }
-    Ok(())
+    Ok(sighting.ids().unwrap_or_default())
 }

@@ -1,5 +1,6 @@
 //! `weir volume clone` makes volumes from a snapshot, and `weir volume flatten` ends their sharing.
 
+use std::slice;
 use std::time::Duration;
 
 use anyhow::{Result, ensure};
@@ -8,7 +9,7 @@ use weir_core::size::Size;
 use weir_wire::snapshots::{CloneSnapshot, FlattenVolume};
 
 use super::{describe, volume_name};
-use crate::client::Client;
+use crate::client::{Client, Sighting};
 use crate::commands::snapshot::snapshot_name;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, Progress, ProgressUpdate, Unit};
@@ -32,8 +33,11 @@ pub struct MakeClones {
 impl MakeClones {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { snapshot, names, shared, tenant } = self;
-        let call = CloneSnapshot { request: client.host().random(), snapshot, names, shared, tenant };
-        client.order(&call).await?;
+        let cell = client.cell_of_volume(&snapshot).await?;
+        let sighting = Sighting::in_cell(cell, slice::from_ref(&snapshot)).await?;
+        let (request, seen) = (client.host().random(), sighting.seen());
+        let call = CloneSnapshot { request, snapshot, names, shared, tenant, seen };
+        sighting.order(client, &call).await?;
         output.show(&json!({ "created": call.names, "origin": call.snapshot }), || {
             let created = format!("Cloned {} as {}.", call.snapshot, some_of(&call.names));
             match (&call.names[..], client.nbd_uris(&call.names[0]).first()) {
@@ -60,7 +64,8 @@ impl Flatten {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { name, wait, cancel } = self;
         let (cell, before) = describe(client, &name).await?;
-        cell.order(&FlattenVolume { name: name.clone(), cancel }).await?;
+        let sighting = Sighting::of(cell, &before.info).await?;
+        sighting.order(cell, &FlattenVolume { name: name.clone(), cancel, seen: sighting.seen() }).await?;
         if cancel {
             let state = json!({ "name": name, "flattening": false, "left_bytes": before.inherited_bytes });
             return output.show(&state, || format!("{name} is not being flattened any more."));

@@ -1,16 +1,13 @@
 //! `weir volume delete` deletes volumes.
 
-use std::collections::BTreeSet;
-
-use anyhow::{Result, bail};
+use anyhow::{Context, Result};
 use serde_json::json;
-use weir_wire::admin::{DeleteVolumes, ListVolumes};
-use weir_wire::control::ListNames;
+use weir_wire::admin::DeleteVolumes;
 use weir_wire::names::ListDeleted;
 
 use super::deleted;
 use super::volume_name;
-use crate::client::Client;
+use crate::client::{Client, Sighting};
 use crate::terminal::phrase::{count, some_of, within};
 use crate::terminal::{Consent, Output};
 
@@ -31,23 +28,20 @@ pub struct Delete {
 impl Delete {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { names, force, purge, consent } = self;
-        let existing = async || anyhow::Ok(BTreeSet::from_iter(client.ask(&ListNames).await?));
-        let before = existing().await?;
-        if let Some(name) = names.iter().find(|&name| !before.contains(name)) {
-            bail!("there is no volume '{name}'");
-        }
+        let sighting = Sighting::in_cluster(client, &names).await?;
+        let purged = if purge {
+            sighting.ids().context("--purge needs the volumes' cells to answer")?
+        } else {
+            Vec::new()
+        };
+        let cells = client.by_cell(&names).await?;
         let what = format!("{} ({})", count(names.len(), "volume"), some_of(&names));
         consent.obtain(&format!("delete {what} with all the data"))?;
-        let (cells, mut purged) = (client.by_cell(&names).await?, Vec::new());
-        for (cell, names) in cells.iter().filter(|_| purge) {
-            let infos = cell.ask(&ListVolumes).await?.into_iter().map(|volume| volume.info);
-            purged.extend(infos.filter(|info| names.contains(&info.name)).map(|info| info.id));
-        }
-        if let Err(refusal) = client.ask(&DeleteVolumes { names: names.clone(), force }).await? {
-            // A call that was repeated across a failover finds its own work done.
-            let after = existing().await?;
-            if names.iter().any(|name| after.contains(name)) {
-                bail!(refusal);
+        let call = DeleteVolumes { names: names.clone(), force, seen: sighting.seen() };
+        if let Err(refusal) = sighting.order(client, &call).await {
+            // A call that was repeated finds its own work done.
+            if !sighting.are_deleted().await {
+                return Err(refusal);
             }
         }
         deleted::purge(client, purged).await?;

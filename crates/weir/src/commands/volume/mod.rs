@@ -12,6 +12,7 @@ mod size;
 mod tenant;
 
 use std::num::NonZeroU64;
+use std::slice;
 
 use anyhow::{Context, Result, ensure};
 use attach::{Attach, Detach};
@@ -25,10 +26,12 @@ use size::Growth;
 use tenant::ChangeTenant;
 use weir_core::size::Size;
 use weir_wire::admin::{CapVolume, DescribeVolume, GrowVolume, VolumeReport};
+use weir_wire::control::VolumeInfo;
 use weir_wire::names::RenameVolume;
+use weir_wire::seen::no_longer_the_same;
 use weir_wire::usage::Caps;
 
-use crate::client::Client;
+use crate::client::{Client, Sighting};
 use crate::terminal::Output;
 
 #[derive(clap::Subcommand)]
@@ -139,20 +142,33 @@ impl Command {
                 let size = size.applied_to(volume.info.size_bytes);
                 // Only the directory knows the quotas.
                 let asked = if volume.info.tenant.is_some() { client } else { cell };
-                asked.order(&GrowVolume { name: name.clone(), size_bytes: size.0 }).await?;
+                let sighting = Sighting::of(cell, &volume.info).await?;
+                let call = GrowVolume { name: name.clone(), size_bytes: size.0, seen: sighting.seen() };
+                sighting.order(asked, &call).await?;
                 output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })
             }
             Self::Cap(Cap { name, ops, bandwidth, .. }) => {
-                let call =
-                    CapVolume { name, caps: Caps { ops_per_second: ops, bytes_per_second: bandwidth } };
-                client.cell_of_volume(&call.name).await?.order(&call).await?;
-                output.show(&call, || format!("Caps of {}: {}.", call.name, limits(call.caps)))
+                let (cell, volume) = describe(client, &name).await?;
+                let sighting = Sighting::of(cell, &volume.info).await?;
+                let caps = Caps { ops_per_second: ops, bytes_per_second: bandwidth };
+                sighting.order(cell, &CapVolume { name: name.clone(), caps, seen: sighting.seen() }).await?;
+                output.show(&json!({ "name": name, "caps": caps }), || {
+                    format!("Caps of {name}: {}.", limits(caps))
+                })
             }
             Self::Rename { name, new_name } => {
-                let call = RenameVolume { request: client.host().random(), from: name, to: new_name };
-                client.order(&call).await?;
+                let sighting = Sighting::in_cluster(client, slice::from_ref(&name)).await?;
+                let (request, seen) = (client.host().random(), sighting.seen());
+                let call = RenameVolume { request, from: name, to: new_name, seen };
+                if let Err(refusal) = sighting.order(client, &call).await {
+                    // Before version 9, a repeat is not even sent once the old name has gone.
+                    let is_done = |(_, now): (_, VolumeReport)| sighting.ids() == Some(vec![now.info.id]);
+                    if call.from == call.to || !describe(client, &call.to).await.is_ok_and(is_done) {
+                        return Err(refusal);
+                    }
+                }
                 output.show(&json!({ "name": call.to, "old_name": call.from }), || {
                     format!("{} is {} now.", call.from, call.to)
                 })
@@ -170,6 +186,12 @@ async fn describe<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, Vol
     let cell = client.cell_of_volume(name).await?;
     let volume = cell.ask(&DescribeVolume { name: name.into() }).await?;
     Ok((cell, volume.with_context(|| format!("there is no volume '{name}'"))?))
+}
+
+/// Returns a new report on a volume that the command has seen before.
+async fn describe_again(cell: &Client, before: &VolumeInfo) -> Result<VolumeReport> {
+    let volume = cell.ask(&DescribeVolume { name: before.name.clone() }).await?;
+    volume.filter(|volume| volume.info.id == before.id).with_context(|| no_longer_the_same(&before.name))
 }
 
 pub fn limits(caps: Caps) -> String {

@@ -8,8 +8,8 @@ use weir_core::size::Size;
 use weir_core::{Policy, PolicyError};
 use weir_wire::admin::ChangePolicy;
 
-use super::{describe, volume_name};
-use crate::client::Client;
+use super::{describe, describe_again, volume_name};
+use crate::client::{Client, Sighting};
 use crate::terminal::{Output, Progress, ProgressUpdate, Unit};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -51,10 +51,11 @@ impl Change {
         let Self { name, copies, stripe, wait } = self;
         let (cell, before) = describe(client, &name).await?;
         let policy = changed(before.info.policy, copies, stripe.as_deref())?;
-        cell.order(&ChangePolicy { name: name.clone(), policy }).await?;
+        let sighting = Sighting::of(cell, &before.info).await?;
+        sighting.order(cell, &ChangePolicy { name: name.clone(), policy, seen: sighting.seen() }).await?;
         let (progress, mut total) = (Progress::default(), 0);
         let left = loop {
-            let (_, volume) = describe(cell, &name).await?;
+            let volume = describe_again(cell, &before.info).await?;
             ensure!(volume.info.policy == policy, "'{name}' has been given {} meanwhile", volume.info.policy);
             let left = volume.converting_bytes;
             if left == 0 || !wait {

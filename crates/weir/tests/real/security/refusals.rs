@@ -70,7 +70,7 @@ fn each_role_can_do_only_its_own_work() {
         flow: Default::default(),
         promotion: None,
     };
-    let delete = DeleteVolumes { names: vec!["red".into()], force: true };
+    let delete = DeleteVolumes { names: vec!["red".into()], force: true, seen: Default::default() };
     on_host(async |host| {
         let link = |role, to| Link::new(&holding(host, &cluster.issue(role, to)), &cluster.at(to, "address"));
         for role in ["tenant", "operator", "controller", "etcd"] {

@@ -155,7 +155,9 @@ fn rebalancing_gives_way_to_failures_and_maintenance_and_leaks_nothing() {
 fn an_owner_that_has_missed_a_change_in_a_failover_is_told_again() {
     let mut rig = Rig::new(&[64; 3]);
     let (session, owned) = rig.attach(copies(2));
-    rig.cell.grow_volume(GrowVolume { name: "v".into(), size_bytes: 2 * GIB }).unwrap();
+    rig.cell
+        .grow_volume(GrowVolume { name: "v".into(), size_bytes: 2 * GIB, seen: Default::default() })
+        .unwrap();
     rig.flush();
     rig.fail_over();
 

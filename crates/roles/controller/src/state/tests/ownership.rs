@@ -334,7 +334,9 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
 fn a_tenant_s_lookup_of_another_s_volume_finds_nothing_and_is_no_use_of_it() {
     let mut rig = Rig::new(&[64; 3]);
     let volume = rig.create("v", copies(2)).unwrap();
-    rig.cell.set_tenant(&SetTenant { name: "v".into(), tenant: Some("red".into()) }).unwrap();
+    rig.cell
+        .set_tenant(&SetTenant { name: "v".into(), tenant: Some("red".into()), seen: Default::default() })
+        .unwrap();
     for (tenant, is_its_own) in [("blue", false), ("red", true)] {
         let poll = rig.cell.begin_client_poll(vec![volume]);
         let found = rig.cell.lookup(&Lookup { name: "v".into(), tenant: Some(tenant.into()) });

@@ -21,7 +21,13 @@ fn strings(names: &[&str]) -> Vec<String> {
 }
 
 pub fn request(request: u64, names: &[&str]) -> CreateSnapshots {
-    CreateSnapshots { request, names: strings(names), together: false, unix_seconds: 7 }
+    CreateSnapshots {
+        request,
+        names: strings(names),
+        together: false,
+        unix_seconds: 7,
+        seen: Default::default(),
+    }
 }
 
 impl Rig {
@@ -89,6 +95,7 @@ impl Rig {
             names: strings(names),
             shared: false,
             tenant: None,
+            seen: Default::default(),
         };
         let outcome = self.cell.clone_snapshot(call);
         self.flush();

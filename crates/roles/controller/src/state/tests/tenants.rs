@@ -11,7 +11,11 @@ use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
 use super::rig::{Rig, copies};
 
 fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
-    rig.cell.set_tenant(&SetTenant { name: name.into(), tenant: Some(tenant.into()) })
+    rig.cell.set_tenant(&SetTenant {
+        name: name.into(),
+        tenant: Some(tenant.into()),
+        seen: Default::default(),
+    })
 }
 
 #[test]
@@ -20,7 +24,12 @@ fn a_rename_takes_the_snapshots_along_and_leaves_the_owner_alone() {
     let (_, head) = rig.attach(copies(3));
     rig.snapshot(head, "v@a", &[]);
     rig.clone_of("v@a", &["v2"]).unwrap();
-    let rename = |request, to: &str| RenameVolume { request, from: "v".into(), to: to.into() };
+    let rename = |request, to: &str| RenameVolume {
+        request,
+        from: "v".into(),
+        to: to.into(),
+        seen: Default::default(),
+    };
     assert!(["v2", "v", "a@b"].iter().all(|to| rig.cell.rename_volume(&rename(100, to)).is_err()));
     (0..2).for_each(|_repeat| rig.cell.rename_volume(&rename(100, "w")).unwrap());
     rig.write(head, 1);
@@ -63,7 +72,9 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
             .unwrap();
         rig.flush();
     };
-    let grow = |rig: &mut Rig, size_bytes| rig.cell.grow_volume(GrowVolume { name: "v".into(), size_bytes });
+    let grow = |rig: &mut Rig, size_bytes| {
+        rig.cell.grow_volume(GrowVolume { name: "v".into(), size_bytes, seen: Default::default() })
+    };
     let create = CreateVolumes {
         request: 100,
         names: vec!["n".into()],

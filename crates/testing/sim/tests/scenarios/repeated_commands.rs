@@ -1,0 +1,114 @@
+//! A command whose answer is lost is repeated. The repeat must leave alone a volume that has been given the name since.
+
+use std::num::NonZeroU64;
+
+use weir_core::Policy;
+use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::{CapVolume, ChangePolicy, DeleteVolumes, GrowVolume};
+use weir_wire::control::VolumeInfo;
+use weir_wire::names::RenameVolume;
+use weir_wire::seen::{Bearer, FindBearers, Seen};
+use weir_wire::snapshots::{CloneSnapshot, CreateSnapshots, Creation, FindSnapshots, FlattenVolume};
+use weir_wire::tenants::SetTenant;
+use weir_wire::usage::Caps;
+
+fn gate() -> Gate<9> {
+    Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
+}
+
+/// Returns a cluster with the volumes "db" and "restored".
+fn two_volumes(cells: usize) -> Cluster {
+    let cluster = Cluster::new(1, Shape { cells, ..Shape::roomy(4 * cells) });
+    for name in ["db", "restored"] {
+        cluster.create_volume(name, 64, Policy::new(3, None).unwrap(), false);
+    }
+    cluster
+}
+
+fn info(cluster: &Cluster, name: &str) -> VolumeInfo {
+    cluster.volumes().into_iter().map(|volume| volume.info).find(|info| info.name == name).expect(name)
+}
+
+fn see(cluster: &Cluster, name: &str) -> Seen {
+    Added::new(gate(), cluster.ask_front(&FindBearers { gate: gate(), names: vec![name.into()] }).unwrap())
+}
+
+fn rename(cluster: &Cluster, request: u64, from: &str, to: &str) -> RenameVolume {
+    let call = RenameVolume { request, from: from.into(), to: to.into(), seen: see(cluster, from) };
+    cluster.ask_front(&call).unwrap();
+    call
+}
+
+#[test]
+fn a_repeated_rename_leaves_alone_the_volume_that_has_the_old_name_now() {
+    for cluster in [1, 2].map(two_volumes) {
+        let restored = info(&cluster, "restored").id;
+        let first = rename(&cluster, 1, "db", "old");
+        rename(&cluster, 2, "restored", "db");
+        assert_eq!(cluster.ask_front(&first), Ok(()), "a repeat finds its own work done");
+        rename(&cluster, 3, "old", "archive");
+
+        assert!(cluster.ask_front(&first).is_err());
+        assert_eq!(info(&cluster, "db").id, restored);
+    }
+}
+
+#[test]
+fn a_repeated_deletion_leaves_alone_the_volume_that_has_the_name_now() {
+    for (cells, force) in [(1, false), (1, true), (2, false), (2, true)] {
+        let cluster = two_volumes(cells);
+        let restored = info(&cluster, "restored").id;
+        let delete = DeleteVolumes { names: vec!["db".into()], force, seen: see(&cluster, "db") };
+        cluster.ask_front(&delete).unwrap();
+        rename(&cluster, 1, "restored", "db");
+
+        assert!(cluster.ask_front(&delete).is_err());
+        assert_eq!(info(&cluster, "db").id, restored);
+    }
+}
+
+#[test]
+fn no_command_acts_on_a_volume_that_has_been_given_the_name_since_it_looked() {
+    for cluster in [1, 2].map(two_volumes) {
+        let cell_of = |name| usize::from(info(&cluster, name).id.cell.0);
+        for (request, volume) in [(1, "db"), (2, "restored")] {
+            let (names, seen) = (vec![format!("{volume}@a")], Seen::default());
+            let take = CreateSnapshots { request, names, together: false, unix_seconds: 0, seen };
+            cluster
+                .wait_until("a snapshot", || cluster.ask_cell(cell_of(volume), &take) == Ok(Creation::Done));
+        }
+        let snapshot = cluster.ask_cell(cell_of("db"), &FindSnapshots { names: vec!["db@a".into()] });
+        let [volume, snapshot] = [info(&cluster, "db").id, snapshot.unwrap()[0].info.id];
+        let seen = |id| Added::new(gate(), vec![Bearer::Volume(id)]);
+        rename(&cluster, 3, "db", "old");
+        rename(&cluster, 4, "restored", "db");
+
+        let (cell, name, tenant) = (cell_of("db"), || "db".to_owned(), || Some("red".to_owned()));
+        let caps = Caps { ops_per_second: NonZeroU64::new(1), bytes_per_second: None };
+        let policy = Policy::new(2, None).unwrap();
+        let names = vec!["db@b".into()];
+        let take =
+            CreateSnapshots { request: 5, names, together: false, unix_seconds: 0, seen: seen(volume) };
+        let clone = CloneSnapshot {
+            request: 6,
+            snapshot: "db@a".into(),
+            names: vec!["clone".into()],
+            shared: false,
+            tenant: tenant(),
+            seen: seen(snapshot),
+        };
+        let answers = [
+            cluster.ask_front(&GrowVolume { name: name(), size_bytes: 1 << 30, seen: seen(volume) }),
+            cluster.ask_front(&SetTenant { name: name(), tenant: tenant(), seen: seen(volume) }),
+            cluster.ask_front(&clone),
+            cluster.ask_cell(cell, &CapVolume { name: name(), caps, seen: seen(volume) }),
+            cluster.ask_cell(cell, &ChangePolicy { name: name(), policy, seen: seen(volume) }),
+            cluster.ask_cell(cell, &FlattenVolume { name: name(), cancel: false, seen: seen(volume) }),
+            cluster.ask_cell(cell, &take).map(drop),
+        ];
+        let is_refused =
+            |answer: &Result<(), String>| answer.as_ref().is_err_and(|why| why.contains("since this"));
+        assert!(answers.iter().all(is_refused), "{answers:?}");
+    }
+}

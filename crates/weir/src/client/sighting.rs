@@ -1,0 +1,136 @@
+//! Keeps a command to the volumes that it first saw, whatever becomes of their names. See [`weir_wire::seen`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use anyhow::{Context, Error, Result, ensure};
+use futures::future::{join_all, select_ok};
+use weir_core::VolumeId;
+use weir_core::compat::{Added, Gate};
+use weir_wire::admin::{DescribeVolume, GetStatus, ListVolumes, Outcome};
+use weir_wire::control::VolumeInfo;
+use weir_wire::rpc::Call;
+use weir_wire::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
+use weir_wire::snapshots::FindSnapshots;
+
+use super::Client;
+
+type Identifiers = BTreeMap<String, VolumeId>;
+
+/// Some volumes, or one snapshot, as they were when a command looked them up.
+pub struct Sighting<'a> {
+    /// A cell that could not be asked has `None`.
+    cells: Vec<(&'a Client, Option<Identifiers>)>,
+    seen: Seen,
+}
+
+impl<'a> Sighting<'a> {
+    /// Is for a call that the cell decides, about a volume or a snapshot that it has just described.
+    pub async fn of(cell: &'a Client, info: &VolumeInfo) -> Result<Self> {
+        Self::with(cell, vec![(info.name.clone(), info.id)]).await
+    }
+
+    /// Looks up volumes, or one snapshot, for a call that their cell decides.
+    pub async fn in_cell(cell: &'a Client, names: &[String]) -> Result<Self> {
+        let ids = identify(cell, names).await?;
+        let pairs = names.iter().map(|name| anyhow::Ok((name.clone(), id_of(&ids, name)?)));
+        Self::with(cell, pairs.collect::<Result<_>>()?).await
+    }
+
+    async fn with(cell: &'a Client, volumes: Vec<(String, VolumeId)>) -> Result<Self> {
+        let bearers = volumes.iter().map(|&(_, id)| Bearer::Volume(id)).collect();
+        let seen = gate_of(cell).await?.map(|gate| Added::new(gate, bearers)).unwrap_or_default();
+        Ok(Self { cells: vec![(cell, Some(volumes.into_iter().collect()))], seen })
+    }
+
+    /// Looks up volumes for a call that gives or takes names, which the directory decides if there is one. It takes
+    /// such calls even while the volumes' cell is down.
+    pub async fn in_cluster(client: &'a Client, names: &[String]) -> Result<Self> {
+        if let [only] = client.cells().await?[..]
+            && std::ptr::eq(only, client)
+        {
+            return Self::in_cell(only, names).await;
+        }
+        let seen = match gate_of(client).await? {
+            Some(gate) => Added::new(gate, client.order(&FindBearers { gate, names: names.to_vec() }).await?),
+            None => Seen::default(),
+        };
+        let look = async |(cell, names): (&'a Client, Vec<String>)| {
+            let all_exist = |ids| names.iter().try_for_each(|name| id_of(&ids, name).map(drop)).map(|()| ids);
+            match identify(cell, &names).await.and_then(all_exist) {
+                Ok(ids) => Ok((cell, Some(ids))),
+                Err(_) if seen.get().is_some() => Ok((cell, None)),
+                Err(error) => Err(error),
+            }
+        };
+        let cells = join_all(client.by_cell(names).await?.into_iter().map(look)).await;
+        Ok(Self { cells: cells.into_iter().collect::<Result<_>>()?, seen })
+    }
+
+    /// Returns what the call must carry.
+    pub fn seen(&self) -> Seen {
+        self.seen.clone()
+    }
+
+    /// Returns the identifiers, or `None` if a cell could not tell them.
+    pub fn ids(&self) -> Option<Vec<VolumeId>> {
+        let cells: Option<Vec<_>> = self.cells.iter().map(|(_, ids)| ids.as_ref()).collect();
+        Some(cells?.into_iter().flat_map(BTreeMap::values).copied().collect())
+    }
+
+    /// Makes a call about these volumes, as [`Client::order`] does.
+    ///
+    /// Until version 9 is switched on, no call can say what was seen. So the names are looked up again before each try,
+    /// which leaves only the time that one call is under way.
+    pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, asked: &Client, call: &C) -> Result<T> {
+        let check = async || {
+            for (cell, ids) in self.cells.iter().filter(|_| self.seen.get().is_none()) {
+                let Some(ids) = ids else { continue };
+                let now = identify(cell, &Vec::from_iter(ids.keys().cloned())).await?;
+                for (name, id) in ids {
+                    ensure!(now.get(name) == Some(id), no_longer_the_same(name));
+                }
+            }
+            Ok(())
+        };
+        asked.ask_while(call, check).await?.map_err(Error::msg)
+    }
+
+    /// Whether the volumes are all known to have been deleted.
+    pub async fn are_deleted(&self) -> bool {
+        for (cell, ids) in &self.cells {
+            let Some(ids) = ids else { return false };
+            let Ok(volumes) = cell.ask(&ListVolumes).await else { return false };
+            let listed = BTreeSet::from_iter(volumes.iter().map(|volume| volume.info.id));
+            // A volume that is rolled back gets a new identifier, but it keeps its snapshots.
+            let is_rolled_back = volumes.iter().any(|it| it.snapshots > 0 && ids.contains_key(&it.info.name));
+            if is_rolled_back || ids.values().any(|id| listed.contains(id)) {
+                return false;
+            }
+        }
+        true
+    }
+}
+
+fn id_of(ids: &Identifiers, name: &str) -> Result<VolumeId> {
+    ids.get(name).copied().with_context(|| format!("there is no volume '{name}'"))
+}
+
+/// Returns the identifiers of those of the names that exist.
+async fn identify(cell: &Client, names: &[String]) -> Result<Identifiers> {
+    let infos: Vec<VolumeInfo> = match names {
+        [name] if name.contains('@') => {
+            let found = cell.order(&FindSnapshots { names: names.to_vec() }).await?;
+            found.into_iter().map(|snapshot| snapshot.info).collect()
+        }
+        [name] => Vec::from_iter(cell.ask(&DescribeVolume { name: name.clone() }).await?.map(|it| it.info)),
+        _ => cell.ask(&ListVolumes).await?.into_iter().map(|volume| volume.info).collect(),
+    };
+    let all = Identifiers::from_iter(infos.into_iter().map(|info| (info.name, info.id)));
+    Ok(names.iter().filter_map(|name| Some((name.clone(), *all.get(name)?))).collect())
+}
+
+/// No cell switches a version on before every process of the cluster has it, so the first answer will do.
+async fn gate_of(client: &Client) -> Result<Option<Gate<9>>> {
+    let asked = client.cells().await?.into_iter().map(|cell| Box::pin(cell.ask(&GetStatus)));
+    Ok(Gate::open(select_ok(asked).await?.0.upgrade.cluster_version).ok())
+}

@@ -1,0 +1,42 @@
+//! Commands whose answer is lost, and which are therefore repeated.
+
+use std::io::{self, Read, Write};
+use std::net::{Shutdown, TcpListener, TcpStream};
+use std::thread;
+
+use crate::support::{Cluster, items, spec, succeed, weir};
+
+fn names(cluster: &Cluster) -> Vec<String> {
+    items(&cluster.json("volume list")).iter().map(|volume| volume["name"].as_str().unwrap().into()).collect()
+}
+
+/// Passes the next connection on to the controller, and breaks it in place of the first answer that `is_lost`.
+fn relay(listener: &TcpListener, controller: &str, is_lost: impl Fn() -> bool) {
+    let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(controller).unwrap());
+    thread::scope(|scope| {
+        scope.spawn(|| io::copy(&mut &near, &mut &far).and(far.shutdown(Shutdown::Both)));
+        let mut answer = [0; 65536];
+        while let Ok(length @ 1..) = (&far).read(&mut answer)
+            && !is_lost()
+            && (&near).write_all(&answer[..length]).is_ok()
+        {}
+        let _ = near.shutdown(Shutdown::Both);
+    });
+}
+
+#[test]
+fn a_deletion_whose_answer_is_lost_spares_the_volume_that_is_given_the_name_next() {
+    let cluster = Cluster::start(&spec("", &[128; 4]));
+    cluster.run("volume create db restored --size 8MiB --stripe none");
+    let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("volume delete db --yes --tcp-only --cluster {}", listener.local_addr().unwrap());
+    let deleting = thread::spawn(move || succeed(weir().args(line.split(' '))));
+
+    relay(&listener, &controller, || names(&cluster) == ["restored"]);
+    cluster.run("volume rename restored db");
+    thread::spawn(move || relay(&listener, &controller, || false));
+
+    assert!(deleting.join().unwrap().contains("Deleted db"));
+    assert_eq!(names(&cluster), ["db"]);
+}

@@ -1,0 +1,21 @@
+# A repeated command acted on a second volume (L10)
+
+**How it showed.** The answer to `weir volume delete db` was lost. Somebody renamed another volume to `db`, and the command's repeat deleted that one too.
+The same gap was open for as long as the prompt waited. `rename`, `grow`, `cap`, `policy`, `set-tenant`, `flatten`, `clone` and `snapshot create` had it too.
+
+**The cause.** Those calls gave only names.
+
+**The fix.** A command looks its volumes up once, before any prompt, and its call carries what it saw (`wire/seen`). Whoever decides the call refuses it,
+in the same step, if a name has passed to another volume. A cell compares identifiers. The directory knows none, and must take a forced deletion while a cell
+is down, so for a deletion or a rename it compares the number of the call that gave the name. A refused deletion counts as done if the identifiers are gone.
+`undelete`, `purge`, `attach`, `detach`, `evict`, `snapshot delete` and `rollback` used identifiers already.
+
+Until version 9 is switched on, no call can carry that. The command then looks the names up again before each try, which covers the prompt and a lost
+answer, but not a name that changes hands while one call is under way.
+
+**Tests.** `scenarios::repeated_commands`, with and without a directory, and `real::repeated_commands`, which loses the answer.
+
+**Cost.** Nine calls have a new field, and `FindBearers` is new. Each of these commands asks for status and for its volumes first. With several cells, a
+deletion or a rename waits up to 15 s for a cell that is down before it is recorded, and is refused if all cells are down or version 9 is not switched on.
+
+**Left as it is.** A repeated `create`, `clone` or `undelete` whose result has been deleted meanwhile is carried out again. That destroys nothing.
