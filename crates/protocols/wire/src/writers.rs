@@ -169,7 +169,7 @@ pub struct ClientList {
     pub clients: Vec<(String, OpenClient)>,
     /// Gateways that did not answer, each with a volume that it owns and may still be serving.
     pub silent_owners: Vec<(String, VolumeId)>,
-    /// All the gateways that have a lease and did not answer.
+    /// All the gateways that did not answer, and whose sessions have not ended.
     pub silent_gateways: Vec<String>,
 }
 

@@ -140,11 +140,32 @@ impl ControllerState {
     }
 
     pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
-        self.volumes.end_client_poll(self.cx.now, &self.sessions, id)
+        self.volumes.end_client_poll(&self.sessions, id)
     }
 
-    pub fn check_unused(&mut self, poll: PollId, advice: &str) -> Result<(), String> {
+    /// A gateway that is not listed as silent has disconnected those clients, or can never serve them again.
+    pub fn end_eviction(&mut self, id: PollId) -> ClientList {
+        self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, id);
+        self.end_client_poll(id)
+    }
+
+    pub fn check_unused(&self, poll: PollId, advice: &str) -> Result<(), String> {
         self.volumes.check_unused(self.cx.now, &self.sessions, poll, advice)
+    }
+
+    /// Ends the poll, and takes the `step` if none of its volumes is in use.
+    pub fn if_unused<T>(
+        &mut self,
+        poll: PollId,
+        advice: &str,
+        step: impl FnOnce(&mut Self) -> Result<T, String>,
+    ) -> Result<T, String> {
+        let outcome = self.check_unused(poll, advice).and_then(|()| step(self));
+        if outcome.is_ok() {
+            self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, poll);
+        }
+        self.end_client_poll(poll);
+        outcome
     }
 
     pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), String> {

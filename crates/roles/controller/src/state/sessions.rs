@@ -3,7 +3,7 @@
 use weir_core::{MetadataVersion, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
-    Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Origin, Refusal, Renew, Renewal,
+    Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Notification, Origin, Refusal, Renew, Renewal,
 };
 
 use super::ControllerState;
@@ -29,6 +29,9 @@ impl ControllerState {
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
                 self.volumes.set_garbage(volume, garbage);
+            } else if self.volumes.get(volume).is_none_or(|volume| volume.record.info.is_deleted) {
+                // A gateway names all that it serves to each new leader, and a failover may have lost this news.
+                self.sessions.tell(&mut self.cx, id, Notification::Deleted(volume));
             }
         }
         for activity in renew.activity {

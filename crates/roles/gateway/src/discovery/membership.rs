@@ -12,9 +12,9 @@ use std::time::Duration;
 
 use futures::future::select;
 use weir_core::{CellId, SessionId};
-use weir_host::{Host, Instant, Task};
+use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
-use weir_wire::control::{ListSnapshotNames, WantsGateway};
+use weir_wire::control::{ListSnapshotNames, LookedUp, Lookup, WantsGateway};
 
 use super::CellLocator;
 use super::renewal::keep_lease;
@@ -34,6 +34,9 @@ pub struct Membership {
     pub shared: Arc<SharedCell>,
     pub(super) controllers: Rc<Controllers>,
     state: RefCell<CellState>,
+    /// Whether the controller has refused this gateway since its state last changed.
+    is_refused: Cell<bool>,
+    state_changed: Signal,
     is_joined: Cell<bool>,
     session_task: RefCell<Option<Task>>,
     guards: Cell<usize>,
@@ -52,11 +55,37 @@ impl Membership {
             shared,
             controllers,
             state: state.into(),
+            is_refused: Cell::default(),
+            state_changed: Signal::default(),
             is_joined: Cell::default(),
             session_task: RefCell::default(),
             guards: Cell::default(),
             last_guard_dropped: Cell::default(),
         }
+    }
+
+    /// Looks a volume up, and returns it with the one session under which its client may be served. That session is
+    /// older than the lookup, so the controller asks it about the client, or ends it, before it relies on there being none.
+    ///
+    /// There is no session while the controller refuses this gateway. The lookup must then be repeated once there is.
+    pub async fn look_up(&self, lookup: &Lookup) -> Option<(Option<SessionId>, LookedUp)> {
+        loop {
+            let session = self.session();
+            let volume = self.controllers.call(lookup).await?;
+            self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
+            if self.session() == session {
+                return Some((session, volume));
+            }
+        }
+    }
+
+    pub async fn until_in_session(&self) {
+        self.state_changed.until(|| self.session().is_some()).await;
+    }
+
+    pub(super) fn note_refusal(&self) {
+        self.is_refused.set(true);
+        self.state_changed.raise();
     }
 
     /// Returns the full names of a volume's snapshots, oldest first.
@@ -68,6 +97,8 @@ impl Membership {
     pub(super) fn update(&self, change: impl FnOnce(&mut CellState)) {
         change(&mut self.state.borrow_mut());
         self.dispatcher.update_cell(&self.state.borrow());
+        self.is_refused.set(false);
+        self.state_changed.raise();
     }
 
     fn lease(&self) -> Option<Lease> {

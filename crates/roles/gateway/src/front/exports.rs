@@ -2,7 +2,9 @@
 //!
 //! A tenant sees its own volumes and their snapshots, and an operator sees all. Without TLS, anybody sees all.
 
-use weir_core::{Identity, Role};
+use std::rc::Rc;
+
+use weir_core::{Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, Lookup, VolumeInfo};
 use weir_wire::snapshots::parse_snapshot_name;
@@ -13,10 +15,13 @@ use super::quota::{Principal, Quota};
 use crate::changes::Base;
 use crate::discovery::{Found, SessionGuard};
 use crate::dispatch::Connecting;
+use crate::route::Route;
 
 /// A volume that a client has been allowed to open.
 pub struct Export {
     pub guard: SessionGuard,
+    /// The client is served under this session or not at all.
+    session: Option<SessionId>,
     pub connecting: Connecting,
     pub info: VolumeInfo,
     pub connection: ConnectionId,
@@ -25,6 +30,32 @@ pub struct Export {
     pub quota: ConnectionPermit<Principal, Quota>,
     /// The client is told afterwards, so it has sent no request before this time.
     pub opened_at: Instant,
+}
+
+impl Export {
+    /// Waits for a session if the gateway had none, and repeats the lookup under it. Meanwhile the client waits, as it would
+    /// for a lease.
+    pub async fn find_session(&mut self) {
+        let lookup = Lookup { name: self.info.name.clone(), tenant: self.connecting.tenant() };
+        while self.session.is_none() {
+            self.guard.cell.until_in_session().await;
+            match self.guard.cell.look_up(&lookup).await {
+                Some((session, found)) if found.info.id == self.info.id => self.session = session,
+                _ => return,
+            }
+        }
+    }
+
+    /// Has the volume's shard `start` to serve the client, unless the session has ended since the lookup. A client can draw
+    /// out its handshake for that long, and the end of a session may stand for an eviction.
+    pub fn with_route(&self, front: &Front, start: impl FnOnce(Rc<Route>) + Send + 'static) {
+        let session = self.session;
+        front.locator.dispatcher.with_route(self.guard.cell.shared.id, self.info.clone(), move |route| {
+            if session.is_some() && route.cell.session() == session {
+                start(route);
+            }
+        });
+    }
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -65,7 +96,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
-    let (Found { guard, volume: LookedUp { info, fencing_token, attachments } }, connecting) = found;
+    let (Found { guard, session, volume: LookedUp { info, fencing_token, attachments } }, connecting) = found;
     let is_read_only = match attachments.check(attachment, &locator.config.name) {
         Ok(()) => info.is_snapshot,
         Err(_) if attachment.is_none() => true,
@@ -76,6 +107,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     };
     Ok(Export {
         guard,
+        session,
         connecting,
         info,
         connection: ConnectionId { fencing_token, attachment },
@@ -142,7 +174,7 @@ pub fn read_as_base(front: &Front, base: &Export, export: &Export) -> Base {
     let client = format!("a client that compares it with {}", export.info.name);
     let (handle, opening) =
         Base::new(base.info.size_bytes, base.connection, client, base.connecting.tenant());
-    front.locator.dispatcher.with_route(base.guard.cell.shared.id, base.info.clone(), opening);
+    base.with_route(front, opening);
     handle
 }
 

@@ -62,7 +62,11 @@ pub async fn list(client: &Client, name: &str, output: Output) -> Result<()> {
     let mut clients: Vec<_> = clients.into_iter().map(Listed::new).collect();
     clients.sort_by_key(|client| client.id);
     output.show(&json!({ "clients": clients, "silent_gateways": silent_gateways }), || {
-        let listed = if clients.is_empty() { format!("{name} has no clients.\n") } else { table(&clients) };
+        let listed = match (clients.is_empty(), silent_gateways.is_empty()) {
+            (true, true) => format!("{name} has no clients.\n"),
+            (true, false) => format!("{name} has no clients at the gateways that answered.\n"),
+            (false, _) => table(&clients),
+        };
         format!("{listed}{}", paint(DIM, note_on(&silent_gateways))).trim_end().into()
     })
 }
@@ -91,7 +95,13 @@ fn note_on(silent_gateways: &[String]) -> String {
 impl Evict {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let (name, (cell, volume)) = (&self.name, find(client, &self.name).await?);
-        let list = cell.ask(&ListClients { volumes: vec![volume] }).await?;
+        let list = match self.all {
+            // An eviction, even of nobody, ends the sessions that have lapsed, with the clients that they cannot list.
+            true => {
+                cell.ask(&EvictClients { volumes: vec![volume], whom: Whom::Connections(Vec::new()) }).await?
+            }
+            false => cell.ask(&ListClients { volumes: vec![volume] }).await?,
+        };
         if self.all && !list.silent_gateways.is_empty() {
             bail!("none was evicted: {}", note_on(&list.silent_gateways));
         }

@@ -24,6 +24,7 @@ use super::exports::{self, Export, OpenError};
 
 /// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
+const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
@@ -52,7 +53,15 @@ async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
 
 /// Hands the connection to its volume's shard, and holds its export and its bases until it has ended.
 async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
-    let Negotiated { export, bitmaps: bases, stream, inbox, dialect } = negotiated;
+    let Negotiated { mut export, bitmaps: mut bases, stream, inbox, dialect } = negotiated;
+    for opened in bases.iter_mut().chain([&mut export]) {
+        let mut found = Box::pin(opened.find_session());
+        while front.host.timeout(LOOK_FOR_HANG_UP_EVERY, &mut found).await.is_err() {
+            if stream.peer_has_closed() {
+                return;
+            }
+        }
+    }
     if bases.iter().chain([&export]).any(|opened| opened.connecting.is_evicted()) {
         return tracing::warn!(
             volume = export.info.name,
@@ -74,8 +83,7 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
         _is_open: Arc::new(is_open),
     };
     let transfer = Transfer { stream, unread, admission, origin: Origin::Handshake(export.opened_at) };
-    let (cell, info) = (export.guard.cell.shared.id, export.info.clone());
-    front.locator.dispatcher.with_route(cell, info, move |route| requests::start(route, transfer));
+    export.with_route(front, move |route| requests::start(route, transfer));
     drop(export.connecting);
     let _held: Vec<_> = bases.into_iter().map(|base| (base.guard, base.quota)).collect();
     let _ = ended.await;

@@ -1,0 +1,181 @@
+//! A gateway that does not answer may have clients. Nothing relies on their absence until it has answered, or can never
+//! serve them again.
+
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
+use weir_wire::admin::{DeleteVolumes, EvictClients, ListClients};
+use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
+use weir_wire::writers::Whom;
+
+use crate::{SECOND, replicated};
+
+const BLOCKS: u32 = 64;
+
+fn deletion(force: bool) -> DeleteVolumes {
+    DeleteVolumes { names: vec!["disk".into()], force, seen: Default::default() }
+}
+
+/// Has g0 serve two volumes that are at rest. Returns one of them, its snapshot, and the guests of both.
+fn two_quiet_guests(cluster: &Cluster) -> (Rc<Volume>, Rc<Snapshot>, [Guest<'_>; 2]) {
+    let [disk, other] = ["disk", "other"]
+        .map(|name| cluster.create_volume(name, BLOCKS, Policy::new(3, None).unwrap(), false));
+    let guests = [cluster.attach(&disk, 0), cluster.attach(&other, 0)];
+    guests.iter().for_each(|guest| guest.write(0..BLOCKS));
+    let snapshot = cluster.snapshot(&disk, "good");
+    cluster.verify_snapshot(&snapshot, 1);
+    cluster.world.run_for(30 * SECOND);
+    (disk, snapshot, guests)
+}
+
+#[test]
+fn a_gateway_that_slept_through_a_rollback_and_a_failover_serves_no_stale_read_a_minute_later() {
+    for seed in 0..5 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        let (disk, snapshot, [old, _neighbour]) = two_quiet_guests(&cluster);
+        cluster.process(Gateway(0)).pause();
+        cluster.world.run_for(8 * SECOND);
+        cluster.roll_back_to(&snapshot);
+        cluster.restart(Controller(0));
+        cluster.process(Gateway(0)).resume();
+
+        cluster.world.run_for(60 * SECOND);
+        cluster.attach(&disk, 1).write(0..8);
+        cluster.wait("a read", old.begin_read(0..8));
+    }
+}
+
+#[test]
+fn a_gateway_that_was_cut_off_during_a_rollback_serves_no_stale_read() {
+    for seed in 0..40 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        let (disk, snapshot, [old, _neighbour]) = two_quiet_guests(&cluster);
+        cluster.partition(Gateway(0), Controller(0));
+        cluster.world.run_for(8 * SECOND + seed as u32 * SECOND / 10);
+        cluster.roll_back_to(&snapshot);
+        let new = cluster.attach(&disk, 1);
+        new.write(0..8);
+
+        let read = old.begin_read(0..8);
+        cluster.world.run_for(SECOND / 2);
+        cluster.heal();
+        cluster.wait("a read", read);
+    }
+}
+
+/// Returns a shared volume that g0 owns, and whose only client is at g1.
+fn used_through_g1(cluster: &Cluster) -> (Rc<Volume>, Guest<'_>) {
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let guest = cluster.attach(&volume, 1);
+    guest.write(0..8);
+    cluster.world.run_for(SECOND);
+    (volume, guest)
+}
+
+#[test]
+fn a_volume_that_is_being_written_is_not_deleted_without_force() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let (_volume, guest) = used_through_g1(&cluster);
+    let delete = deletion(false);
+    assert!(cluster.ask(&delete).is_err());
+
+    cluster.process(Gateway(1)).pause();
+    let outcome = cluster.ask(&delete);
+    cluster.process(Gateway(1)).resume();
+    assert!(outcome.is_err(), "the volume was deleted under its client, whose gateway stalled for a second");
+    guest.verify(0..BLOCKS);
+}
+
+#[test]
+fn a_volume_that_is_being_written_is_not_rolled_back() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let (volume, guest) = used_through_g1(&cluster);
+    let report = cluster.report_on_snapshot(&cluster.snapshot(&volume, "old"));
+    let targets = vec![RollbackTarget { volume: report.volume, snapshot: report.info.id }];
+
+    cluster.partition(Gateway(1), Controller(0));
+    guest.write(0..8);
+    let outcome = cluster.ask(&RollBack { request: 1, targets });
+    cluster.heal();
+    assert!(outcome.is_err(), "the volume was rolled back under a client that had just written to it");
+    guest.verify(0..BLOCKS);
+}
+
+/// Either the writes go on and the deletion is refused, or they stop, and for good, before it is carried out.
+#[test]
+fn a_volume_is_not_deleted_while_a_gateway_without_a_lease_forwards_writes_to_it() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let (_volume, guest) = used_through_g1(&cluster);
+    cluster.partition(Gateway(1), Controller(0));
+    for _ in 0..200 {
+        cluster.world.run_for(SECOND / 10);
+        let mut write = Box::pin(guest.begin_write(0..1));
+        let is_served = cluster.world.try_block_on(SECOND, &mut write) == Some(Outcome::Done);
+        if !is_served {
+            cluster.wait_until("the deletion", || cluster.ask(&deletion(false)).is_ok());
+            cluster.heal();
+            assert_ne!(cluster.wait("the write", write), Outcome::Done);
+            return;
+        }
+    }
+    let outcome = cluster.ask(&deletion(false));
+    assert!(outcome.is_err(), "the volume was deleted under a client that wrote to it ten times a second");
+}
+
+#[test]
+fn neither_a_volume_nor_a_snapshot_is_deleted_under_a_reader_whose_gateway_stalls() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let snapshot = cluster.snapshot(&volume, "old");
+    let host = cluster.world.host();
+    let address = Gateway(1).nbd_address();
+    let connect = |name| cluster.wait("a client", weir_nbd::Client::connect(&host, &address, name)).unwrap();
+    let (of_snapshot, _of_volume) = (connect("disk@old"), connect("disk"));
+    let snapshots = vec![cluster.report_on_snapshot(&snapshot).info.id];
+    let delete_snapshot = DeleteSnapshots { snapshots, force: false };
+
+    cluster.process(Gateway(1)).pause();
+    assert!(cluster.ask(&delete_snapshot).is_err_and(|why| why.contains("g1, which does not answer")));
+    cluster.process(Gateway(1)).resume();
+    drop(of_snapshot);
+    cluster.delete_snapshot(&snapshot);
+
+    cluster.process(Gateway(1)).pause();
+    assert!(cluster.ask(&deletion(false)).is_err_and(|why| why.contains("g1, which does not answer")));
+}
+
+#[test]
+fn a_gateway_whose_lease_has_run_out_is_named_as_silent_and_its_evicted_client_stays_evicted() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let (disk, _, [old, _neighbour]) = two_quiet_guests(&cluster);
+    let volumes = vec![cluster.report_on(&disk).info.id];
+    let list = ListClients { volumes: volumes.clone() };
+    let tokens = cluster.ask(&list).clients.iter().filter_map(|(_, client)| client.fencing_token).collect();
+    cluster.process(Gateway(0)).pause();
+    cluster.world.run_for(8 * SECOND);
+    assert_eq!(cluster.ask(&list).silent_gateways, ["g0"]);
+
+    let left = cluster.ask(&EvictClients { volumes, whom: Whom::Connections(tokens) });
+    assert!(left.clients.is_empty() && left.silent_gateways.is_empty());
+    cluster.restart(Controller(0));
+    cluster.process(Gateway(0)).resume();
+    assert_ne!(old.try_write(0..1), Outcome::Done);
+}
+
+#[test]
+fn an_owner_whose_news_of_a_forced_deletion_was_lost_in_a_failover_stops_serving() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.verify(0..1);
+    cluster.partition(Gateway(0), Controller(0));
+    cluster.ask(&deletion(true)).unwrap();
+    cluster.restart(Controller(0));
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    assert_ne!(cluster.wait("a read", guest.begin_read(0..1)), Outcome::Done);
+}

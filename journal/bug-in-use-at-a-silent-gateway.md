@@ -1,0 +1,20 @@
+# A volume in use was deleted or rolled back without --force (L11)
+
+**How it showed.** An independent review stalled a gateway for a second, or cut it off from the controller. Its client was writing to a shared volume that
+another gateway owned. A deletion and a rollback both succeeded.
+
+**The cause.** A silent gateway was taken to have clients only of the volumes that it owned. And a gateway forwarded without a lease, even after its session
+had ended, so the controller could not know of it at all.
+
+**The fix.** While any session has a lease and does not answer, no volume or snapshot is deleted or rolled back without force. A gateway forwards only under a
+lease, and serves a client only under a session that is older than the client's lookup. So a session that has ended has no clients, and
+[one that has lapsed is ended](bug-rollback-and-old-owner.md).
+
+**The tests** are in `scenarios/silent_gateways.rs`, beginning with `a_volume_that_is_being_written_is_not_deleted_without_force`.
+
+**The cost.** For up to 7 s after a gateway has died, these commands are refused throughout its cells. A gateway that is cut off from all controllers no
+longer forwards once its lease has run out. It lost its clients on its return before, too. The first client of a cell waits for the gateway to join it, and is
+looked up twice. No format has changed.
+
+**What was rejected.** The owner could count a gateway that has lately forwarded as a client. That misses an idle client, and refuses a deletion just after
+a client has left. Waiting in the handshake for a session broke the rule that clients wait while a store is refused, so that wait comes after the handshake.
