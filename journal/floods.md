@@ -40,6 +40,9 @@ Measured from 3 to 5 s after the floods began, with one seed.
 
 The price is higher than it need be. The limit goes on falling while the first long queue drains, and then rises by only 4% a second.
 
+What the floods "had" must be seen in two steps running. Behind a long queue answers come in bursts, and one step once counted 899 MB/s on this link. Two thirds of
+that still filled it, so the limit was lifted as useless. The scenario then failed in 4 of 18 seeds. It now fails in 1 of 36, in which the limit comes down just too late.
+
 On a shared, busy 32-core VM, quiet requests are delayed by other tenants of the machine, and the limit cannot tell. In `neighbours` the reading floods
 there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. That was before a useless limit was lifted. On a quiet VM they kept 1,465.
 

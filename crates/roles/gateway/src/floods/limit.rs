@@ -69,6 +69,7 @@ struct InForce {
     rate: f64,
     /// The most that the floods have moved together, since just before the limit began.
     best_total_rate: f64,
+    last_total_rate: f64,
     calm_steps: u32,
     /// The share of quiet requests that were delayed before the limit, and for how many steps it has failed to halve that.
     delayed_share_before: f64,
@@ -98,12 +99,15 @@ impl RateLimit {
         let unlimited = InForce {
             rate: heaviest_rate,
             best_total_rate: total_rate,
+            last_total_rate: total_rate,
             calm_steps: 0,
             delayed_share_before: report.delayed_share(),
             useless_steps: 0,
         };
         let mut limit = self.in_force.or(is_congested.then_some(unlimited)).filter(|_| floods > 0)?;
-        limit.best_total_rate = limit.best_total_rate.max(total_rate);
+        // Behind a long queue answers come in bursts, so one step may count far more than the path carries.
+        limit.best_total_rate = limit.best_total_rate.max(total_rate.min(limit.last_total_rate));
+        limit.last_total_rate = total_rate;
         limit.calm_steps = if is_congested { 0 } else { limit.calm_steps + 1 };
         let is_lowest = total_rate * DECREASE < LEAST_SHARE_KEPT * limit.best_total_rate;
         let has_helped = report.delayed_share() < limit.delayed_share_before / 2.0;
@@ -153,6 +157,16 @@ mod tests {
         let moved = run(&mut RateLimit::default(), 0..1000, |_| true);
         assert!(moved.iter().all(|&total| total > 666.0));
         assert!(moved.iter().sum::<f64>() / 1000.0 > 950.0, "{moved:?}");
+    }
+
+    #[test]
+    fn one_burst_of_answers_does_not_pass_for_what_the_floods_had() {
+        let limit = &mut RateLimit::default();
+        run(limit, 0..1, |_| true);
+        let burst = Report { floods: 2, total_rate: 1500.0, heaviest_rate: 750.0, ..Report::default() };
+        limit.review(burst, Instant(0) + BETWEEN_STEPS * 2);
+        let moved = run(limit, 2..8, |total| total > 800.0);
+        assert!(moved.last() < Some(&800.0), "{moved:?}");
     }
 
     #[test]
