@@ -4,6 +4,7 @@ use weir_core::PieceId;
 use weir_wire::node::{NodeError, Scrub};
 use weir_world::{DiskFaults, Drive};
 
+use crate::disks::add;
 use crate::rig::*;
 
 fn scrub(rig: &Rig) -> Vec<u64> {
@@ -78,6 +79,11 @@ fn a_node_whose_spindles_are_emptied_is_empty_and_works() {
         rig.put(1, 10).unwrap();
         rig.process.crash();
         rig.drives(prefix).iter().for_each(Drive::wipe);
+        rig.restart();
+        // Beside the node's own flash, blank spindles are taken only on the operator's word.
+        for disk in rig.next_heartbeat().disks.each.into_iter().filter(|disk| disk.state.is_lost()) {
+            add(&rig, &disk.path, disk.tier, rig.drives(&disk.path)[0].size_bytes());
+        }
         for _ in 0..2 {
             rig.restart();
             assert_eq!(rig.piece_list(), []);

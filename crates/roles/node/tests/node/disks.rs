@@ -1,6 +1,5 @@
 //! A disk fails alone, and is added, drained and replaced while its node runs.
 
-use weir_core::PieceId;
 use weir_device::{DeviceConfig, Tier};
 use weir_wire::disk::{DiskAction, DiskCommand, DiskState};
 use weir_wire::node::{Fenced, NodeError};
@@ -8,25 +7,25 @@ use weir_world::{DiskFaults, Drive};
 
 use crate::rig::*;
 
-const SPINDLE: &str = "slow/spindle-1";
-const FLASH: &str = "flash/journal";
-const OTHER_FLASH: &str = "flash/other";
+pub const SPINDLE: &str = "slow/spindle-1";
+pub const FLASH: &str = "flash/journal";
+pub const OTHER_FLASH: &str = "flash/other";
 
-fn command(rig: &Rig, path: &str, action: DiskAction) -> Result<(), String> {
+pub fn command(rig: &Rig, path: &str, action: DiskAction) -> Result<(), String> {
     rig.call(&DiskCommand { path: path.into(), action })
 }
 
-fn add(rig: &Rig, path: &str, tier: Tier, size_bytes: u64) {
+pub fn add(rig: &Rig, path: &str, tier: Tier, size_bytes: u64) {
     rig.drives.insert(path, size_bytes);
     command(rig, path, DiskAction::Add { tier, file_bytes: None, overwrite: false }).unwrap();
 }
 
-fn state_of(rig: &Rig, path: &str) -> DiskState {
+pub fn state_of(rig: &Rig, path: &str) -> DiskState {
     rig.next_heartbeat().disks.each.into_iter().find(|disk| disk.path == path).unwrap().state
 }
 
 /// The pieces that are listed with all of their ten slots, each of which must be readable.
-fn whole_pieces(rig: &Rig) -> Vec<u64> {
+pub fn whole_pieces(rig: &Rig) -> Vec<u64> {
     let whole = rig.piece_list().into_iter().filter(|&(_, slots, _)| slots == 10).map(|(piece, ..)| piece);
     whole.inspect(|&piece| rig.read(piece, 0..10).unwrap()).collect()
 }
@@ -36,7 +35,7 @@ fn with_nine_pieces(rig: Rig) -> Rig {
     rig
 }
 
-fn with_two_flash_devices() -> Rig {
+pub fn with_two_flash_devices() -> Rig {
     let mut config = config(16, 2048, false);
     config.disks.push(DeviceConfig {
         path: OTHER_FLASH.into(),
@@ -159,8 +158,13 @@ fn the_journal_moves_to_other_flash_when_its_own_dies() {
     rig.append(1, 20, 0..10).unwrap();
     rig.drives(FLASH)[0].fail();
     assert_eq!(rig.append(1, 20, 10..11), Err(NodeError::DiskFailed));
-    rig.world.run_for(12 * SECOND);
-    assert_eq!(rig.next_heartbeat().damaged, [PieceId(1)]);
+    // The slots may be the last copies, so the journal stays until the controller has deleted their piece.
+    rig.world.run_for(60 * SECOND);
+    assert_eq!(rig.piece_list(), [(1, 0, 20)]);
+    assert_eq!(rig.fence(1, rig.incarnation()), Err(NodeError::DiskFailed));
+    assert_eq!(rig.append(2, 20, 0..10), Err(NodeError::DiskFailed));
+    rig.seal_and_delete(&[], &[1]);
+    rig.world.run_for(SECOND);
     assert!(!rig.fence(1, rig.incarnation()).unwrap().is_authoritative);
     rig.append(2, 20, 0..10).unwrap();
     rig.process.lose_power();
