@@ -207,7 +207,10 @@ impl<'a> Nemesis<'a> {
                 .tell(ThrottleNode { name: Machine::Node(node).to_string(), added_latency: Duration::ZERO });
         }
         self.with_volumes_and_snapshots(|Self { cluster, .. }, volumes, _| {
-            cluster.expecting_answers(volumes, || cluster.settle_and_scrub())
+            cluster.expecting_answers(volumes, || {
+                cluster.adopt_blank_disks();
+                cluster.settle_and_scrub()
+            })
         });
     }
 

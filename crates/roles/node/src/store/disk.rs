@@ -7,7 +7,7 @@ use std::io;
 use tokio::sync::Mutex;
 use weir_core::PieceId;
 use weir_device::{Device, Tier};
-use weir_host::{Signal, Task};
+use weir_host::{Instant, Signal, Task};
 
 use super::checkpoint::TableCursor;
 use crate::format::{DeviceId, FlashGeometry, SpindleGeometry};
@@ -37,6 +37,8 @@ pub struct Disk {
     /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
     pub is_suspended: Cell<bool>,
     pub failures: Cell<u64>,
+    /// When the latest of those failures began.
+    pub failed_at: Cell<Instant>,
     /// What the device had written before this store was opened.
     pub earlier_written_bytes: u64,
     /// On a spindle, the pieces that are due to be destaged.
@@ -77,6 +79,7 @@ impl Disk {
             is_draining: Cell::new(false),
             is_suspended: Cell::new(false),
             failures: Cell::new(0),
+            failed_at: Cell::new(Instant(0)),
             earlier_written_bytes: 0,
             destage_queue: RefCell::default(),
             table: Mutex::default(),

@@ -3,13 +3,14 @@
 use weir_core::checksum;
 use weir_core::compat::{UnknownFormat, VERSION};
 use weir_node::{DiskError, StartError};
-use weir_wire::disk::DiskState;
+use weir_wire::disk::{DiskAction, DiskState, Tier};
 use weir_world::Drive;
 
+use crate::disks::{command, state_of};
 use crate::rig::*;
 
 /// Starts the node, which must refuse and leave its drives as they are.
-fn refusal(rig: &Rig) -> DiskError {
+pub fn refusal(rig: &Rig) -> DiskError {
     rig.process.crash();
     let contents = || rig.drives("").iter().map(|drive| drive.read(0, 1 << 19)).collect::<Vec<_>>();
     let (process, before) = (rig.world.start("node"), contents());
@@ -136,4 +137,33 @@ fn a_local_node_starts_even_if_its_flash_has_been_copied_over_a_spindle() {
     rig.append(1, 10, 0..10).unwrap();
     rig.world.run_for(5 * SECOND);
     assert_eq!(rig.next_heartbeat().incarnation, incarnation);
+}
+
+#[test]
+fn a_disk_that_is_given_by_two_paths_is_used_once() {
+    for format_foreign in [false, true] {
+        let mut rig = emptied();
+        rig.drives.link("slow/spindle-0", "slow/spindle-2");
+        rig.config.format_foreign = format_foreign;
+        for round in 0..2 {
+            rig.restart();
+            let state = state_of(&rig, "slow/spindle-2");
+            assert!(matches!(&state, DiskState::Failed(why) if why.contains("the same disk")), "{state:?}");
+            (6 * round..6 * round + 6).for_each(|piece| rig.put(piece, 10).unwrap());
+            (0..6 * round + 6).for_each(|piece| rig.read(piece, 0..10).unwrap());
+        }
+    }
+}
+
+#[test]
+fn a_second_path_to_a_disk_in_service_is_not_added_even_with_leave_to_overwrite() {
+    let mut rig = Rig::small(1);
+    (0..6).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.drives.link("slow/spindle-0", "slow/second-path");
+    for overwrite in [true, false] {
+        let addition = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite };
+        assert!(command(&rig, "slow/second-path", addition).unwrap_err().contains("the same disk"));
+    }
+    rig.restart();
+    (0..6).for_each(|piece| rig.read(piece, 0..10).unwrap());
 }

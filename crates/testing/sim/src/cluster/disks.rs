@@ -2,6 +2,7 @@
 
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
+use weir_world::Drive;
 
 use super::{Cluster, Machine};
 
@@ -10,9 +11,12 @@ fn command(node: usize, path: &str, action: DiskAction) -> CommandDisk {
     CommandDisk { node: Machine::Node(node).to_string(), command: DiskCommand { path: path.into(), action } }
 }
 
+fn tier_of(path: &str) -> Tier {
+    if path.starts_with("flash") { Tier::Flash } else { Tier::Slow }
+}
+
 fn addition_of(path: &str) -> DiskAction {
-    let tier = if path.starts_with("flash") { Tier::Flash } else { Tier::Slow };
-    DiskAction::Add { tier, file_bytes: None, overwrite: false }
+    DiskAction::Add { tier: tier_of(path), file_bytes: None, overwrite: false }
 }
 
 impl Cluster {
@@ -42,6 +46,24 @@ impl Cluster {
         let old = self.disks[node].get(path).expect("only a drive that exists is replaced");
         self.disks[node].insert(path, old.size_bytes());
         self.try_command_disk(node, path, addition_of(path));
+    }
+
+    /// Tells the nodes of the blank drives that have taken the places of their own, which they never use unasked.
+    pub fn adopt_blank_disks(&self) {
+        let is_blank = |drive: &Drive| !drive.read(0, 8192).chunks(512).any(|it| it.starts_with(b"WEIRNODE"));
+        self.wait_until("the blank disks to be added", || {
+            let mut are_all_added = true;
+            for (node, drives) in self.disks.iter().enumerate() {
+                for (path, _) in drives.all().into_iter().filter(|(_, drive)| is_blank(drive)) {
+                    // A power cut may have left half a label.
+                    let addition =
+                        DiskAction::Add { tier: tier_of(&path), file_bytes: None, overwrite: true };
+                    self.try_command_disk(node, &path, addition);
+                    are_all_added = false;
+                }
+            }
+            are_all_added
+        });
     }
 
     /// Ends the drains of disks, and tells nodes of drives that have been replaced without their knowledge.

@@ -6,6 +6,7 @@ use futures::FutureExt;
 use futures::channel::oneshot;
 use weir_controller::FailureDomain;
 use weir_core::{CellId, Labels};
+use weir_node::{DiskError, StartError};
 use weir_wire::control::{RunId, Succession};
 use weir_world::{Drive, Process};
 
@@ -113,11 +114,14 @@ impl Cluster {
         };
         let running = weir_node::run(process.host(), config, process.attach(&self.disks[number]));
         let (drives, exiting) = (self.drives_of(number, ""), process.clone());
-        let has_no_disk = !drives.is_empty() && drives.iter().all(Drive::is_unplugged);
+        let lacks_a_disk = drives.iter().any(Drive::is_unplugged);
+        let has_no_disk = lacks_a_disk && drives.iter().all(Drive::is_unplugged);
         process.spawn(async move {
             let Err(error) = running.await;
-            // A node that finds none of its disks is right to say so and exit. Nothing else may make it.
-            assert!(has_no_disk, "{machine} gave up: {error}");
+            // A node that finds none of its disks, or only blank ones while another is away, is right to say so and
+            // exit. Nothing else may make it.
+            let is_incomplete = matches!(error, StartError::Disk(DiskError::Incomplete { .. }));
+            assert!(has_no_disk || lacks_a_disk && is_incomplete, "{machine} gave up: {error}");
             exiting.crash();
         });
     }

@@ -100,6 +100,12 @@ impl Drives {
         drive
     }
 
+    /// Makes `second_path` lead to the drive at `path` too, as with a disk that has two ports.
+    pub fn link(&self, path: &str, second_path: &str) {
+        let drive = self.get(path).expect("only a drive that exists has a second path");
+        self.by_path.borrow_mut().insert(second_path.into(), drive);
+    }
+
     pub fn get(&self, path: &str) -> Option<Drive> {
         self.by_path.borrow().get(path).cloned()
     }

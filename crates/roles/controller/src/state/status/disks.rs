@@ -46,7 +46,9 @@ fn warning(owner: &Node, disk: &DiskReport) -> Option<String> {
         DiskState::Failed(why) => {
             Some(format!("Disk {path} of {node} has failed: {why}. {effect}. {remedy}."))
         }
-        DiskState::Missing => Some(format!("Disk {path} of {node} is missing. {effect}. {remedy}.")),
+        DiskState::Missing => Some(format!(
+            "Disk {path} of {node} is missing, and is used again once it is plugged in or mounted. {effect}. {remedy}."
+        )),
         DiskState::Draining if disk.used_bytes == 0 => Some(format!(
             "Disk {path} of {node} has been drained. Finish with `weir disk remove {node} {path}`."
         )),

@@ -1,4 +1,7 @@
 //! Decides which devices make up the node, and reads what each says about it.
+//!
+//! A disk that is late, or not mounted yet, looks just like one that is gone, and may have a blank one at its path.
+//! So nothing here gives a member up: only an operator's command does.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -9,10 +12,11 @@ use weir_core::DiskId;
 use weir_device::{Device, Tier};
 use weir_host::Host;
 
-use super::identify::{DiskError, Identity, check_fit, format, identify, write_label};
+use super::identify::{DiskError, Identity, check_fit, format, identify, read_label, write_label};
 use super::load::{JournalReader, JournalRecords, read_table};
 use crate::format::{
-    DeviceId, FlashGeometry, Frames, Label, Membership, Salt, SavedMetadataVersions, SpindleGeometry, Table,
+    DeviceId, FlashGeometry, Frames, Label, Member, Membership, Salt, SavedMetadataVersions, SpindleGeometry,
+    Table,
 };
 use crate::store::disk::{Condition, Disk};
 use crate::store::disks::member_of;
@@ -32,25 +36,16 @@ pub struct DiskSet {
     pub metadata_versions: SavedMetadataVersions,
 }
 
-/// Identifies the devices, formats the new ones, and reads the metadata of all. It changes nothing if it
-/// refuses to start.
-pub async fn assemble(host: &Host, devices: Vec<Device>, format_foreign: bool) -> Result<DiskSet, DiskError> {
+/// Identifies the devices, reads the metadata of the node's own, and formats the new ones. `unopened` has the paths
+/// of the disks that the node should have too. It changes nothing if it refuses to start.
+pub async fn assemble(
+    host: &Host,
+    devices: Vec<Device>,
+    unopened: &[String],
+    format_foreign: bool,
+) -> Result<DiskSet, DiskError> {
     let identities = join_all(devices.iter().map(identify)).await;
     let node = choose_node(&devices, &identities, format_foreign)?.unwrap_or_else(|| DiskId(host.random()));
-    let (mut labels, mut loads) = (Vec::new(), Vec::new());
-    for (device, identity) in devices.into_iter().zip(identities) {
-        // A second device with the same label is a copy of the first.
-        let label = identity.label().filter(|label| label.node == node && !labels.contains(label));
-        labels.extend(label.filter(|label| check_fit(&device, label).is_ok()));
-        loads.push(async move {
-            let loaded = match label {
-                Some(label) => load(&device, label).await,
-                None => prepare(host, node, &device, identity, format_foreign).await,
-            };
-            loaded.map_err(|error| (device, error))
-        });
-    }
-
     let mut disk_set = DiskSet {
         node,
         disks: Vec::new(),
@@ -58,22 +53,61 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, format_foreign: bool) -
         membership: Membership::default(),
         metadata_versions: SavedMetadataVersions::default(),
     };
-    let mut unusable = Vec::new();
-    for found in join_all(loads).await {
-        match found {
-            Ok((disk, metadata)) => disk_set.add(disk, metadata),
-            Err((_, error @ DiskError::LaterRelease { .. })) => return Err(error),
-            Err(failure) => unusable.push(failure),
+    let (mut own, mut others, mut unusable) = (Vec::<(Device, Label)>::new(), Vec::new(), Vec::new());
+    for (device, identity) in devices.into_iter().zip(identities) {
+        let Some(label) = identity.label().filter(|label| label.node == node) else {
+            others.push((device, identity));
+            continue;
+        };
+        let first = own.iter().find(|(_, first)| first.device == label.device);
+        match first.map_or_else(|| check_fit(&device, &label), |(first, _)| Err(same_disk(&device, first))) {
+            Ok(()) => own.push((device, label)),
+            Err(error) => unusable.push((device, error)),
         }
     }
-    for label in labels {
+    for ((device, _), loaded) in
+        own.iter().zip(join_all(own.iter().map(|(it, label)| load(it, *label))).await)
+    {
+        match loaded {
+            Ok((disk, metadata)) => disk_set.add(disk, metadata),
+            Err(error @ DiskError::LaterRelease { .. }) => return Err(error),
+            Err(error) => unusable.push((device.clone(), error)),
+        }
+    }
+
+    if disk_set.membership.members.is_empty() {
+        // The list of members may be on a disk that is out of reach, and a new list must not compete with it.
+        let unreadable = others.iter().filter_map(|(_, identity)| identity.read_error());
+        if let Some(error) = unreadable.chain(unusable.iter().map(|(_, it)| it)).find(|it| it.is_transient())
+        {
+            return Err(error.clone());
+        } else if let Some(path) = unopened.first() {
+            return Err(DiskError::Incomplete { path: path.clone() });
+        } else if unusable.is_empty() && own.iter().all(|(_, label)| label.tier == Tier::Flash) {
+            // Spare flash holds nothing. It must not lend its identity to blank disks, which would pass for the old.
+            others.extend(own.drain(..).map(|(device, _)| (device, Identity::Blank)));
+            (disk_set.node, disk_set.disks, disk_set.metadata) =
+                (DiskId(host.random()), Vec::new(), BTreeMap::new());
+        }
+    }
+    for (_, label) in own {
         unusable.extend(disk_set.make_label_durable(label).await.err());
+    }
+    // One at a time, so that a second path to a disk shows the label that was written through the first.
+    for (device, identity) in others {
+        if let Err(error) = disk_set.adopt(host, &device, identity, format_foreign).await {
+            unusable.push((device, error));
+        }
     }
     if disk_set.disks.is_empty() {
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
     disk_set.update_members(host, unusable);
     Ok(disk_set)
+}
+
+fn same_disk(device: &Device, other: &Device) -> DiskError {
+    DiskError::SameDisk { path: device.config().path.clone(), other: other.config().path.clone() }
 }
 
 /// Returns the node identity that most devices have, or None if the node is new. One of its devices that no
@@ -102,7 +136,6 @@ fn choose_node(
 }
 
 async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskError> {
-    check_fit(device, &label)?;
     let metadata = read_metadata(device, label).await.map_err(|error| DiskError::io(device, &error))?;
     if let Some(geometry) = SpindleGeometry::of(label.size_bytes).filter(|_| label.tier == Tier::Slow)
         && let Err(error) = restore_saved_page(device, label.device, geometry).await
@@ -124,22 +157,41 @@ pub async fn read_metadata(device: &Device, label: Label) -> io::Result<Metadata
     }
 }
 
-async fn prepare(
-    host: &Host,
-    node: DiskId,
-    device: &Device,
-    identity: Identity,
-    format_foreign: bool,
-) -> Result<(Disk, Metadata), DiskError> {
-    identity.check_formattable(device, format_foreign)?;
-    let metadata = match device.config().tier {
-        Tier::Slow => Metadata::Table(Table::default()),
-        Tier::Flash => Metadata::Journal(Box::default()),
-    };
-    Ok((format(host, node, device.clone()).await?, metadata))
-}
-
 impl DiskSet {
+    /// Formats a device that is not the node's yet, unless it only has the path of a member that is absent.
+    async fn adopt(
+        &mut self,
+        host: &Host,
+        device: &Device,
+        identity: Identity,
+        format_foreign: bool,
+    ) -> Result<(), DiskError> {
+        identity.check_formattable(device, format_foreign)?;
+        let path = &device.config().path;
+        let is_absent = |member: &Member| self.disks.iter().all(|disk| disk.id != member.device);
+        if self.membership.members.iter().any(|member| member.path == *path && is_absent(member)) {
+            tracing::error!(
+                disk = path,
+                "this is not the disk that was here, which counts as missing: mount it or plug it in, or give it \
+                 up with `weir disk add`"
+            );
+            // The path is opened again and again, until it leads to the member.
+            device.close();
+            return Ok(());
+        }
+        let label = read_label(device).await?;
+        let in_use = self.disks.iter().find(|disk| label.is_some_and(|label| label.device == disk.id));
+        if let Some(first) = in_use.and_then(|disk| disk.device.as_ref()) {
+            return Err(same_disk(device, first));
+        }
+        let metadata = match device.config().tier {
+            Tier::Slow => Metadata::Table(Table::default()),
+            Tier::Flash => Metadata::Journal(Box::default()),
+        };
+        self.add(format(host, self.node, device.clone()).await?, metadata);
+        Ok(())
+    }
+
     fn add(&mut self, disk: Disk, metadata: Metadata) {
         let (membership, metadata_versions) = match &metadata {
             Metadata::Table(table) => (
@@ -179,8 +231,7 @@ impl DiskSet {
         Ok(())
     }
 
-    /// Updates the membership from the devices that were found. An absent member has been replaced if a new
-    /// device has its path. Otherwise it counts as missing.
+    /// Updates the membership from the devices that were found. An absent member counts as missing.
     fn update_members(&mut self, host: &Host, mut unusable: Vec<(Device, DiskError)>) {
         let membership = &mut self.membership;
         let is_new = |disk: &&Disk| membership.members.iter().all(|member| member.device != disk.id);
@@ -189,15 +240,6 @@ impl DiskSet {
             let tier = if member.is_flash { Tier::Flash } else { Tier::Slow };
             if let Some(disk) = self.disks.iter().find(|disk| disk.id == member.device) {
                 member.path = disk.path.clone();
-            } else if new_members.iter().any(|new| new.path == member.path) {
-                tracing::warn!(
-                    disk = member.path,
-                    "a disk has been emptied or replaced, and what it held is given up"
-                );
-                let held_data =
-                    !member.is_flash || membership.journal.take_if(|id| *id == member.device).is_some();
-                membership.intact_incarnations.retain(|_| !held_data);
-                continue;
             } else {
                 let is_it = |(device, _): &(Device, _)| {
                     device.config().path == member.path && device.config().tier == tier

@@ -32,6 +32,13 @@ pub enum DiskError {
     OtherNode { path: String },
     #[error("{path} is, or once was, a disk of this node: erase it, or allow it to be formatted")]
     FormerMember { path: String },
+    #[error("{path} is the same disk as {other}, or a copy of it: give each disk by one path")]
+    SameDisk { path: String, other: String },
+    #[error(
+        "{path} cannot be opened, and none of the other disks says what the node consists of: a new node starts \
+         only with all of its disks"
+    )]
+    Incomplete { path: String },
     #[error("{path} was formatted for the other tier: give it as such, or erase it")]
     OtherTier { path: String },
     #[error("{path} was formatted with {formatted_bytes} bytes, and has fewer now")]
@@ -79,6 +86,10 @@ impl Identity {
         if let Identity::Labelled(label) = self { Some(*label) } else { None }
     }
 
+    pub fn read_error(&self) -> Option<&DiskError> {
+        if let Identity::Unreadable(error) = self { Some(error) } else { None }
+    }
+
     pub fn check_formattable(&self, device: &Device, format_foreign: bool) -> Result<(), DiskError> {
         let path = device.config().path.clone();
         let least_bytes = match device.config().tier {
@@ -120,6 +131,12 @@ pub async fn identify(device: &Device) -> Identity {
         Ok(Identity::Blank)
     };
     identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
+}
+
+/// Reads only the label of a device that is large enough to have one.
+pub async fn read_label(device: &Device) -> Result<Option<Label>, DiskError> {
+    let bytes = read_with_retries(device, 0, LABEL_BYTES).await;
+    Ok(Label::decode(&bytes.map_err(|error| DiskError::io(device, &error))?).ok())
 }
 
 /// Checks that a device still has the tier and the size that its label says.

@@ -1,0 +1,148 @@
+//! A disk that is late, or not mounted yet, is waited for. Nothing takes its place unasked.
+
+use weir_device::{DeviceConfig, Tier};
+use weir_node::DiskError;
+use weir_wire::disk::{DiskAction, DiskState};
+use weir_wire::node::NodeError;
+use weir_world::Drive;
+
+use crate::disks::{
+    FLASH, OTHER_FLASH, SPINDLE, add, command, state_of, whole_pieces, with_two_flash_devices,
+};
+use crate::formats::refusal;
+use crate::rig::*;
+
+fn append_three_and_lose_power(rig: &Rig) {
+    (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+    rig.process.lose_power();
+}
+
+fn drives_but(rig: &Rig, path: &str) -> Vec<Drive> {
+    rig.drives.all().into_iter().filter(|(other, _)| other != path).map(|(_, drive)| drive).collect()
+}
+
+fn is_blank(drive: &Drive) -> bool {
+    drive.used_bytes() == 0
+}
+
+#[test]
+fn a_blank_file_where_a_disk_is_not_mounted_yet_replaces_nothing() {
+    for (prefix, format_foreign) in [("slow", false), (SPINDLE, true), (FLASH, false)] {
+        let mut rig = Rig::small(1);
+        let (opened, drives) = (rig.incarnation(), rig.drives(prefix));
+        append_three_and_lose_power(&rig);
+        let images: Vec<_> = drives.iter().map(Drive::image).collect();
+        drives.iter().for_each(Drive::wipe);
+        rig.config.format_foreign = format_foreign;
+        for _ in 0..2 {
+            rig.restart();
+            rig.world.run_for(20 * SECOND);
+            let answers = [0, 1, 2].map(|piece| rig.fence(piece, opened).map(|it| it.slots));
+            assert!(
+                answers.iter().all(|it| [Ok(10), Err(NodeError::DiskFailed)].contains(it)),
+                "{answers:?}"
+            );
+            assert!(drives.iter().all(is_blank));
+        }
+
+        drives.iter().zip(&images).for_each(|(drive, image)| drive.restore(image));
+        rig.world.run_for(20 * SECOND);
+        assert_eq!(whole_pieces(&rig), [0, 1, 2], "{prefix}");
+    }
+}
+
+#[test]
+fn a_blank_disk_that_appears_first_founds_no_new_node() {
+    for tier in [Tier::Slow, Tier::Flash] {
+        let mut rig = Rig::small(1);
+        let old = rig.drives("");
+        append_three_and_lose_power(&rig);
+        rig.drives.insert("new", 8 << 20);
+        rig.config.disks.push(DeviceConfig { path: "new".into(), tier, file_bytes: None, stand_in: None });
+        rig.config.format_foreign = tier == Tier::Flash;
+        old.iter().for_each(Drive::unplug);
+        assert!(matches!(refusal(&rig), DiskError::Incomplete { .. }));
+
+        old.iter().for_each(Drive::revive);
+        rig.restart();
+        assert_eq!((whole_pieces(&rig), state_of(&rig, "new")), (vec![0, 1, 2], DiskState::Active));
+    }
+}
+
+/// It has the node's label, but no list of the node's disks.
+#[test]
+fn spare_flash_that_appears_first_does_not_pass_for_the_node() {
+    let mut rig = with_two_flash_devices();
+    let (identity, others) = (rig.next_heartbeat().disk, drives_but(&rig, OTHER_FLASH));
+    append_three_and_lose_power(&rig);
+    others.iter().for_each(Drive::unplug);
+    assert!(matches!(refusal(&rig), DiskError::Incomplete { .. }));
+
+    others.iter().for_each(Drive::revive);
+    let images: Vec<_> = others.iter().map(Drive::image).collect();
+    others.iter().for_each(Drive::wipe);
+    rig.restart();
+    assert_ne!(rig.next_heartbeat().disk, identity);
+
+    rig.process.lose_power();
+    others.iter().zip(&images).for_each(|(drive, image)| drive.restore(image));
+    rig.restart();
+    assert_eq!((rig.next_heartbeat().disk, whole_pieces(&rig)), (identity, vec![0, 1, 2]));
+}
+
+#[test]
+fn flash_that_once_had_the_journal_and_appears_first_does_not_get_it_back() {
+    let mut rig = with_two_flash_devices();
+    command(&rig, FLASH, DiskAction::Drain).unwrap();
+    rig.world.run_for(SECOND);
+    let (opened, others) = (rig.incarnation(), drives_but(&rig, FLASH));
+    append_three_and_lose_power(&rig);
+    others.iter().for_each(Drive::unplug);
+    for _ in 0..5 {
+        rig.restart();
+        assert_eq!(rig.fence(0, opened), Err(NodeError::DiskFailed));
+    }
+    others.iter().for_each(Drive::revive);
+    rig.restart();
+    assert_eq!(whole_pieces(&rig), [0, 1, 2]);
+}
+
+#[test]
+fn a_late_disk_is_found_under_another_name_while_a_blank_one_has_its_own() {
+    let mut rig = Rig::small(1);
+    append_three_and_lose_power(&rig);
+    let (drive, path) = (rig.drives(SPINDLE).remove(0), "slow/renamed");
+    let image = drive.image();
+    drive.wipe();
+    rig.config.disks.push(DeviceConfig {
+        path: path.into(),
+        tier: Tier::Slow,
+        file_bytes: None,
+        stand_in: None,
+    });
+    rig.restart();
+    rig.drives.insert(path, drive.size_bytes()).restore(&image);
+    rig.world.run_for(6 * SECOND);
+    assert_eq!(whole_pieces(&rig), [0, 1, 2]);
+}
+
+#[test]
+fn flash_that_is_added_beside_a_late_or_failed_journal_does_not_cost_its_slots() {
+    for is_late in [true, false] {
+        let mut rig = Rig::small(1);
+        let journal = rig.flash();
+        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        if is_late {
+            journal.unplug();
+            rig.restart();
+        } else {
+            journal.fail();
+            rig.world.run_for(12 * SECOND);
+        }
+        add(&rig, OTHER_FLASH, Tier::Flash, 1 << 20);
+        rig.world.run_for(20 * SECOND);
+        journal.revive();
+        rig.world.run_for(6 * SECOND);
+        assert_eq!(whole_pieces(&rig), [0, 1, 2]);
+    }
+}

@@ -1,0 +1,35 @@
+# Disks that came late turned writes into zeros (L3)
+
+**How it showed.** An independent review cut the power, and let nodes start before their disks were there. Acknowledged writes then read as zeros
+for good, and status said "Healthy". It did so in three ways: file systems that were not mounted yet under `PATH=SIZE`, a new blank disk that
+appeared before the old ones, and nodes with `--dir` whose whole directory was absent.
+
+**The cause.** A blank disk was taken for evidence that the old one was gone.
+
+- A blank device at a member's path counted as its replacement, so the node gave the member up, with its slots in the journal.
+- Disks that could not be opened were dropped before the node asked whether it was new, so one blank disk founded a new node, which never looked for the old disks.
+- The takeover believed the "0 slots" that such nodes answered.
+
+**The fix.** On the node, only `weir disk add` and `weir disk remove` give a member up.
+
+- A blank device at an absent member's path is closed unwritten. The member counts as missing, a fence gets an error, and the path is opened every 5 s
+  until it has the member's label. So are the configured paths that could not be opened, since a late disk may get another name.
+- A node that finds no membership starts only if it can read every one of its disks.
+
+Three more victims of the same cause were found on the way.
+
+- Spare flash has the node's label but no membership. Alone, it began a new membership under the old identity. Now it waits too, and beside disks that are all blank it is formatted for a new identity.
+- Flash that once had the journal keeps a membership that says so. A few starts on it alone raised that revision above the true one, and the true journal was dropped.
+  A move of the journal now raises the revision by 2^24, and a node that has read none of its spindles answers no fence about an unsealed piece.
+- `weir disk add --flash` at another path gave up a journal that was only late.
+
+A node whose disks are *all* blank cannot tell that it had others, and starts under a new identity. That changes nothing on the real disks, which count again
+when it starts on them. The takeover does not end a log on such a node's word, which is the other half of the fix (L7).
+
+**The tests.** Those in `crates/roles/node/tests/node/late_disks.rs`. `a_node_whose_spindles_are_emptied_is_empty_and_works` asserted the bug, and now adds its blank spindles by command.
+
+**The cost.** A disk that is swapped for a blank one while its node is off needs `weir disk add`. A new node with one dead disk does not start until that is taken out
+of its flags. No format or protocol changed.
+
+**What was rejected.** Not creating the file of `PATH=SIZE` would have left block devices, and files that an earlier start had made. Using the blank disk beside the missing one
+would put acknowledged data on the root file system, where the mount then hides it.
