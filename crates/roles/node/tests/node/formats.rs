@@ -2,6 +2,7 @@
 
 use weir_core::checksum;
 use weir_core::compat::{UnknownFormat, VERSION};
+use weir_device::LocalDisks;
 use weir_node::{DiskError, StartError};
 use weir_wire::disk::{DiskAction, DiskState, Tier};
 use weir_world::Drive;
@@ -166,4 +167,25 @@ fn a_second_path_to_a_disk_in_service_is_not_added_even_with_leave_to_overwrite(
     }
     rig.restart();
     (0..6).for_each(|piece| rig.read(piece, 0..10).unwrap());
+}
+
+/// One label of each node is left, so the node may take itself for the other.
+#[test]
+fn a_swapped_spindle_has_nothing_erased_even_with_leave_to_overwrite() {
+    let one_spindle =
+        config_of(LocalDisks { capacity_bytes: 8 << 20, spindles: 1, flash_bytes: 2 << 20 }, false);
+    let mut elsewhere = one_spindle.clone();
+    elsewhere.disks.iter_mut().for_each(|disk| disk.path.push_str("-of-other"));
+    let (mut rig, other) = (Rig::new(1, one_spindle), Rig::new(2, elsewhere));
+    rig.append(1, 20, 0..10).unwrap();
+    rig.process.crash();
+    let (spindle, own) = (rig.drives("slow").remove(0), rig.drives("slow")[0].image());
+    rig.config.format_foreign = true;
+    for image in [other.drives("slow")[0].image(), own] {
+        spindle.restore(&image);
+        rig.restart();
+        rig.process.crash();
+    }
+    rig.restart();
+    rig.read(1, 0..10).unwrap();
 }

@@ -166,9 +166,11 @@ impl DiskSet {
         identity: Identity,
         format_foreign: bool,
     ) -> Result<(), DiskError> {
-        identity.check_formattable(device, format_foreign)?;
-        let path = &device.config().path;
         let is_absent = |member: &Member| self.disks.iter().all(|disk| disk.id != member.device);
+        // Another node's disk, while one of this node's is away, suggests that the two have been exchanged.
+        let may_be_swapped = identity.label().is_some() && self.membership.members.iter().any(is_absent);
+        identity.check_formattable(device, format_foreign && !may_be_swapped)?;
+        let path = &device.config().path;
         if self.membership.members.iter().any(|member| member.path == *path && is_absent(member)) {
             tracing::error!(
                 disk = path,
