@@ -264,6 +264,8 @@ pub struct CapVolume {
 }
 
 /// Gives a volume and its snapshots other copies or another stripe. Its report shows how much is left to convert.
+///
+/// Once this has succeeded, nothing more is written under the old policy. Otherwise it may have to be repeated.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ChangePolicy {
     pub name: String,

@@ -56,6 +56,16 @@ impl Volumes {
         self.owner_of(sessions, id).is_none_or(|owner| self[id].record.must_release != Some(owner))
     }
 
+    /// Ends the present owner's epoch: it is made to release the volume, or its lease is waited out.
+    pub fn demand_release(&mut self, cx: &mut Context, sessions: &Sessions, id: VolumeId) {
+        let owner = self.owner_of(sessions, id);
+        if self[id].record.must_release != owner {
+            self.volume_mut(id).record.must_release = owner;
+            self.fencing.insert(id);
+            self.save_volume(cx, id);
+        }
+    }
+
     /// Notifications can be lost, so the owners that must release a volume are told until they have.
     pub fn enforce_fences(&mut self, cx: &mut Context, sessions: &mut Sessions) {
         self.fencing.clone().into_iter().for_each(|id| self.enforce_fence(cx, sessions, id));

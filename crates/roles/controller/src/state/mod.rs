@@ -9,6 +9,7 @@ mod calls;
 mod directory;
 mod extents;
 mod log;
+mod new_policy;
 mod nodes;
 mod sessions;
 mod snapshots;
@@ -153,6 +154,7 @@ impl ControllerState {
         self.nodes.watch_quorum(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
+        self.close_outdated_extents();
         self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);
         self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, &self.space, &self.repairs);
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);

@@ -1,0 +1,36 @@
+//! Bringing a new policy into force for writes.
+//!
+//! Every extent is opened under the policy of that moment, and an owner appends only to extents that it has opened
+//! itself. So the policy is in force once those from before it are sealed, or once their owner's epoch has ended. All of
+//! that is in the records, and a new controller simply goes on.
+
+use std::time::Duration;
+
+use weir_core::VolumeId;
+use weir_wire::control::Notification;
+
+use super::ControllerState;
+
+/// An owner that has not sealed an outdated extent by now must give the volume up. That also ends a round of cleaning.
+const SEALED_WITHIN: Duration = Duration::from_secs(2);
+
+impl ControllerState {
+    /// Whether no gateway that this store knows of can add to the volume under an earlier policy.
+    pub fn is_policy_in_force(&self, id: VolumeId) -> bool {
+        !self.may_go_by_old_policy(id) || !self.rewrites.conversions().has_open_extents_of(id)
+    }
+
+    fn may_go_by_old_policy(&self, id: VolumeId) -> bool {
+        self.volumes.owner_of(&self.sessions, id).is_some() && self.volumes[id].record.has_new_policy
+    }
+
+    /// This waits for neither repairs nor the pace of conversions, since new writes are at stake.
+    pub(super) fn close_outdated_extents(&mut self) {
+        for (id, waited) in self.rewrites.take_due_closings(self.cx.now) {
+            self.sessions.tell_owner(&mut self.cx, &self.volumes, id.volume, Notification::Close(id));
+            if waited >= SEALED_WITHIN && self.may_go_by_old_policy(id.volume) {
+                self.volumes.demand_release(&mut self.cx, &self.sessions, id.volume);
+            }
+        }
+    }
+}
