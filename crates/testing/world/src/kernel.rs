@@ -29,12 +29,14 @@ const TICK: Duration = Duration::from_millis(1);
 
 type TaskId = u64;
 type Event = Box<dyn FnOnce()>;
+type PollWatcher = Box<dyn Fn(&str)>;
 
 pub struct Kernel {
     pub conditions: RefCell<Conditions>,
     pub alarms: RefCell<Alarms>,
     /// The bugs that have been reported, if a test has said that it expects some.
     pub expected_bugs: RefCell<Option<Vec<String>>>,
+    pub poll_watcher: RefCell<Option<PollWatcher>>,
     now: Cell<Instant>,
     rng: RefCell<SmallRng>,
     digest: RefCell<FxHasher>,
@@ -115,6 +117,7 @@ impl Kernel {
             conditions: RefCell::default(),
             alarms: RefCell::default(),
             expected_bugs: RefCell::default(),
+            poll_watcher: RefCell::default(),
             now: Cell::default(),
             rng: RefCell::new(SmallRng::seed_from_u64(seed)),
             digest: RefCell::default(),
@@ -270,7 +273,9 @@ impl Kernel {
         group.busy_time.update(|time| time + self.conditions.borrow().poll_cost);
         self.polling.replace(Some(group));
         let is_done = future.as_mut().poll(&mut Context::from_waker(&waker)).is_ready();
-        self.polling.take();
+        if let (Some(group), Some(watcher)) = (self.polling.take(), &*self.poll_watcher.borrow()) {
+            watcher(&group.name);
+        }
         let mut tasks = self.tasks.borrow_mut();
         if is_done {
             tasks.remove(&id);

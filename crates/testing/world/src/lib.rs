@@ -94,6 +94,11 @@ impl World {
         self.kernel.expected_bugs.borrow().clone().unwrap_or_default()
     }
 
+    /// From now on, `watcher` is told the name of the process after each poll of one of its tasks.
+    pub fn after_each_poll(&self, watcher: impl Fn(&str) + 'static) {
+        self.kernel.poll_watcher.replace(Some(Box::new(watcher)));
+    }
+
     /// Runs the world until `work` is done. Panics if it never will be.
     #[track_caller]
     pub fn block_on<T>(&self, work: impl Future<Output = T>) -> T {

@@ -151,3 +151,23 @@ impl UpgradeStatus {
         format!("{table}\n{}{}", unheard.collect::<String>(), what_is_next(&self.report))
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use weir_core::compat::{ClusterVersion, VERSION};
+    use weir_wire::upgrade::ProcessRole;
+
+    use super::*;
+
+    // M17: the report of several cells has only the lowest of their versions.
+    #[test]
+    #[should_panic(expected = "one cell has switched, and status says")]
+    fn going_back_is_not_called_safe_once_one_cell_has_switched() {
+        let cell = |name, version| UpgradeReport {
+            cluster_version: ClusterVersion::try_from(version).unwrap(),
+            processes: vec![ProcessReport::of_this_process(ProcessRole::Controller, name)],
+        };
+        let said = what_is_next(&cell("c0", VERSION).plus(cell("c1", VERSION - 1)));
+        assert!(!said.contains("going back is safe"), "one cell has switched, and status says: {said}");
+    }
+}

@@ -20,6 +20,19 @@ fn five_nodes_replace_the_same_disks_but_refuse_to_drain_a_nodes_only_flash() {
     });
 }
 
+// R4: a new leader has no report of a node's disks until its next heartbeat, and the command takes that for none.
+#[test]
+#[should_panic(expected = "a disk that exists is denied")]
+fn a_disk_is_not_denied_just_after_a_failover() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    cluster.await_status("n0 has reported its disks", |status| !disk(status, "n0", 0).is_null());
+    cluster.kill(&["n0", "c0"]);
+    cluster.run("up --detach c0");
+    cluster.await_status("there is a leader", |_| true);
+    let said = refuse(&mut cluster.command("disk remove n0 0"));
+    assert!(!said.contains("has no disk"), "a disk that exists is denied: {said}");
+}
+
 fn replace_disks_under_load(nodes: usize, replace_working_flash: impl FnOnce(&Cluster)) {
     let nodes = format!("[[nodes]]\ncount = {nodes}\ncapacity = \"96MiB\"\nflash = \"8MiB\"\nspindles = 3\n");
     let cluster = Cluster::unstarted(&spec(&format!("rebuild_after = \"1h\"\n{nodes}"), &[]));

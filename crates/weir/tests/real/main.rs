@@ -24,6 +24,7 @@ mod repeated_commands;
 mod security;
 mod snapshots;
 mod support;
+mod surroundings;
 mod threads;
 mod tiering;
 mod upgrades;

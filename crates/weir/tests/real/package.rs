@@ -52,6 +52,12 @@ impl Root {
         succeed(&mut self.command(script))
     }
 
+    /// Writes the `cluster.env` of the guide.
+    fn write_settings(&self) {
+        let settings = GUIDE.split("<<'END'\n").nth(1).and_then(|rest| rest.split("END\n").next()).unwrap();
+        fs::write(self.path("root/cluster.env"), settings).unwrap();
+    }
+
     fn enabled_units(&self) -> String {
         self.run("ls /etc/systemd/system/multi-user.target.wants | sed -n 's/^weir-//p' | xargs")
             .trim()
@@ -69,8 +75,7 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     assert_eq!(root.enabled_units(), "", "nothing runs until the machine joins");
     root.run("cd /usr/share; ls man/man1/weir-snapshot-create.1.gz bash-completion/completions/weir");
 
-    let settings = GUIDE.split("<<'END'\n").nth(1).and_then(|rest| rest.split("END\n").next()).unwrap();
-    fs::write(root.path("root/cluster.env"), settings).unwrap();
+    root.write_settings();
     root.run("weir ca create ca; weir ca bundle s1 etcd controller node gateway --ca ca; weir ca bundle s2 node --ca ca");
     assert_eq!(root.run("stat -c %a s1.bundle"), "600\n");
     // The device's number is one that is set aside for local use, so no disk has it.
@@ -118,4 +123,18 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
 
     root.run(&format!("apt-get install -y {new}; {join}"));
     assert_eq!((root.enabled_units(), root.run(LIST_DATA)), (units.into(), data));
+}
+
+// R13: `/etc/weir` is created under the caller's umask.
+#[test]
+#[should_panic(expected = "the gateway cannot read its key")]
+fn a_machine_that_joins_under_a_strict_umask_can_start_its_roles() {
+    let root = Root::unpack();
+    root.run(&format!("apt-get install -y {}", root.build_package("0.1.0")));
+    root.write_settings();
+    root.run("weir ca create ca; weir ca bundle h1 gateway --ca ca; umask 077; weir join h1.bundle");
+    let read = "chroot --userspec weir-gateway / sh -c 'test -r /etc/weir/gateway/client-key.pem; echo $?'";
+    let outcome = root.run(read);
+    assert_eq!(root.run(&format!("chmod 755 /etc/weir; {read}")), "0\n");
+    assert_eq!(outcome, "0\n", "the gateway cannot read its key");
 }

@@ -69,3 +69,36 @@ fn the_alerts_fire_when_they_should_and_use_metrics_that_exist() {
         );
     }
 }
+
+/// Expects a page after the only controller of cell 1 has stopped answering. That of cell 0 stops too, or goes on.
+fn expect_page(case: &str, cell_0_stops: bool) {
+    let cell = |cell, stops| {
+        let (active, up) = if stops { ("1x4 stale", "1x4 0x195") } else { ("1x200", "1x200") };
+        let labels = format!(r#"{{job="weir", cell="{cell}", instance="c{cell}"}}"#);
+        format!(
+            "{{series: 'weir_controller_active{labels}', values: {active}}}, {{series: 'up{labels}', values: {up}}}"
+        )
+    };
+    let series = [cell(0, cell_0_stops), cell(1, true)].join(", ");
+    let test = format!(
+        r#"# {case}
+rule_files: ['{RULES}/alerts.yml']
+tests:
+  - interval: 15s
+    input_series: [{series}]
+    promql_expr_test:
+      - expr: count(ALERTS{{severity="page", alertstate="firing"}}) > bool 0
+        eval_time: 45m
+        exp_samples: [{{labels: "{{}}", value: 1}}]
+"#
+    );
+    promtool("test rules /dev/stdin", &test);
+}
+
+// R12: a dead cell's series are gone, and `absent` is false while any other cell has one.
+#[test]
+#[should_panic(expected = "one cell of two is down")]
+fn an_alert_pages_when_all_the_controllers_of_one_cell_are_down() {
+    expect_page("both cells are down", true);
+    expect_page("one cell of two is down", false);
+}

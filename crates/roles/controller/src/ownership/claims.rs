@@ -36,6 +36,11 @@ impl Volumes {
         FencingToken((cx.term.0 << 32) + self.fencing_tokens)
     }
 
+    #[cfg(test)]
+    pub fn skip_fencing_tokens(&mut self, count: u64) {
+        self.fencing_tokens += count;
+    }
+
     pub fn owner_of(&self, sessions: &Sessions, volume: VolumeId) -> Option<SessionId> {
         self.all.get(&volume)?.record.owner.filter(|owner| sessions.contains_key(owner))
     }

@@ -65,7 +65,7 @@ fn check_that_none_hangs(seeds: u64, hangs: impl Fn(&u64) -> bool) {
 #[test]
 #[should_panic(expected = "an overwrite had no answer")]
 fn an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance() {
-    check_that_none_hangs(4, |&seed| {
+    check_that_none_hangs(16, |&seed| {
         let cluster = Cluster::new(seed, shape(&[32, 16, 32, 48, 32], 256));
         let guests = fill(&cluster, 2, 2);
         cluster.world.run_for(15 * SECOND);

@@ -40,11 +40,8 @@ fn connections_to_nodes_are_closed_while_a_guest_is_idle_and_it_never_notices() 
     guest.write(0..8);
 }
 
-// H13: the last summary looks like garbage, and cleaning it writes another.
-#[test]
-#[should_panic(expected = "extents opened in an idle minute")]
-fn a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle() {
-    let cluster = Cluster::new(1, Shape { max_extent_slots: 1024, ..Shape::of_mebibytes(&[128; 8]) });
+fn extents_opened_by_a_large_volume_at_rest(seed: u64) -> u64 {
+    let cluster = Cluster::new(seed, Shape { max_extent_slots: 1024, ..Shape::of_mebibytes(&[128; 8]) });
     cluster.create_volume("disk", 64, Policy::with_usual_stripe(3).unwrap(), false);
     cluster.ask(&GrowVolume { name: "disk".into(), size_bytes: 2 << 40, seen: Default::default() }).unwrap();
     let client = plain_client(&cluster, 0, "disk");
@@ -53,13 +50,22 @@ fn a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle() {
     (0..8192).for_each(|nth| write(nth << 28));
     cluster.stop_gateway(0);
     cluster.ensure_running(Gateway(0));
-    let client = plain_client(&cluster, 0, "disk");
-    cluster.wait("a write", client.write(0, vec![2; 4096].into())).unwrap();
+    cluster.wait("a write", plain_client(&cluster, 0, "disk").write(0, vec![2; 4096].into())).unwrap();
 
-    cluster.world.run_for(300 * SECOND);
+    cluster.world.run_for(120 * SECOND);
     let before = cluster.status().counters.extents_opened;
     cluster.world.run_for(60 * SECOND);
-    assert_eq!(cluster.status().counters.extents_opened - before, 0, "extents opened in an idle minute");
+    cluster.status().counters.extents_opened - before
+}
+
+// H13: the last summary looks like garbage, and cleaning it writes another.
+#[test]
+#[should_panic(expected = "extents opened in an idle minute")]
+fn a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle() {
+    // It depends on where the last summary falls in its extent.
+    for seed in 0..16 {
+        assert_eq!(extents_opened_by_a_large_volume_at_rest(seed), 0, "extents opened in an idle minute");
+    }
 }
 
 #[test]

@@ -39,7 +39,7 @@ struct Figures {
     flood_written_bytes: Cell<u64>,
 }
 
-fn open_filled(cluster: &Cluster, name: String, bytes: u64) -> Rc<Client> {
+pub fn open_filled(cluster: &Cluster, name: String, bytes: u64) -> Rc<Client> {
     cluster.create_volume(&name, (bytes / 4096) as u32, Policy::new(3, None).unwrap(), false);
     let client = cluster
         .wait("a handshake", Client::connect(&cluster.world.host(), &Gateway(0).nbd_address(), &name))

@@ -3,8 +3,9 @@
 use std::rc::Rc;
 
 use weir_core::slot::BLOCK_BYTES;
+use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::MaintainNode;
+use weir_wire::admin::{DrainNode, MaintainNode};
 use weir_wire::disk::DiskAction;
 
 use crate::{SECOND, replicated};
@@ -96,4 +97,40 @@ fn nothing_is_offered_with_three_copies_while_only_two_nodes_are_up() {
     cluster.world.run_for(30 * SECOND);
     let offered_bytes = cluster.status().free_bytes["3"];
     assert!(offered_bytes == 0, "{offered_bytes} bytes are offered with three copies");
+}
+
+// H7: a spindle's table holds only so many pieces, and the controller counts only bytes.
+#[test]
+#[should_panic(expected = "the answer to the last write")]
+fn a_cell_whose_spindles_can_list_no_more_pieces_refuses_writes() {
+    // Many volumes or snapshots with little in each make extents as small as these.
+    let shape = Shape { max_extent_slots: 2, throttle: false, ..Shape::of_mebibytes(&[64; 4]) };
+    let cluster = Cluster::new(1, shape);
+    let (taken_bytes, answer) = fill(&cluster, &replicated(&cluster, 3, PLENTY_OF_BLOCKS));
+    let offered_bytes = cluster.status().free_bytes["3"];
+    assert!(
+        answer == Some(Outcome::NoSpace),
+        "the answer to the last write is {answer:?}, with {taken_bytes} bytes taken and {offered_bytes} offered"
+    );
+}
+
+// M14: a drain is over when its node uses nothing, and pieces of which the store has no record never go.
+#[test]
+#[should_panic(expected = "bytes that the drain still waits for")]
+fn a_drain_ends_after_a_restore() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let backup = cluster.stores[0].image();
+    cluster.attach(&replicated(&cluster, 3, 1024), 0).write(0..1024);
+    cluster.stop_gateway(0);
+    let name = Node(cluster.first_extent_nodes()[0]).to_string();
+    cluster.black_out();
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+
+    cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+    cluster.world.run_for(600 * SECOND);
+    let node = cluster.status().nodes.into_iter().find(|node| node.name == name).unwrap();
+    assert_eq!(node.used_bytes, 0, "bytes that the drain still waits for");
 }

@@ -87,3 +87,51 @@ fn a_revoked_node_is_lost_though_it_runs_on_and_its_data_is_rebuilt() {
     assert!(cluster.is_alive("n0"));
     cluster.verify("g0", "resting");
 }
+
+/// Gives the gateway a list, and waits until it has taken it or turned it down.
+fn offer_to_gateway(cluster: &Cluster, list: &str) {
+    let verdicts = || fs::read_to_string(cluster.at("g0", "log")).unwrap().matches("revocation list").count();
+    let before = verdicts();
+    fs::write(cluster.path("list"), list).unwrap();
+    fs::rename(cluster.path("list"), cluster.path("cluster/tls/g0/ca-crl.pem")).unwrap();
+    eventually("the gateway has read the list", || verdicts() > before);
+}
+
+fn list_of(cluster: &Cluster, holder: &str) -> String {
+    fs::read_to_string(cluster.path("cluster/tls").join(holder).join("ca-crl.pem")).unwrap()
+}
+
+fn opens(cluster: &Cluster, credentials: &Path, volume: &str) -> bool {
+    let gateway = cluster.at("g0", "nbd");
+    on_host(async |host| {
+        weir_nbd::Client::connect(&holding(host, credentials), &gateway, volume).await.is_ok()
+    })
+}
+
+// S7: a list's signature is first checked in each handshake.
+#[test]
+#[should_panic(expected = "an honest tenant is shut out")]
+fn a_damaged_list_shuts_nobody_out() {
+    let cluster = secured("");
+    let blue = cluster.issue("tenant", "blue");
+    assert!(opens(&cluster, &blue, "blue"));
+    let mut list = list_of(&cluster, "g0");
+    let in_signature = (0..list.find("-----END").unwrap() - 20).rfind(|&at| &list[at..=at] != "\n").unwrap();
+    let other = if &list[in_signature..=in_signature] == "A" { "B" } else { "A" };
+    list.replace_range(in_signature..=in_signature, other);
+    offer_to_gateway(&cluster, &list);
+    assert!(opens(&cluster, &blue, "blue"), "an honest tenant is shut out");
+}
+
+// S7: any list replaces the one in force, whatever its number.
+#[test]
+#[should_panic(expected = "the revoked key gets in again")]
+fn an_older_list_lets_no_revoked_key_back_in() {
+    let cluster = secured("");
+    let (red, older) = (cluster.issue("tenant", "red"), list_of(&cluster, "g0"));
+    succeed(&mut revoke(&cluster, "tenant red --yes"));
+    offer_to_gateway(&cluster, &list_of(&cluster, "ca"));
+    eventually("the key is shut out", || !opens(&cluster, &red, "red"));
+    offer_to_gateway(&cluster, &older);
+    assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
+}

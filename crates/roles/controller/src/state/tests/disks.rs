@@ -82,6 +82,39 @@ fn a_disk_that_a_full_cell_needs_cannot_be_drained() {
     assert!(rig.cell.admit_disk_command(&drain).unwrap_err().contains("cannot be drained"));
 }
 
+fn admits_drain(rig: &mut Rig, node: usize) -> bool {
+    let command = DiskCommand { path: "sda".into(), action: DiskAction::Drain };
+    rig.cell.admit_disk_command(&CommandDisk { node: format!("n{node}"), command }).is_ok()
+}
+
+// R4: the controller hears of a drain only with a later heartbeat.
+#[test]
+#[should_panic(expected = "all drains are accepted")]
+fn drains_that_are_given_together_are_checked_together() {
+    let mut rig = Rig::new(&[64; 6]);
+    rig.nodes.iter_mut().for_each(|node| node.beat.disks.each = vec![spindle(DiskState::Active, 48)]);
+    rig.hear_nodes();
+    let (_, owned) = rig.attach(copies(2));
+    // This is more than the nodes could hold without those disks.
+    rig.write(owned, 70);
+    assert!(admits_drain(&mut rig, 0));
+    assert!(!(1..6).all(|node| admits_drain(&mut rig, node)), "all drains are accepted");
+}
+
+// R4: a new leader takes a node that has not reported its disks to have none.
+#[test]
+#[should_panic(expected = "the drain is accepted unchecked")]
+fn a_disk_that_a_full_cell_needs_cannot_be_drained_just_after_a_failover() {
+    let mut rig = Rig::new(&[64; 5]);
+    rig.nodes[0].beat.disks.each = vec![spindle(DiskState::Active, 48)];
+    let (_, owned) = rig.attach(copies(3));
+    rig.fill(owned);
+    rig.hear(0);
+    assert!(!admits_drain(&mut rig, 0));
+    rig.fail_over();
+    assert!(!admits_drain(&mut rig, 0), "the drain is accepted unchecked");
+}
+
 #[test]
 fn a_nodes_only_flash_is_drained_only_if_two_more_losses_would_leave_room_for_three_copies() {
     for (nodes, flash_devices, is_allowed) in [(5, 1, false), (6, 1, true), (5, 2, true)] {

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use weir_core::{DiskId, ExtentId, Incarnation, NodeId, PieceId, StoreId};
+use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Claimed, Purpose, Refusal};
 use weir_wire::node::Holding;
 use weir_wire::status::NodeState::{self, Lost, Suspect, Up};
@@ -25,6 +26,39 @@ fn a_silent_node_is_suspect_then_lost_and_up_again_once_it_is_back() {
     rig.restart(0);
     rig.run(0.2);
     assert_eq!(state(&mut rig, 0), Up);
+}
+
+// R3: only silence makes a node suspect.
+#[test]
+#[should_panic(expected = "the state of the node that cannot be called")]
+fn a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 10);
+    for _ in 0..3000 {
+        rig.nodes[0].is_alive = true;
+        rig.hear(0);
+        rig.kill(0);
+        rig.run(0.1);
+    }
+    assert_eq!(rig.cell.status().nodes[0].state, Lost, "the state of the node that cannot be called");
+}
+
+// R4: a new leader takes every node to be up until it has checked.
+#[test]
+#[should_panic(expected = "the last copy may be stopped")]
+fn the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    let extent = rig.write(owned, 1).remove(0);
+    let [dead, last] = [0, 1].map(|nth| extent.layout.pieces()[nth].node.0 as usize);
+    let call = MaintainNode { name: format!("n{last}"), period: Duration::from_secs(600) };
+    rig.kill(dead);
+    rig.run(4.0);
+    assert!(rig.cell.maintain_node(call.clone()).is_err());
+    rig.fail_over();
+    rig.run(0.2);
+    assert!(rig.cell.maintain_node(call).is_err(), "the last copy may be stopped");
 }
 
 #[test]

@@ -1,0 +1,285 @@
+//! Whatever becomes of the directory's store or of a cell's, a name leads to one volume, and quotas hold.
+
+use std::rc::Rc;
+
+use weir_core::CellId;
+use weir_metastore::MemoryStore;
+use weir_nbd::Client;
+use weir_sim::Machine::{self, Controller, Directory, Gateway};
+use weir_sim::{Cluster, Shape};
+use weir_wire::Controllers;
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, ListVolumes};
+use weir_wire::names::RenameVolume;
+use weir_wire::tenants::{SetQuota, TenantQuota};
+use weir_world::Process;
+
+use crate::{SECOND, copies};
+
+/// The directory's store comes after those of the cells.
+const DIRECTORY: usize = 2;
+
+fn two_cells() -> Cluster {
+    Cluster::new(1, Shape { cells: 2, gateways: 1, ..Shape::roomy(8) })
+}
+
+fn creation(cluster: &Cluster, name: &str, cell: u16) -> CreateVolumes {
+    CreateVolumes {
+        request: cluster.world.host().random(),
+        names: vec![name.into()],
+        size_bytes: 4096,
+        policy: copies(2),
+        shared: false,
+        tenant: Some("blue".into()),
+        cell: Some(CellId(cell)),
+    }
+}
+
+/// Returns whether the directory has created the volume. It may refuse, or give no answer.
+fn create_at(cluster: &Cluster, directory: Machine, name: &str, cell: u16) -> bool {
+    let (directory, call) = (client_of(cluster, directory), creation(cluster, name, cell));
+    cluster.world.try_block_on(30 * SECOND, directory.call(&call)) == Some(Ok(()))
+}
+
+fn create(cluster: &Cluster, name: &str, cell: u16) -> bool {
+    create_at(cluster, Directory(0), name, cell)
+}
+
+fn client_of(cluster: &Cluster, directory: Machine) -> Rc<Controllers> {
+    Rc::new(Controllers::new(&cluster.world.host(), &[directory.address()]))
+}
+
+/// The command goes on while the world runs, and nobody hears its answer.
+fn begin_deletion(cluster: &Cluster, names: &[&str], force: bool) {
+    let call = DeleteVolumes {
+        names: names.iter().map(|&name| name.into()).collect(),
+        force,
+        seen: Default::default(),
+    };
+    let directory = client_of(cluster, Directory(0));
+    cluster.world.host().spawn(async move { drop(directory.try_once(&call, 15 * SECOND).await) });
+}
+
+fn volumes_named(cluster: &Cluster, name: &str) -> usize {
+    cluster.volumes().iter().filter(|volume| volume.info.name == name).count()
+}
+
+/// Returns whether the gateway opens the volume, or None if the client is left to wait.
+fn opens(cluster: &Cluster, name: &str) -> Option<bool> {
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    cluster
+        .world
+        .try_block_on(30 * SECOND, Client::connect(&host, &address, name))
+        .map(|client| client.is_ok())
+}
+
+/// Starts a directory process that is given these cells, in this order.
+fn start_directory(cluster: &Cluster, machine: Machine, store: &MemoryStore, cells: &[usize]) -> Process {
+    let process = cluster.world.start(&machine.to_string());
+    let cells = cells.iter().map(|&cell| vec![Controller(cell).address()]).collect();
+    let config = weir_directory::Config { listen: machine.address(), advertise: machine.address(), cells };
+    let running = weir_directory::run(process.host(), config, store.connect(&process.host(), process.name()));
+    process.spawn(async move { drop(running.await) });
+    process
+}
+
+/// For a while the directory is given these cells, and the gateway starts meanwhile.
+fn start_gateway_while_the_cells_are(cluster: &Cluster, cells: &[usize]) {
+    [Directory(0), Gateway(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    let directory = start_directory(cluster, Directory(0), &cluster.stores[DIRECTORY], cells);
+    cluster.ensure_running(Gateway(0));
+    cluster.world.run_for(10 * SECOND);
+    directory.crash();
+    cluster.heal();
+}
+
+// M4: nothing checks the directory's store, and a pending deletion names its volume only by name.
+#[test]
+#[should_panic(expected = "volumes that are left")]
+fn a_directory_that_has_gone_back_in_time_deletes_no_volume() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    cluster.process(Controller(1)).crash();
+    begin_deletion(&cluster, &["db"], true);
+    cluster.world.run_for(20 * SECOND);
+    let old = cluster.stores[DIRECTORY].image();
+    cluster.heal();
+    cluster.wait_until("the deletion", || volumes_named(&cluster, "db") == 0);
+    cluster.wait_until("the name to be free", || create(&cluster, "db", 1));
+
+    cluster.process(Directory(0)).crash();
+    cluster.stores[DIRECTORY].replace(old);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes that are left");
+}
+
+// M4: the directory gives out names while a cell is down, if its old store had once listed that cell.
+#[test]
+#[should_panic(expected = "volumes of one name")]
+fn a_directory_that_has_gone_back_in_time_gives_no_name_out_twice() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "first", 0));
+    cluster.world.run_for(10 * SECOND);
+    let old = cluster.stores[DIRECTORY].image();
+    assert!(create(&cluster, "db", 1));
+
+    [Controller(1), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    cluster.stores[DIRECTORY].replace(old);
+    cluster.ensure_running(Directory(0));
+    create(&cluster, "db", 0);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
+}
+
+// M4: a cell obeys any directory, whatever its store.
+#[test]
+#[should_panic(expected = "volumes of one name")]
+fn directories_with_different_stores_give_no_name_out_twice() {
+    let cluster = two_cells();
+    start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
+    cluster.world.run_for(10 * SECOND);
+    assert!(create(&cluster, "db", 0));
+    create_at(&cluster, Directory(1), "db", 1);
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
+}
+
+/// Restores cell 0 from a backup that was taken just before `change`.
+fn restore_from_before(cluster: &Cluster, change: impl FnOnce()) {
+    cluster.stop_gateway(0);
+    let backup = cluster.stores[0].image();
+    change();
+    cluster.process(Controller(0)).crash();
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    cluster.heal();
+    cluster.world.run_for(15 * SECOND);
+}
+
+// M7: a name that two cells have is only logged, and a gateway trusts any cell that has it.
+#[test]
+#[should_panic(expected = "volumes of one name")]
+fn a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    restore_from_before(&cluster, || {
+        begin_deletion(&cluster, &["db"], true);
+        cluster.wait_until("the name to be free", || create(&cluster, "db", 1));
+    });
+    cluster.world.run_for(600 * SECOND);
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
+}
+
+// M7: the directory takes a name in a cell's list for proof that its own creation was carried out.
+#[test]
+#[should_panic(expected = "an old volume is handed out as new")]
+fn a_volume_that_is_created_after_a_restore_is_a_new_one() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    let old = cluster.volumes()[0].info.id;
+    restore_from_before(&cluster, || {
+        cluster
+            .ask_front(&RenameVolume {
+                request: 1,
+                from: "db".into(),
+                to: "db-old".into(),
+                seen: Default::default(),
+            })
+            .unwrap();
+    });
+    let is_created = create(&cluster, "db", 0);
+    let is_old = cluster.volumes().iter().any(|volume| volume.info.name == "db" && volume.info.id == old);
+    assert!(!(is_created && is_old), "an old volume is handed out as new");
+}
+
+fn quota_of(volumes: u64) -> SetQuota {
+    SetQuota { tenant: "blue".into(), quota: TenantQuota { volumes: Some(volumes), size_bytes: None } }
+}
+
+// M15: only the directory's store has the quotas.
+#[test]
+#[should_panic(expected = "the quota has been lifted")]
+fn a_quota_outlives_the_store_of_the_directory() {
+    let cluster = two_cells();
+    cluster.ask_front(&quota_of(1)).unwrap();
+    assert!(create(&cluster, "first", 0) && !create(&cluster, "second", 0));
+    cluster.process(Directory(0)).crash();
+    cluster.stores[DIRECTORY].replace(Default::default());
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    assert!(!create(&cluster, "second", 0), "the quota has been lifted");
+}
+
+// M15: a cell goes on checking the quotas that it had before it had a directory, and nobody can change them.
+#[test]
+#[should_panic(expected = "the old quota still applies")]
+fn a_quota_from_before_a_cluster_became_a_cell_can_be_raised() {
+    let cluster = two_cells();
+    [Controller(0), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    let alone = cluster.world.start("c0");
+    let config = weir_controller::Config::new("c0", &Controller(0).address());
+    let running = weir_controller::run(alone.host(), config, cluster.stores[0].connect(&alone.host(), "c0"));
+    alone.spawn(async move { drop(running.await) });
+    cluster.ask(&quota_of(1)).unwrap();
+    alone.crash();
+    cluster.heal();
+
+    cluster.ask_front(&quota_of(10)).unwrap();
+    cluster.wait_until("the cell to take a volume", || create(&cluster, "first", 0));
+    create(&cluster, "second", 0);
+    assert_eq!(cluster.ask(&ListVolumes).len(), 2, "the old quota still applies");
+}
+
+// M16: a gateway asks for the list of cells only once, and any directory process answers unchecked.
+#[test]
+#[should_panic(expected = "whether the volume is opened")]
+fn a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    start_gateway_while_the_cells_are(&cluster, &[1, 0]);
+    cluster.world.run_for(600 * SECOND);
+    assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
+}
+
+// M16: a gateway learns of a new cell only when the directory sends it there.
+#[test]
+#[should_panic(expected = "whether the volume is opened")]
+fn a_gateway_finds_the_volumes_of_a_cell_that_was_added_while_the_directory_is_down() {
+    let cluster = two_cells();
+    start_gateway_while_the_cells_are(&cluster, &[0]);
+    assert!(create(&cluster, "db", 1));
+    cluster.world.run_for(600 * SECOND);
+    cluster.process(Directory(0)).crash();
+    assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
+}
+
+// M16: the directory says that a name is unknown before it has heard from every cell.
+#[test]
+#[should_panic(expected = "the volume is denied")]
+fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_is_down() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    [Controller(1), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    cluster.stores[DIRECTORY].replace(Default::default());
+    cluster.ensure_running(Directory(0));
+    cluster.world.run_for(10 * SECOND);
+    assert_ne!(opens(&cluster, "db"), Some(false), "the volume is denied");
+}
+
+// M16: only the directory takes off the mark of a deletion.
+#[test]
+#[should_panic(expected = "whether the volume is opened")]
+fn a_volume_whose_deletion_has_failed_is_served_while_the_directory_is_down() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
+    assert_eq!(opens(&cluster, "a"), Some(true));
+    cluster.world.run_for(10 * SECOND);
+    cluster.process(Controller(1)).pause();
+    begin_deletion(&cluster, &["a", "b"], false);
+    cluster.world.run_for(SECOND / 2);
+    cluster.process(Directory(0)).crash();
+    cluster.process(Controller(1)).resume();
+    cluster.world.run_for(600 * SECOND);
+    assert_eq!(volumes_named(&cluster, "a"), 1);
+    assert_eq!(opens(&cluster, "a"), Some(true), "whether the volume is opened");
+}

@@ -1,0 +1,127 @@
+//! One request for a large range must not hold up its volume or its gateway. Times are virtual.
+
+use std::cell::Cell;
+use std::num::NonZeroU64;
+use std::rc::Rc;
+
+use futures::FutureExt;
+use futures::future::join_all;
+use weir_core::size::MIB;
+use weir_host::Host;
+use weir_nbd::Client;
+use weir_sim::Machine::Gateway;
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::{CapVolume, GrowVolume};
+use weir_wire::usage::Caps;
+
+use crate::allocator::allocations;
+use crate::neighbours::open_filled;
+use crate::{SECOND, plain_client, replicated};
+
+const REQUEST_BYTES: u64 = 256 << 10;
+const FLOODED_BYTES: u64 = 4 * MIB;
+const ZEROED_BYTES: u64 = 64 * MIB;
+
+async fn read_quietly(host: Host, client: Rc<Client>) {
+    loop {
+        client.read(0, 4096).await.unwrap();
+        host.sleep(SECOND / 100).await;
+    }
+}
+
+/// Keeps 64 reads in flight until `is_over`.
+async fn flood(host: Host, client: Rc<Client>, is_over: Rc<Cell<bool>>) {
+    let lane = async |_| {
+        while !is_over.get() {
+            let offset = host.random() % (FLOODED_BYTES / REQUEST_BYTES) * REQUEST_BYTES;
+            client.read(offset, REQUEST_BYTES as u32).await.unwrap();
+        }
+    };
+    join_all((0..64).map(lane)).await;
+}
+
+// H11: a zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid.
+#[test]
+#[should_panic(expected = "a read after the zeroing has no answer")]
+fn a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle() {
+    let shape = Shape {
+        throttle: false,
+        flash_bytes: 32 * MIB,
+        max_extent_slots: 2048,
+        gateways: 1,
+        map_cache_bytes: 64 * MIB,
+        ..Shape::of_mebibytes(&[512; 6])
+    };
+    let cluster = Cluster::new(1, shape);
+    let (host, is_over) = (cluster.world.host(), Rc::new(Cell::new(false)));
+    cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 4 << 20);
+    cluster.world.narrow(&Gateway(0).to_string(), 300_000_000);
+    let quiet = Vec::from_iter((0..8).map(|nth| open_filled(&cluster, format!("quiet{nth}"), MIB)));
+    let busy = Vec::from_iter((0..8).map(|nth| open_filled(&cluster, format!("busy{nth}"), FLOODED_BYTES)));
+    cluster
+        .ask(&GrowVolume {
+            name: "busy0".into(),
+            seen: Default::default(),
+            size_bytes: FLOODED_BYTES + ZEROED_BYTES,
+        })
+        .unwrap();
+    let grown = plain_client(&cluster, 0, "busy0");
+    quiet.into_iter().for_each(|client| host.spawn(read_quietly(host.clone(), client)));
+    busy.into_iter().for_each(|client| host.spawn(flood(host.clone(), client, is_over.clone())));
+    cluster.world.run_for(5 * SECOND);
+
+    let zeroing = grown.zero(FLOODED_BYTES, ZEROED_BYTES as u32, true);
+    cluster.world.run_for(SECOND);
+    is_over.set(true);
+    cluster.wait("the zeroing", zeroing).unwrap();
+    let read = cluster.world.try_block_on(SECOND, grown.read(0, 4096));
+    assert!(read.is_some(), "a read after the zeroing has no answer in a second");
+}
+
+// S4: block status is exempt from the caps, though one request may look at a million blocks.
+#[test]
+#[should_panic(expected = "requests for block status in a second")]
+fn a_cap_holds_back_requests_for_block_status() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    cluster.attach(&replicated(&cluster, 2, 1024), 0).write(0..1024);
+    let caps = Caps { ops_per_second: NonZeroU64::new(10), bytes_per_second: None };
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    let client = plain_client(&cluster, 0, "disk");
+    let requests = Vec::from_iter((0..100).map(|_| client.status(0, 4 << 20)));
+    cluster.world.run_for(SECOND);
+    let answered = requests.into_iter().filter_map(|request| request.now_or_never()?.ok()).count();
+    assert!(answered <= 30, "a cap of 10 lets through {answered} requests for block status in a second");
+}
+
+/// Sends trims of 256 MiB, and kills the gateway. Returns the most work that the next owner does without yielding.
+/// Allocations stand for work, and one block stands for the data that each trim finds.
+fn longest_step_of_a_takeover(trims: usize) -> u64 {
+    const TRIM_BYTES: u32 = 256 << 20;
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 4096, ..Shape::of_mebibytes(&[1024; 4]) });
+    replicated(&cluster, 2, TRIM_BYTES / 4096);
+    let client = plain_client(&cluster, 0, "disk");
+    for _ in 0..trims {
+        cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+        cluster.wait("a trim", client.trim(0, TRIM_BYTES)).unwrap();
+    }
+    cluster.process(Gateway(0)).crash();
+
+    let (longest, before) = (Rc::new(Cell::new(0)), Cell::new(allocations()));
+    let noted = longest.clone();
+    cluster.world.after_each_poll(move |process| {
+        let step = allocations() - before.replace(allocations());
+        if process.starts_with("g1") {
+            noted.update(|longest| step.max(longest));
+        }
+    });
+    cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, 4096)).unwrap();
+    longest.get()
+}
+
+// H2: a takeover replays up to 512 trims of 256 MiB in one step, and meanwhile renews no lease.
+#[test]
+#[should_panic(expected = "the longest step of a takeover grows")]
+fn no_step_of_a_takeover_grows_with_what_was_discarded() {
+    let [short, long] = [8, 512].map(longest_step_of_a_takeover);
+    assert!(long < 2 * short, "the longest step of a takeover grows from {short} to {long}");
+}

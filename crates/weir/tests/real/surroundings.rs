@@ -1,0 +1,75 @@
+//! What a machine's other services do to Weir when they stall.
+
+use std::fs;
+use std::io::{self, Write};
+use std::net::{SocketAddr, UdpSocket};
+use std::os::fd::OwnedFd;
+use std::os::unix::net::UnixStream;
+use std::process::Command;
+use std::time::Duration;
+
+use weir_nbd::Client;
+
+use crate::support::{Cluster, TEST_TIMEOUT, spec, succeed, weir};
+
+// H8: the 2 s that a connection may take include the lookup, whose late answer is thrown away.
+#[test]
+#[should_panic(expected = "the controller is not reached")]
+fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    let controller: SocketAddr = cluster.process("c0")["address"].as_str().unwrap().parse().unwrap();
+    let (etc, ip) = (cluster.path("etc"), controller.ip());
+    fs::create_dir(&etc).unwrap();
+    fs::write(etc.join("resolv.conf"), format!("nameserver {ip}\noptions timeout:5 attempts:1\n")).unwrap();
+    // The file stands in for the second name server.
+    fs::write(etc.join("nsswitch.conf"), "hosts: dns files\n").unwrap();
+    fs::write(etc.join("hosts"), format!("{ip} controller.test\n")).unwrap();
+    let mut status = Command::new("unshare");
+    status.args(["--mount", "sh", "-ec", r#"mount --bind "$0" /etc; exec "$@""#]).arg(&etc);
+    status.arg(weir().get_program()).env_remove("WEIR_CREDENTIALS");
+    status.args(["status", "--cluster", &format!("controller.test:{}", controller.port())]);
+    // While nobody listens, a query is refused at once.
+    succeed(&mut status);
+
+    let _silent = UdpSocket::bind((ip, 53)).unwrap();
+    let outcome = status.output().unwrap();
+    let said = String::from_utf8_lossy(&outcome.stderr);
+    assert!(outcome.status.success(), "the controller is not reached: {said}");
+}
+
+// H15: a role writes its log on the thread that serves.
+#[test]
+#[should_panic(expected = "the gateway serves only once its log is read")]
+fn a_gateway_serves_while_nobody_reads_its_log() {
+    let cluster = Cluster::start(&spec("gateways = 1", &[64; 3]));
+    cluster.run("volume create disk --size 1MiB --copies 2");
+    let [controller, listen, nbd] = [("c0", "address"), ("g0", "address"), ("g0", "nbd")]
+        .map(|(name, kind)| cluster.process(name)[kind].as_str().unwrap().to_owned());
+    cluster.kill(&["g0"]);
+
+    let (mut reader, mut log) = UnixStream::pair().unwrap();
+    log.set_nonblocking(true).unwrap();
+    while log.write(b"\n").is_ok() {}
+    log.set_nonblocking(false).unwrap();
+    let line = format!("gateway --name g1 --listen {listen} --nbd {nbd} --controllers {controller}");
+    let mut gateway = weir().args(line.split(' ')).stderr(OwnedFd::from(log)).spawn().unwrap();
+    let serves_within = |limit| {
+        let outcome = weir_linux::run(async |host| {
+            let connect = async {
+                while Client::connect(&host, &nbd, "disk").await.is_err() {
+                    host.sleep(Duration::from_millis(50)).await;
+                }
+            };
+            host.timeout(limit, connect).await
+        });
+        matches!(outcome, Ok(Ok(())))
+    };
+
+    let serves_unread = serves_within(Duration::from_secs(15));
+    std::thread::spawn(move || io::copy(&mut reader, &mut io::sink()));
+    let serves_at_all = serves_within(TEST_TIMEOUT);
+    gateway.kill().unwrap();
+    gateway.wait().unwrap();
+    assert!(serves_at_all);
+    assert!(serves_unread, "the gateway serves only once its log is read");
+}
