@@ -1,3 +1,45 @@
 # The bugs that are still open
 
-The README says [what a user would see](../README.md#known-issues). Each test that shows one is marked `should_panic`, under a comment with its label and its cause.
+An independent review found these at 6ad5a2e, and no fix for them has landed. The README says [what a user would see](../README.md#known-issues).
+Each test asserts the right behaviour, and is marked `should_panic` under a comment with its label. A fix takes off the mark, the README's row and the row here.
+
+| | Cause | Tests |
+|---|---|---|
+| M4 | No cell learns which store its directory has, or how new it is, and a pending deletion names its volume only by name. | [`a_directory_that_has_gone_back_in_time_deletes_no_volume`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
+| M7 | A name that two cells have is only logged, and the directory takes a name in a cell's list for proof of its own creation. | [`a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
+| M14 | A drain waits until its node uses nothing, and pieces of which the store has no record never go. | [`a_drain_ends_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
+| M15 | Only the directory's store has the quotas, while a cell goes on checking those that it had before it had a directory. | [`a_quota_outlives_the_store_of_the_directory`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
+| M16 | A gateway asks for the list of cells only once, the directory denies names before it has heard every cell, and only the directory takes off a deletion's mark. | [`a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 3 more there |
+| M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
+| S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
+| S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
+| S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 1 more there |
+| S8 | A term's count of fencing tokens has no bound, and runs into the next term's range. | [`tokens_rise_through_a_failover_however_many_were_issued`](../crates/roles/controller/src/state/tests/fencing_tokens.rs) |
+| H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |
+| H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`no_step_of_a_takeover_grows_with_what_was_discarded`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
+| H3 | A trim of a shared block frees nothing, yet takes a slot or a leaf from the reserves. | [`trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 2 more there |
+| H4 | Room that cannot come back counts as being on its way, and the last reserve is granted to rounds of cleaning that free nothing. | [`an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 3 more there |
+| H5 | A takeover needs the full count of copies and a log's end that it can trust, only a gateway seals an extent, and a write or trim that cannot be placed is not refused. | [`a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died`](../crates/testing/sim/tests/scenarios/endless_waits.rs), and 5 more there |
+| H7 | A spindle's table holds only so many pieces, and the controller counts only bytes. | [`a_cell_whose_spindles_can_list_no_more_pieces_refuses_writes`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
+| H8 | The 2 s that a connection may take include the lookup of its name, whose late answer is thrown away. | [`a_name_that_is_found_only_after_a_silent_name_server_is_reached`](../crates/weir/tests/real/surroundings.rs) |
+| H9 | A snapshot is accepted although it holds garbage against which new blocks have been admitted. | [`it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| H10 | The check takes a new policy's stripe to be possible, and a raw byte to cost the same in every scheme. | [`where_there_are_too_few_nodes_for_the_stripe`](../crates/roles/controller/src/state/tests/conversions_that_fit.rs), and 1 more there |
+| H11 | A zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid. | [`a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
+| H12 | A signal keeps the waker of each request that has waited for it, and a snapshot's route is removed only at its owner. | [`requests_that_have_waited_for_a_cap_leave_nothing_behind`](../crates/testing/sim/tests/scenarios/memory.rs), and 1 more there |
+| H13 | The last checkpoint's summary looks like garbage, and cleaning it writes another. | [`a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle`](../crates/testing/sim/tests/scenarios/idleness.rs) |
+| H14 | It has not been traced. | None. Seeds 42010705 and 42011816 of `weir-sim --snapshots` show it, but only at 6ad5a2e |
+| H15 | A role writes its log on the thread that serves. | [`a_gateway_serves_while_nobody_reads_its_log`](../crates/weir/tests/real/surroundings.rs) |
+| R1 | The headroom proves that all lost pieces fit if they are planned together, and the controller plans them in batches. | [`a_rack_is_rebuilt_although_its_nodes_are_missed_a_tenth_of_a_second_apart`](../crates/roles/controller/src/state/tests/piecemeal_plans.rs), and 1 more there |
+| R2 | Headroom and free space count the room of every member, but pieces go only to nodes that accept them. | [`writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another_node`](../crates/testing/sim/tests/scenarios/unusable_room.rs), and 3 more there |
+| R3 | Only silence makes a node suspect, and calls to it that fail do not. | [`a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`](../crates/roles/controller/src/state/tests/membership.rs) |
+| R4 | A new leader takes every node to be up and to have no disks until it hears otherwise, and learns of a drain only from a later heartbeat. | [`drains_that_are_given_together_are_checked_together`](../crates/roles/controller/src/state/tests/disks.rs), and 1 more there; [`the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover`](../crates/roles/controller/src/state/tests/membership.rs); [`a_disk_is_not_denied_just_after_a_failover`](../crates/weir/tests/real/disks.rs) |
+| R10 | A pass drops a node that is away without telling the command, and only the leader remembers that a piece is wrong. | [`parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes`](../crates/roles/controller/src/state/tests/encoding.rs); [`a_scrub_does_not_vouch_for_a_node_that_it_has_left_out`](../crates/weir/tests/real/fleet.rs) |
+| R11 | Inventories skip open extents. | [`acknowledged_writes_that_have_lost_a_copy_with_a_disk_count_as_degraded`](../crates/testing/sim/tests/scenarios/disks.rs) |
+| R12 | A dead cell's series are gone, and `absent` is false while any other cell has one. | [`an_alert_pages_when_all_the_controllers_of_one_cell_are_down`](../crates/platform/observe/tests/observe/prometheus.rs) |
+| R13 | `/etc/weir` is created under the caller's umask. | [`a_machine_that_joins_under_a_strict_umask_can_start_its_roles`](../crates/weir/tests/real/package.rs) |
+
+**What the tests do not show.** No test has the rack or the many snapshots of H1, the queue of writes of S4, the second list at etcd of S7, or the trims of H5 on a full cell that has lost two nodes.
+Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes allocations for a measure of work.
+That of S8 sets the count forward, and that of H7 makes its small extents by a setting. The missed 10 ms has no test, since tests never assert speed.
+
+**Seeds.** The tests of H4, H9 and H13 that depend on the seed try one after another until the bug shows, so that a change of timing does not make them pass. They will take longer once it is fixed.
