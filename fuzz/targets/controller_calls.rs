@@ -30,7 +30,7 @@ fn heartbeat(name: &str) -> Heartbeat {
     };
     Heartbeat {
         profile,
-        disk: DiskId(1),
+        disk: DiskId(name.bytes().map(u64::from).sum()),
         incarnation: Incarnation(1),
         seen: None,
         relayed: Vec::new(),

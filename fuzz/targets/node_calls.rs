@@ -16,13 +16,14 @@ fuzz_target!(|steps: Vec<Step>| {
     let (piece, class, capacity_slots, heat) = (PieceId(1), Class::Client, 8, Heat::of_reads(100));
     let stripe = Scheme::Stripe(Stripe::new(2, 1).unwrap());
     let source = |scheme: Scheme| Source {
+        nodes: Default::default(),
         scheme,
         slots: 2,
         pieces: vec![(piece, Some(ADDRESS.into())); scheme.width()],
         relays: vec![ADDRESS.into()],
     };
     let targets =
-        (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into() });
+        (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into(), node: Default::default() });
     let models = [
         model(&Append {
             flow: Default::default(),

@@ -14,6 +14,7 @@ use bytes::Bytes;
 use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::{self, FuturesUnordered};
+use weir_core::StoreId;
 use weir_host::{Host, Instant, TimedOut};
 
 use crate::control::NotActive;
@@ -101,6 +102,17 @@ impl Controllers {
         };
         let controllers = addresses.iter().map(controller).collect();
         Self { host: host.clone(), controllers, preferred: Cell::new(0), quiet_until: Cell::default() }
+    }
+
+    /// From now on, a controller of any other store answers as one that is not active.
+    pub fn keep_to_cell_of(&self, store: StoreId) {
+        self.controllers.iter().for_each(|controller| controller.link.keep_to_cell_of(store));
+    }
+
+    /// Has the next call go to another controller. The one that has just refused the caller's store may belong to
+    /// another cell, while ours is active at another address.
+    pub fn pass_over_last(&self) {
+        self.preferred.set((self.preferred.get() + 1) % self.controllers.len());
     }
 
     /// See [`Link::close_if_idle`].

@@ -4,7 +4,7 @@ use weir_core::{Codec, Scheme};
 use weir_samples::Samples;
 
 use crate::rpc::frame::Kind;
-use crate::rpc::{Call, Destination, Visitor};
+use crate::rpc::{Addressee, Call, Destination, Visitor};
 use crate::status::Counters;
 
 /// Counters after these first ones may be added at any time.
@@ -23,6 +23,10 @@ fn formats_match_their_samples() {
     weir_samples::check("wire", |samples| {
         crate::visit_calls(samples);
         samples.of::<Destination>("relay");
+        // Version 8 is sent this too, and does not read it.
+        if samples.version() >= 9 {
+            samples.of::<Addressee>("addressee");
+        }
         // Layouts and policies have fixed examples, which take only one variant of these.
         samples.of::<Scheme>("scheme");
         samples.of::<Codec>("codec");

@@ -28,8 +28,7 @@ impl CarriedHeat {
     pub async fn take(shared: &Shared, build: &Build, contents: &Contents, reader: &Reader<'_>) -> Self {
         let ask = async |(node, piece): (usize, usize)| {
             let call = TakeHeat { piece: build.source.pieces[piece].0 };
-            let answer =
-                shared.peers.call(reader.responsive_address(node)?, &call, Bytes::new(), TIMEOUT).await;
+            let answer = shared.peers.call(reader.responsive_node(node)?, &call, Bytes::new(), TIMEOUT).await;
             Some((piece, answer.ok()?.0))
         };
         let pieces = vec![Vec::new(); build.scheme.data_pieces()];

@@ -20,7 +20,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use weir_core::PieceId;
+use weir_core::{PieceId, StoreId};
 use weir_host::Host;
 use weir_wire::node::{Build, CheckParity, JobError, Read, Source};
 
@@ -40,6 +40,11 @@ struct Shared {
 impl Jobs {
     pub fn new(host: &Host) -> Self {
         Self(Rc::new(Shared { host: host.clone(), peers: Peers::new(host), compute: Compute::new(host) }))
+    }
+
+    /// From now on, jobs call only nodes of the cell that has this store.
+    pub fn keep_to_cell_of(&self, store: StoreId) {
+        self.0.peers.keep_to_cell_of(store);
     }
 
     /// Builds new pieces, and returns once every one is durable.

@@ -4,15 +4,17 @@
 //! others. So a connection goes through a third node where the direct path is dead. Connections are opened on demand,
 //! and dropped once they have long been idle.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::mem;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
 use rustc_hash::FxHashMap;
+use weir_core::StoreId;
 use weir_host::{Host, Instant, Task};
-use weir_wire::rpc::{Call, Link, LinkError, Relays, Role};
+use weir_wire::node::{Source, Target};
+use weir_wire::rpc::{Addressee, Call, Link, LinkError, Relays, Role};
 
 /// A connection is dropped when a whole period has passed without a job asking for it.
 const SWEEP_PERIOD: Duration = Duration::from_secs(60);
@@ -32,6 +34,28 @@ pub enum PeerError {
     Late,
 }
 
+/// Where a node is, and which node is meant. A cell that is still at version 8 names no nodes in its jobs.
+#[derive(Clone, Copy)]
+pub struct Contact<'a> {
+    address: &'a str,
+    name: Option<&'a String>,
+}
+
+impl<'a> Contact<'a> {
+    /// Returns the node of one of a source's pieces, if it is worth asking.
+    pub fn of_piece(source: &'a Source, place: usize) -> Option<Self> {
+        let name = source.nodes.get().and_then(|names| names.get(place));
+        Some(Self { address: source.pieces[place].1.as_deref()?, name })
+    }
+
+    pub fn of_target(target: &'a Target) -> Self {
+        Self { address: &target.address, name: target.node.get() }
+    }
+}
+
+/// An address, and whom the link to it is meant for.
+type PeerKey = (String, Option<Addressee>);
+
 struct Peer {
     link: Rc<Link>,
     was_asked_for: bool,
@@ -41,14 +65,15 @@ struct Peer {
 
 pub struct Peers {
     host: Host,
-    known: Rc<RefCell<FxHashMap<String, Peer>>>,
+    known: Rc<RefCell<FxHashMap<PeerKey, Peer>>>,
+    store: Cell<Option<StoreId>>,
     relays: Rc<RefCell<Vec<String>>>,
     _sweeper: Task,
 }
 
 impl Peers {
     pub fn new(host: &Host) -> Self {
-        let known = Rc::new(RefCell::new(FxHashMap::<String, Peer>::default()));
+        let known = Rc::new(RefCell::new(FxHashMap::<PeerKey, Peer>::default()));
         let (clock, swept) = (host.clone(), known.clone());
         let sweeper = host.spawn_scoped(async move {
             loop {
@@ -57,7 +82,11 @@ impl Peers {
                 swept.borrow_mut().retain(|_, peer| mem::take(&mut peer.was_asked_for));
             }
         });
-        Self { host: host.clone(), known, relays: Rc::default(), _sweeper: sweeper }
+        Self { host: host.clone(), known, store: Cell::default(), relays: Rc::default(), _sweeper: sweeper }
+    }
+
+    pub fn keep_to_cell_of(&self, store: StoreId) {
+        self.store.set(Some(store));
     }
 
     /// Sets the nodes that may relay a connection. A node does not know the others, so it uses those that the
@@ -68,13 +97,12 @@ impl Peers {
 
     pub async fn call<C: Call>(
         &self,
-        address: &str,
+        node: Contact<'_>,
         call: &C,
         payload: Bytes,
         limit: Duration,
     ) -> Result<(C::Reply, Bytes), PeerError> {
-        let (link, unreachable_until) =
-            self.with(address, |peer| (peer.link.clone(), peer.unreachable_until));
+        let (link, unreachable_until) = self.with(node, |peer| (peer.link.clone(), peer.unreachable_until));
         if self.host.now() < unreachable_until {
             return Err(PeerError::Unreachable);
         }
@@ -85,7 +113,7 @@ impl Peers {
             Err(_) => Err(PeerError::Late),
         };
         let now = self.host.now();
-        self.with(address, |peer| match outcome {
+        self.with(node, |peer| match outcome {
             // A relayed node is avoided too, because the data crosses the relay's network twice.
             Ok(_) if link.is_relayed() => peer.avoided_until = now + AVOIDED_FOR,
             Ok(_) => peer.avoided_until = now,
@@ -98,17 +126,22 @@ impl Peers {
     }
 
     /// Whether a job should read from this node only if there is no better source.
-    pub fn is_avoided(&self, address: &str) -> bool {
-        self.known.borrow().get(address).is_some_and(|peer| self.host.now() < peer.avoided_until)
+    pub fn is_avoided(&self, node: Contact<'_>) -> bool {
+        self.known.borrow().get(&self.key_of(node)).is_some_and(|peer| self.host.now() < peer.avoided_until)
     }
 
-    fn with<T>(&self, address: &str, use_peer: impl FnOnce(&mut Peer) -> T) -> T {
+    fn key_of(&self, node: Contact<'_>) -> PeerKey {
+        (node.address.into(), self.store.get().map(|store| Addressee { store, node: node.name.cloned() }))
+    }
+
+    fn with<T>(&self, node: Contact<'_>, use_peer: impl FnOnce(&mut Peer) -> T) -> T {
         let mut known = self.known.borrow_mut();
-        let peer = known.entry(address.into()).or_insert_with(|| {
+        let peer = known.entry(self.key_of(node)).or_insert_with_key(|(address, addressee)| {
             let addresses = self.relays.clone();
             let relays = Relays::new(Role::Node, move || addresses.borrow().clone());
+            let link = Link::new(&self.host, address).with_relays(relays);
             Peer {
-                link: Rc::new(Link::new(&self.host, address).with_relays(relays)),
+                link: Rc::new(addressee.iter().cloned().fold(link, Link::meant_for)),
                 was_asked_for: true,
                 unreachable_until: Instant::default(),
                 avoided_until: Instant::default(),

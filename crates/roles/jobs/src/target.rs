@@ -7,6 +7,7 @@ use weir_host::Backoff;
 use weir_wire::node::{JobError, NodeError, Put, Target};
 
 use crate::Shared;
+use crate::peers::Contact;
 
 /// This timeout is for a node that answers pings while its disk hangs. A frozen node breaks its link much
 /// sooner.
@@ -19,7 +20,7 @@ const MAX_REFUSALS: u32 = 8;
 pub async fn put(shared: &Shared, target: &Target, put: Put, slots: Bytes) -> Result<(), JobError> {
     let mut refusals = 0;
     let why = loop {
-        match shared.peers.call(&target.address, &put, slots.clone(), TIMEOUT).await {
+        match shared.peers.call(Contact::of_target(target), &put, slots.clone(), TIMEOUT).await {
             Ok((Ok(()), _)) => return Ok(()),
             Ok((Err(NodeError::Busy), _)) if refusals < MAX_REFUSALS => {
                 shared.host.sleep(BACKOFF.after(refusals)).await;

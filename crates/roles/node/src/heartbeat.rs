@@ -106,6 +106,8 @@ pub async fn send_for_ever(node: Rc<Node>) {
         match controllers.try_each(&heartbeat, REPLY_TIMEOUT).await {
             Ok(Ok(heartbeat_reply)) => {
                 store.heartbeat_reply(heartbeat_reply, &heartbeat);
+                node.accepted.set(Some((heartbeat.disk, heartbeat_reply.metadata_version.store)));
+                node.jobs.keep_to_cell_of(heartbeat_reply.metadata_version.store);
                 node.last_heartbeat.replace(LastHeartbeat {
                     load: heartbeat.load,
                     answered_at: Some(sample.at),
@@ -122,11 +124,15 @@ pub async fn send_for_ever(node: Rc<Node>) {
                     retries = 0;
                 }
             }
-            Ok(Err(refusal)) if node.last_heartbeat.borrow().refusal.as_ref() != Some(&refusal) => {
-                tracing::error!(%refusal, "the controller refuses this node");
-                node.last_heartbeat.borrow_mut().refusal = Some(refusal);
+            Ok(Err(refusal)) => {
+                if refusal == Refusal::StaleStore {
+                    controllers.pass_over_last();
+                }
+                if node.last_heartbeat.borrow().refusal.as_ref() != Some(&refusal) {
+                    tracing::error!(%refusal, "the controller refuses this node");
+                    node.last_heartbeat.borrow_mut().refusal = Some(refusal);
+                }
             }
-            Ok(Err(_)) => {}
             Err(unreachable) => tracing::debug!(%unreachable),
         }
         retries = if is_confirmed && store.is_reconciled() { 0 } else { (retries + 1).min(FAST_HEARTBEATS) };

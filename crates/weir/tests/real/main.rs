@@ -13,6 +13,7 @@ mod faults;
 mod fleet;
 mod gateways;
 mod guest;
+mod identities;
 mod launcher;
 mod malformed_nbd;
 mod metadata;

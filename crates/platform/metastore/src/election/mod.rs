@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::{MetadataVersion, StoreId, Term, TermNonce};
 use weir_host::{Host, Instant, Task};
 use weir_wire::control::{NotActive, Ping};
-use weir_wire::rpc::{Link, LinkError};
+use weir_wire::rpc::{Addressee, Link, LinkError};
 
 pub use self::failure_detector::Fitness;
 use self::failure_detector::{FailureDetector, PingResult};
@@ -157,8 +157,8 @@ impl Replica {
         watch.take_if(|watch| !watch.is_of(head));
         let watch = watch.get_or_insert_with(|| {
             let ping_result = Rc::default();
-            let _pings =
-                host.spawn_scoped(ping(host.clone(), Link::new(host, leader), Rc::clone(&ping_result)));
+            let link = Link::new(host, leader).meant_for(Addressee::in_cell_of(head.metadata_version.store));
+            let _pings = host.spawn_scoped(ping(host.clone(), link, Rc::clone(&ping_result)));
             TermObservation {
                 term_nonce: head.metadata_version.term_nonce,
                 failure_detector: FailureDetector::new(host.now(), self.lone_terms.get()),

@@ -42,11 +42,11 @@ pub(super) fn may_relay(role: Role) -> bool {
 /// Sends one frame on a stream that carries nothing else yet, and waits for the pong.
 pub(super) async fn ask(
     stream: &Rc<dyn Stream>,
-    kind: Kind,
+    head: Head,
     message: &impl Serialize,
 ) -> Result<(), LinkError> {
     let (outbox, mut inbox) = (Outbox::default(), Inbox::new(stream.clone()));
-    frame::send(&outbox, Head::bare(kind), message, Bytes::new());
+    frame::send(&outbox, head, message, Bytes::new());
     let answer = match select(pin!(frame::receive(&mut inbox)), pin!(outbox.pump(&**stream))).await {
         Either::Left((answer, _)) => answer?,
         Either::Right(_) => return Err(LinkError::Broken("closed by the peer".into())),
@@ -62,7 +62,7 @@ pub(super) async fn ask(
 pub(super) async fn connect_onward(host: &Host, to: Destination) -> Result<Rc<dyn Stream>, FrameError> {
     let onward = async {
         let stream = connect::directly(host, &to.address, to.role.parse().ok()?).await.ok()?;
-        ask(&stream, Kind::Relayed, &()).await.ok().map(|()| stream)
+        ask(&stream, Head::bare(Kind::Relayed), &()).await.ok().map(|()| stream)
     };
     host.timeout(connect::HANDSHAKE_TIMEOUT, onward).await.ok().flatten().ok_or(FrameError::CannotRelay)
 }

@@ -10,6 +10,7 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
@@ -146,6 +147,8 @@ struct Replaced {
 
 #[derive(Default)]
 pub struct Jobs {
+    /// This decides whether a job may name its nodes.
+    cluster_version: ClusterVersion,
     all: BTreeMap<JobId, Job>,
     /// The jobs that have not been abandoned. An extent has one at most.
     by_extent: FxHashMap<ExtentId, JobId>,
@@ -174,8 +177,16 @@ impl Jobs {
         self.by_kind.get(&kind).copied().unwrap_or(0)
     }
 
+    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
+        self.cluster_version = version;
+    }
+
     pub fn is_building(&self, node: NodeId, piece: PieceId) -> bool {
         self.building.contains(&(node, piece))
+    }
+
+    pub fn pieces_being_built(&self) -> FxHashSet<PieceId> {
+        self.building.iter().map(|&(_, piece)| piece).collect()
     }
 
     /// Returns the scheme that a rewrite is giving the extent, if one is under way.
@@ -216,6 +227,10 @@ impl Jobs {
             scheme: layout.scheme(),
             slots: slots(extent),
             pieces: layout.pieces().iter().map(offer).collect(),
+            nodes: Added::if_switched_on(
+                self.cluster_version,
+                layout.nodes().map(|node| nodes[node].name().into()).collect(),
+            ),
             relays: self.relays(nodes),
         }
     }
@@ -245,7 +260,12 @@ impl Jobs {
             if !extent.layout.pieces().contains(&piece) {
                 let node = &nodes[piece.node];
                 self.building.insert((piece.node, piece.id));
-                targets.push(Target { index, piece: piece.id, address: node.record.profile.address.clone() });
+                targets.push(Target {
+                    index,
+                    piece: piece.id,
+                    address: node.record.profile.address.clone(),
+                    node: Added::if_switched_on(self.cluster_version, node.name().into()),
+                });
                 new_pieces.push(piece);
             }
         }

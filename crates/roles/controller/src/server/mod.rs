@@ -17,7 +17,7 @@ use weir_core::{CellId, Term};
 use weir_host::Host;
 use weir_metastore::{Fitness, Follower, Replica, Store};
 use weir_wire::admin::AdminCall;
-use weir_wire::control::{Answer, ControlCall, NotActive};
+use weir_wire::control::{Answer, ControlCall, Join, NotActive, Renew};
 use weir_wire::directory::CellCall;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc;
@@ -153,6 +153,17 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
+    /// Returns the leader, unless the caller means another store's. The two calls that carry the caller's metadata
+    /// version get through all the same, and are refused by it. That is how status learns of an empty or wrong store.
+    fn leader_for<C: Call>(&self, responder: &Responder<C>) -> Option<Rc<Leader>> {
+        self.leader.borrow().clone().filter(|leader| {
+            [Join::METHOD, Renew::METHOD].contains(&C::METHOD)
+                || responder
+                    .store_meant()
+                    .is_none_or(|store| store == leader.leadership.metadata_version().store)
+        })
+    }
+
     /// `take` runs at once, so calls take effect in the order in which they came. What it returns may wait.
     fn answer<C, T, F>(&self, responder: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
@@ -160,7 +171,7 @@ impl Dispatcher {
         F: Future<Output = Answer<T>> + 'static,
     {
         // Every task that waits has one reference.
-        let leader = self.leader.borrow().clone().filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
+        let leader = self.leader_for(&responder).filter(|leader| Rc::strong_count(leader) < MAX_CALLS_HELD);
         let Some(leader) = leader else { return responder.reply(Err(NotActive)) };
         // Nodes and gateways are refused when they join, with an answer that they understand.
         let responder = match C::CALLERS.contains(&Role::Operator) {

@@ -118,6 +118,7 @@ impl ControllerState {
             latencies: Latencies::default(),
             expiries: Expiries::default(),
         };
+        state.jobs.set_cluster_version(state.cell.cluster_version());
         state.resume(records.volumes);
         state
     }

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
-use weir_core::{Labels, NodeId};
+use weir_core::{Labels, NodeId, StoreId};
 use weir_host::{Host, Signal};
 use weir_wire::control::NodeView;
 use weir_wire::rpc::{Relays, Role};
@@ -68,11 +68,11 @@ impl Nodes {
         self.known.borrow_mut().entry(id).or_insert_with(unknown).clone()
     }
 
-    pub fn update(&self, views: Vec<NodeView>) {
+    pub fn update(&self, store: StoreId, views: Vec<NodeView>) {
         let up = views.iter().filter(|view| view.state == NodeState::Up);
         self.possible_relays.replace(up.map(|view| view.address.clone()).collect());
         let relays = self.relays();
-        views.into_iter().for_each(|view| self.get(view.id).update(view, &self.here, &relays));
+        views.into_iter().for_each(|view| self.get(view.id).update(store, view, &self.here, &relays));
         self.ejections.raise();
     }
 

@@ -2,7 +2,7 @@
 
 use std::sync::Mutex;
 
-use weir_core::{CellId, MetadataVersion};
+use weir_core::{CellId, MetadataVersion, StoreId};
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 
@@ -25,6 +25,11 @@ impl SharedCell {
     /// Returns the newest metadata version that any thread has seen.
     pub fn seen(&self) -> Option<MetadataVersion> {
         *self.seen.lock().expect(UNPOISONED)
+    }
+
+    /// Returns the cell's store, which is known from the first renewal on.
+    pub fn store(&self) -> Option<StoreId> {
+        self.seen().map(|seen| seen.store)
     }
 
     /// Records the metadata version of an answer. The version from an earlier answer is kept if it is newer. It is

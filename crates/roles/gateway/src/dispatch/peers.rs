@@ -5,7 +5,7 @@ use std::rc::Rc;
 use bytes::BytesMut;
 use weir_host::net::Listener;
 use weir_wire::forward::{Cancel, ForwardError, GatewayCall};
-use weir_wire::rpc;
+use weir_wire::rpc::{self, Addressee};
 
 use super::Dispatcher;
 use super::remote_clients::RemoteClients;
@@ -13,6 +13,11 @@ use crate::shard::Shard;
 
 pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>) {
     let (host, clients) = (dispatcher.host.clone(), Rc::new(RemoteClients::default()));
+    // Another cluster has volumes with the same identifiers and epochs.
+    let member = dispatcher.clone();
+    let is_this_gateway = move |addressee: &Addressee| {
+        member.cells.borrow().values().any(|cell| cell.shared.store() == Some(addressee.store))
+    };
     let handle = move |call, payload: BytesMut| match call {
         GatewayCall::Forward(call, responder) => {
             let client = clients.get(call.volume, call.writer.fencing_token);
@@ -36,5 +41,5 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             responder.reply(());
         }
     };
-    rpc::serve(host, listener, handle).await;
+    rpc::serve_as(host, listener, is_this_gateway, handle).await;
 }

@@ -8,6 +8,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use bytes::Bytes;
+use weir_core::compat::Added;
 use weir_core::slot::are_intact;
 use weir_core::{ExtentNumber, Heat, NodeId, PieceId, Scheme};
 use weir_wire::node::{Class, Flow, HotRun, Read, Rewarm, Source};
@@ -147,10 +148,12 @@ impl ExtentReader {
             let node = self.nodes().get(piece.node);
             (piece.id, node.address().filter(|_| is_offered(place) && !node.is_ejected()))
         });
+        let names = extent.layout.nodes().map(|node| self.nodes().get(node).name());
         Source {
             scheme: extent.layout.scheme(),
             slots: extent.slots,
             pieces: pieces.collect(),
+            nodes: Added::if_switched_on(self.ownership.cell.settings().cluster_version, names.collect()),
             relays: Vec::new(),
         }
     }

@@ -5,10 +5,10 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{Epoch, VolumeId};
+use weir_core::{CellId, Epoch, VolumeId};
 use weir_host::Host;
 use weir_wire::control::{Release, VolumeInfo};
-use weir_wire::rpc::Link;
+use weir_wire::rpc::{Addressee, Link};
 
 use super::Route;
 use super::busy_poll::BusyPoll;
@@ -25,7 +25,7 @@ pub struct Routes {
     pub(super) busy_poll: Rc<BusyPoll>,
     routes: RefCell<BTreeMap<VolumeId, Rc<Route>>>,
     /// The links to other gateways, by address.
-    peers: RefCell<BTreeMap<String, Rc<Link>>>,
+    peers: RefCell<BTreeMap<(CellId, String), Rc<Link>>>,
 }
 
 impl Routes {
@@ -104,9 +104,12 @@ impl Routes {
     }
 
     pub(super) fn peer(&self, cell: &CellClient, address: String) -> Rc<Link> {
-        let connect =
-            |address: &String| Rc::new(Link::new(&self.host, address).with_relays(cell.nodes.relays()));
-        self.peers.borrow_mut().entry(address).or_insert_with_key(connect).clone()
+        let store = cell.shared.store().expect("a claim needs a lease, which comes with a renewal");
+        let connect = |(_, address): &(CellId, String)| {
+            let link = Link::new(&self.host, address).meant_for(Addressee::in_cell_of(store));
+            Rc::new(link.with_relays(cell.nodes.relays()))
+        };
+        self.peers.borrow_mut().entry((cell.shared.id, address)).or_insert_with_key(connect).clone()
     }
 
     /// Gives up `epoch`. If this thread has no route for the volume, then no other has, and nobody is serving it.

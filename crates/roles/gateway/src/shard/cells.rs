@@ -65,7 +65,10 @@ impl Shard {
         }
         match (std::mem::replace(&mut known.nodes, nodes.clone()), nodes) {
             (Some(old), Some(new)) if Arc::ptr_eq(&old, &new) => {}
-            (_, Some(new)) => cell.nodes.update(new.to_vec()),
+            (_, Some(new)) => {
+                let store = cell.shared.store().expect("the nodes come with a renewal");
+                cell.nodes.update(store, new.to_vec());
+            }
             (Some(_), None) => cell.nodes.dismiss(),
             (None, None) => {}
         }

@@ -18,7 +18,7 @@ use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, So
 
 use self::choice::{Candidate, PieceState, ReadError};
 use crate::Shared;
-use crate::peers::PeerError;
+use crate::peers::{Contact, PeerError};
 
 /// The timeout of a first read, after which another piece is tried.
 const FIRST_TIMEOUT: Duration = Duration::from_secs(3);
@@ -63,12 +63,13 @@ impl<'a> Reader<'a> {
 
     /// Makes a reader for a client's flow. It keeps the relays that the controller last named.
     pub fn for_flow(shared: &'a Shared, source: &'a Source, class: Class, flow: Flow) -> Self {
-        let state = |(_, address): &(_, Option<String>)| {
-            let mut state = PieceState::new(address.is_some());
-            state.failures = address.as_ref().is_some_and(|address| shared.peers.is_avoided(address)).into();
+        let state = |place| {
+            let node = Contact::of_piece(source, place);
+            let mut state = PieceState::new(node.is_some());
+            state.failures = node.is_some_and(|node| shared.peers.is_avoided(node)).into();
             state
         };
-        let states = source.pieces.iter().map(state).collect();
+        let states = (0..source.pieces.len()).map(state).collect();
         let first_piece = (shared.host.random() % source.pieces.len() as u64) as usize;
         Self { shared, source, class, flow, states: RefCell::new(states), first_piece }
     }
@@ -112,9 +113,9 @@ impl<'a> Reader<'a> {
         candidates.iter().map(|candidate| candidate.piece).collect()
     }
 
-    /// Returns the address of a piece's node, unless it has been slow to answer or cannot be called directly.
-    pub fn responsive_address(&self, piece: usize) -> Option<&'a str> {
-        self.source.pieces[piece].1.as_deref().filter(|address| !self.shared.peers.is_avoided(address))
+    /// Returns a piece's node, unless it has been slow to answer or cannot be called directly.
+    pub fn responsive_node(&self, piece: usize) -> Option<Contact<'a>> {
+        Contact::of_piece(self.source, piece).filter(|&node| !self.shared.peers.is_avoided(node))
     }
 
     async fn assemble(
@@ -195,7 +196,8 @@ impl<'a> Reader<'a> {
 
     async fn ask(&self, candidate: &Candidate, range: &Range<u32>) -> Result<Bytes, ReadError> {
         let Shared { host, peers, compute, .. } = self.shared;
-        let &(piece, Some(ref address)) = &self.source.pieces[candidate.piece] else {
+        let (piece, _) = self.source.pieces[candidate.piece];
+        let Some(node) = Contact::of_piece(self.source, candidate.piece) else {
             return Err(ReadError::Gone);
         };
         let offered = self.source.pieces.iter().filter(|(_, address)| address.is_some()).count();
@@ -212,7 +214,7 @@ impl<'a> Reader<'a> {
         let count = range.end - range.start;
         let read =
             Read { piece, at: range.start, count, class: self.class, flow: self.flow, promotion: None };
-        match peers.call(address, &read, Bytes::new(), limit).await {
+        match peers.call(node, &read, Bytes::new(), limit).await {
             Ok((Ok(_), slots)) if slots.len() as u64 == slot::bytes_of(count) => {
                 match compute.first_damaged(&slots).await {
                     Some(within) => Err(ReadError::Damaged { at: range.start + within }),

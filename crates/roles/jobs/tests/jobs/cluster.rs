@@ -65,7 +65,7 @@ impl Cluster {
         }
         let pieces = (0..scheme.width()).map(|index| (id(index), Some(address(index)))).collect();
         let cluster = Self {
-            source: Source { scheme, slots, pieces, relays: Vec::new() },
+            source: Source { scheme, slots, pieces, nodes: Default::default(), relays: Vec::new() },
             jobs: Jobs::new(&world.host()),
             extent: extent.freeze(),
             is_squeezed: false,
@@ -113,8 +113,12 @@ impl Cluster {
     }
 
     pub fn request(&self, scheme: Scheme, indexes: impl IntoIterator<Item = usize>) -> Build {
-        let target =
-            |index| Target { index: index as u8, piece: id(NEW + index), address: address(NEW + index) };
+        let target = |index| Target {
+            index: index as u8,
+            piece: id(NEW + index),
+            address: address(NEW + index),
+            node: Default::default(),
+        };
         let targets = indexes.into_iter().map(target).collect();
         Build { source: self.source.clone(), selection: None, scheme, targets, class: Class::Repair }
     }

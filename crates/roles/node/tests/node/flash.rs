@@ -113,7 +113,13 @@ fn a_slot_that_is_written_warm_or_read_hot_stays_on_flash_unless_it_is_invalidat
 /// Asks for slot 5 of a piece that is unreachable, whose only other copy is piece 2 on this very node.
 fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
     let pieces = vec![(PieceId(1), None), (PieceId(2), Some("node:1".into()))];
-    let source = Source { scheme: Scheme::Copies(2), slots: 16, pieces, relays: Vec::new() };
+    let source = Source {
+        scheme: Scheme::Copies(2),
+        slots: 16,
+        pieces,
+        nodes: Default::default(),
+        relays: Vec::new(),
+    };
     let promotion = Some(Promotion { after: 1, granule_reach: (0, 1), ..Promotion::alone(HOT) });
     let read = Read {
         piece: PieceId(1),

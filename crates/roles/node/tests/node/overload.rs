@@ -25,10 +25,10 @@ fn read(at: u32, count: u32, class: Class) -> Read {
 fn assert_repairs_at_once(rig: &Rig) {
     let address = rig.config.advertise.clone();
     let (scheme, pieces) = (Scheme::Copies(2), vec![(PieceId(1), Some(address.clone())), (PieceId(2), None)]);
-    let targets = vec![Target { index: 1, piece: PieceId(3), address }];
+    let targets = vec![Target { index: 1, piece: PieceId(3), address, node: Default::default() }];
     let build = Build {
         selection: None,
-        source: Source { scheme, slots: 64, pieces, relays: Vec::new() },
+        source: Source { scheme, slots: 64, pieces, nodes: Default::default(), relays: Vec::new() },
         scheme,
         targets,
         class: Class::Repair,

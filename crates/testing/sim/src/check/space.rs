@@ -8,7 +8,7 @@ use weir_wire::node::Inventory;
 use weir_wire::rpc::Link;
 
 use crate::check::placement::Placement;
-use crate::{Cluster, Machine, Outcome, Volume};
+use crate::{Cluster, Outcome, Volume};
 
 const EMPTY_VOLUME_SLOTS: u32 = 32;
 
@@ -70,7 +70,7 @@ impl Cluster {
 
     fn holds_nothing(&self, node: usize) -> bool {
         let host = self.world.host();
-        let link = Link::new(&host, &Machine::Node(node).address());
+        let link = Link::new(&host, &self.address_of(node));
         self.wait("an inventory", async {
             let backup = weir_metastore::backup(&host, self.stores[0].connect(&host, "test")).await;
             let Ok(Some(Backup { metadata_version, .. })) = backup else { return false };

@@ -104,9 +104,9 @@ impl Cluster {
     fn launch_node(&self, number: usize, process: &Process) {
         let (shape, machine) = (&self.shape, Machine::Node(number));
         let config = weir_node::Config {
-            name: machine.to_string(),
-            listen: machine.address(),
-            advertise: machine.address(),
+            name: self.name_of(number),
+            listen: self.address_of(number),
+            advertise: self.address_of(number),
             controllers: shape.controller_addresses(shape.cell_of(number)),
             labels: on_machine(shape, shape.domain_of(number)),
             disks: shape.disks_of(number),

@@ -2,6 +2,7 @@
 
 mod disks;
 mod fleet;
+mod guises;
 mod machine;
 mod operator;
 mod shape;
@@ -36,6 +37,7 @@ pub struct Cluster {
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
+    guises: RefCell<guises::Guises>,
     /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
@@ -53,6 +55,7 @@ impl Cluster {
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
             gateway_runs: RefCell::default(),
+            guises: RefCell::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
@@ -148,6 +151,7 @@ impl Cluster {
         self.world.heal();
         self.stores.iter().for_each(|store| store.set_faults(|faults| *faults = Default::default()));
         (0..self.disks.len()).for_each(|node| self.heal_disks(node));
+        (0..self.disks.len()).for_each(|node| self.restore_name(node));
         self.shape.machines().into_iter().for_each(|machine| self.ensure_running(machine));
     }
 

@@ -212,6 +212,14 @@ impl ControllerState {
             if let Some(trouble) = node.trouble.as_ref().filter(|_| !has_lost_every_slow_disk(node)) {
                 warnings.push(format!("{} can store nothing: {trouble}.", node.name()));
             }
+            if self.space.misplaced_bytes_on(id) > 0 {
+                warnings.push(format!(
+                    "{} holds {} that the records have on other nodes. It is kept until they no longer need it. \
+                     If it has another node's disks, start it under that node's name.",
+                    node.name(),
+                    Size(self.space.misplaced_bytes_on(id))
+                ));
+            }
             if self.space.foreign_bytes_on(id) > 0 {
                 warnings.push(format!(
                     "{} holds {} that this metadata store has no record of, as after a restore. \

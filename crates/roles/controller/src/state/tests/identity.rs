@@ -1,0 +1,87 @@
+use std::mem::take;
+
+use weir_core::DiskId;
+use weir_core::compat::ClusterVersion;
+use weir_wire::control::Refusal;
+
+use super::rig::*;
+use crate::records::{Key, Records, put};
+
+/// Returns a cell whose first node holds pieces.
+fn filled() -> Rig {
+    let mut rig = Rig::new(&[64; 4]);
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 20);
+    assert!(!rig.nodes[0].pieces.is_empty());
+    rig
+}
+
+fn go_back_to_version_8(rig: &mut Rig) {
+    let mut records = Records::default();
+    rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
+    let mut cell = records.cell.unwrap();
+    cell.cluster_version = ClusterVersion::default();
+    let (key, value) = put(Key::Cell, &cell);
+    rig.store.records.insert(key.into(), value.unwrap());
+    rig.fail_over();
+    rig.run(0.2);
+}
+
+#[test]
+fn old_disks_are_refused_under_another_name_after_their_node_has_got_blank_ones() {
+    let mut rig = filled();
+    let mut old = rig.nodes[0].beat.clone();
+    rig.wipe(0);
+    rig.run(0.2);
+    rig.fail_over();
+    (old.profile.name, old.profile.address) = ("spare".into(), "far".into());
+    assert!(matches!(rig.cell.heartbeat(old), Err(Refusal::Invalid(_))));
+    assert!(rig.warns("its disks are those of n0"));
+}
+
+#[test]
+fn a_piece_that_a_layout_has_on_another_node_is_kept_until_it_has_been_rebuilt() {
+    let mut rig = filled();
+    rig.hold_builds = true;
+    let pieces = take(&mut rig.nodes[0].pieces);
+    rig.wipe(0);
+    rig.add_node(64);
+    (rig.nodes[4].beat.disk, rig.nodes[4].pieces) = (DiskId(99), pieces.clone());
+    rig.run(30.0);
+    assert!(rig.nodes[4].pieces.keys().eq(pieces.keys()));
+    assert!(rig.warns("that the records have on other nodes"));
+
+    rig.hold_builds = false;
+    rig.run(30.0);
+    assert!(pieces.keys().all(|piece| !rig.nodes[4].pieces.contains_key(piece)));
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_job_names_its_nodes_once_version_9_is_on() {
+    for is_on in [true, false] {
+        let mut rig = filled();
+        if !is_on {
+            go_back_to_version_8(&mut rig);
+        }
+        rig.hold_builds = true;
+        rig.kill(0);
+        rig.run(10.0);
+        let (_, _, build) = &rig.builds[0];
+        let target = &build.targets[0];
+        assert_eq!(target.node.get().cloned(), is_on.then(|| format!("n{}", target.address)));
+        assert_eq!(build.source.nodes.get().is_some(), is_on);
+    }
+}
+
+#[test]
+fn at_version_8_a_node_gets_the_address_of_another_only_once_no_job_writes_to_that_one() {
+    let mut rig = filled();
+    go_back_to_version_8(&mut rig);
+    rig.kill(0);
+    rig.restart(1);
+    rig.nodes[1].beat.profile.address = rig.nodes[0].beat.profile.address.clone();
+    assert!(matches!(rig.cell.heartbeat(rig.nodes[1].beat.clone()), Err(Refusal::Invalid(_))));
+    rig.run(2.0);
+    assert!(rig.cell.heartbeat(rig.nodes[1].beat.clone()).is_ok());
+}

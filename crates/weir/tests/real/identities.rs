@@ -1,0 +1,52 @@
+//! A process at a familiar address may be somebody else's.
+
+use std::net::TcpListener;
+use std::process::{Child, Stdio};
+use std::time::Duration;
+
+use weir_host::Host;
+use weir_nbd::Client;
+
+use crate::support::{Cluster, TEST_TIMEOUT, pattern, spec};
+
+struct KilledOnDrop(Child);
+
+impl Drop for KilledOnDrop {
+    fn drop(&mut self) {
+        let _ = self.0.kill().and_then(|()| self.0.wait());
+    }
+}
+
+/// Each cluster's first volume has the same identifier, and its first owner the same epoch.
+#[test]
+fn a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_owner() {
+    let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("gateways = 2", &[64; 4])));
+    let at = |cluster: &Cluster, name, kind: &str| cluster.process(name)[kind].as_str().unwrap().to_owned();
+    ours.store("disk", 1, "--copies 2 --shared");
+    theirs.run("volume create disk --size 1MiB --copies 2 --shared");
+    let (our_data, their_secret) = (pattern("disk", 0..4096), vec![7; 4096]);
+
+    let story = async |host: &Host| {
+        let client = Client::connect(host, &at(&ours, "g1", "nbd"), "disk").await.unwrap();
+        assert!(client.read(0, 4096).await.unwrap() == our_data);
+        let vacated = at(&ours, "g0", "address");
+        let own_host = vacated.rsplit_once(':').unwrap().0;
+        let nbd = TcpListener::bind(format!("{own_host}:0")).unwrap().local_addr().unwrap().to_string();
+        ours.kill(&["g0"]);
+        let controllers = at(&theirs, "c0", "address");
+        let line = format!("gateway --name g9 --listen {vacated} --nbd {nbd} --controllers {controllers}");
+        let _stranger = KilledOnDrop(theirs.command(&line).stderr(Stdio::null()).spawn().unwrap());
+        let their_client = loop {
+            match Client::connect(host, &nbd, "disk").await {
+                Ok(connected) => break connected,
+                Err(_) => host.sleep(Duration::from_millis(20)).await,
+            }
+        };
+        their_client.write(0, their_secret.clone().into()).await.unwrap();
+
+        assert!(client.read(0, 4096).await.unwrap() == our_data, "our client has read their volume");
+        client.write(0, vec![8; 4096].into()).await.unwrap();
+        assert!(their_client.read(0, 4096).await.unwrap() == their_secret);
+    };
+    weir_linux::run(async |host| host.timeout(TEST_TIMEOUT, story(&host)).await).unwrap().expect("it ends");
+}
