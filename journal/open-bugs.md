@@ -16,7 +16,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 1 more there |
 | S8 | A term's count of fencing tokens has no bound, and runs into the next term's range. | [`tokens_rise_through_a_failover_however_many_were_issued`](../crates/roles/controller/src/state/tests/fencing_tokens.rs) |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |
-| H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`no_step_of_a_takeover_grows_with_what_was_discarded`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
+| H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | H3 | A trim of a shared block frees nothing, yet takes a slot or a leaf from the reserves. | [`trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 2 more there |
 | H4 | Room that cannot come back counts as being on its way, and the last reserve is granted to rounds of cleaning that free nothing. | [`an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 3 more there |
 | H5 | A takeover needs the full count of copies and a log's end that it can trust, only a gateway seals an extent, and a write or trim that cannot be placed is not refused. | [`a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died`](../crates/testing/sim/tests/scenarios/endless_waits.rs), and 5 more there |
@@ -39,7 +39,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | R13 | `/etc/weir` is created under the caller's umask. | [`a_machine_that_joins_under_a_strict_umask_can_start_its_roles`](../crates/weir/tests/real/package.rs) |
 
 **What the tests do not show.** No test has the rack or the many snapshots of H1, the queue of writes of S4, the second list at etcd of S7, or the trims of H5 on a full cell that has lost two nodes.
-Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes allocations for a measure of work.
+Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes reallocations for a measure of work.
 That of S8 sets the count forward, and that of H7 makes its small extents by a setting. The missed 10 ms has no test, since tests never assert speed.
 
-**Seeds.** The tests of H4, H9 and H13 that depend on the seed try one after another until the bug shows, so that a change of timing does not make them pass. They will take longer once it is fixed.
+**Seeds.** The tests of H2, H4, H9 and H13 that depend on the seed try one after another until the bug shows, so that a change of timing does not make them pass. They will take longer once it is fixed.

@@ -5,20 +5,19 @@ use std::cell::Cell;
 
 thread_local! {
     static HELD_BYTES: Cell<isize> = const { Cell::new(0) };
-    static ALLOCATIONS: Cell<u64> = const { Cell::new(0) };
+    static REALLOCATIONS: Cell<u64> = const { Cell::new(0) };
 }
 
 pub fn held_bytes() -> isize {
     HELD_BYTES.get()
 }
 
-pub fn allocations() -> u64 {
-    ALLOCATIONS.get()
+pub fn reallocations() -> u64 {
+    REALLOCATIONS.get()
 }
 
 fn count(bytes: isize) {
     HELD_BYTES.set(HELD_BYTES.get() + bytes);
-    ALLOCATIONS.set(ALLOCATIONS.get() + u64::from(bytes > 0));
 }
 
 struct Counting;
@@ -36,6 +35,7 @@ unsafe impl GlobalAlloc for Counting {
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
         count(bytes as isize - layout.size() as isize);
+        REALLOCATIONS.set(REALLOCATIONS.get() + 1);
         // SAFETY: the block came from `System`.
         unsafe { System.realloc(block, layout, bytes) }
     }

@@ -14,7 +14,7 @@ use weir_sim::{Cluster, Shape};
 use weir_wire::admin::{CapVolume, GrowVolume};
 use weir_wire::usage::Caps;
 
-use crate::allocator::allocations;
+use crate::allocator::reallocations;
 use crate::neighbours::open_filled;
 use crate::{SECOND, plain_client, replicated};
 
@@ -94,22 +94,27 @@ fn a_cap_holds_back_requests_for_block_status() {
 }
 
 /// Sends trims of 256 MiB, and kills the gateway. Returns the most work that the next owner does without yielding.
-/// Allocations stand for work, and one block stands for the data that each trim finds.
-fn longest_step_of_a_takeover(trims: usize) -> u64 {
-    const TRIM_BYTES: u32 = 256 << 20;
-    let cluster = Cluster::new(1, Shape { max_extent_slots: 4096, ..Shape::of_mebibytes(&[1024; 4]) });
-    replicated(&cluster, 2, TRIM_BYTES / 4096);
-    let client = plain_client(&cluster, 0, "disk");
-    for _ in 0..trims {
-        cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
-        cluster.wait("a trim", client.trim(0, TRIM_BYTES)).unwrap();
+/// No time passes for work, so it is counted in reallocations: a trim makes four as it lists the blocks that it finds.
+fn longest_step_of_a_takeover(seed: u64) -> u64 {
+    const TRIMS: u64 = 256;
+    const TRIM_BYTES: u64 = 256 * MIB;
+    let cluster = Cluster::new(seed, Shape { max_extent_slots: 4096, ..Shape::of_mebibytes(&[1024; 4]) });
+    let volume = replicated(&cluster, 2, 8);
+    let size_bytes = TRIMS * TRIM_BYTES;
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
+    let (client, offsets) = (plain_client(&cluster, 0, "disk"), (0..TRIMS).map(|nth| nth * TRIM_BYTES));
+    for offset in offsets.clone() {
+        cluster.wait("a write", client.write(offset, vec![1; 256 << 10].into())).unwrap();
     }
+    // The trims then leave no garbage, which would bring on a checkpoint.
+    cluster.snapshot(&volume, "before");
+    offsets.for_each(|offset| cluster.wait("a trim", client.trim(offset, TRIM_BYTES as u32)).unwrap());
     cluster.process(Gateway(0)).crash();
 
-    let (longest, before) = (Rc::new(Cell::new(0)), Cell::new(allocations()));
+    let (longest, before) = (Rc::new(Cell::new(0)), Cell::new(reallocations()));
     let noted = longest.clone();
     cluster.world.after_each_poll(move |process| {
-        let step = allocations() - before.replace(allocations());
+        let step = reallocations() - before.replace(reallocations());
         if process.starts_with("g1") {
             noted.update(|longest| step.max(longest));
         }
@@ -120,8 +125,11 @@ fn longest_step_of_a_takeover(trims: usize) -> u64 {
 
 // H2: a takeover replays up to 512 trims of 256 MiB in one step, and meanwhile renews no lease.
 #[test]
-#[should_panic(expected = "the longest step of a takeover grows")]
-fn no_step_of_a_takeover_grows_with_what_was_discarded() {
-    let [short, long] = [8, 512].map(longest_step_of_a_takeover);
-    assert!(long < 2 * short, "the longest step of a takeover grows from {short} to {long}");
+#[should_panic(expected = "trims are replayed in one step")]
+fn a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step() {
+    // In some seeds a checkpoint shortens the tail. Other steps count up to 200.
+    for seed in 0..12 {
+        let trims = longest_step_of_a_takeover(seed) / 4;
+        assert!(trims < 128, "about {trims} trims are replayed in one step");
+    }
 }
