@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::ready;
 use weir_wire::control::{
-    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, LeaseGrant,
+    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Join, LeaseGrant,
     NotActive, Open, Opened, Refusal, Renew, Renewal,
 };
 use weir_wire::versions::{Meet, Met};
@@ -54,6 +54,13 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
         ControlCall::Join(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Renew(_, to) if to.caller_has_hung_up() => {}
         ControlCall::Claim(_, to) if to.caller_has_hung_up() => {}
+        // Without a version, nothing would refuse these.
+        ControlCall::Join(Join { seen: None, .. }, to) if dispatcher.is_for_another_store(&to) => {
+            to.reply(Err(NotActive))
+        }
+        ControlCall::Renew(Renew { seen: None, .. }, to) if dispatcher.is_for_another_store(&to) => {
+            to.reply(Err(NotActive))
+        }
         ControlCall::Join(call, to) => {
             dispatcher.answer(to, |leader| fallible(&leader, |state| state.join(call)))
         }

@@ -153,15 +153,17 @@ struct Dispatcher {
 }
 
 impl Dispatcher {
+    fn is_for_another_store<C: Call>(&self, responder: &Responder<C>) -> bool {
+        let own = self.leader.borrow().as_ref().map(|leader| leader.leadership.metadata_version().store);
+        responder.store_meant().is_some_and(|store| Some(store) != own)
+    }
+
     /// Returns the leader, unless the caller means another store's. The two calls that carry the caller's metadata
     /// version get through all the same, and are refused by it. That is how status learns of an empty or wrong store.
     fn leader_for<C: Call>(&self, responder: &Responder<C>) -> Option<Rc<Leader>> {
-        self.leader.borrow().clone().filter(|leader| {
-            [Join::METHOD, Renew::METHOD].contains(&C::METHOD)
-                || responder
-                    .store_meant()
-                    .is_none_or(|store| store == leader.leadership.metadata_version().store)
-        })
+        let gets_through =
+            [Join::METHOD, Renew::METHOD].contains(&C::METHOD) || !self.is_for_another_store(responder);
+        self.leader.borrow().clone().filter(|_| gets_through)
     }
 
     /// `take` runs at once, so calls take effect in the order in which they came. What it returns may wait.

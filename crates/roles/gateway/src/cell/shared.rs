@@ -13,13 +13,14 @@ const UNPOISONED: &str = "nothing that holds the lock panics";
 pub struct SharedCell {
     pub id: CellId,
     pub(super) controllers: ControllerProxy,
+    store: Mutex<Option<StoreId>>,
     seen: Mutex<Option<MetadataVersion>>,
     totals: Mutex<(Counters, Latencies)>,
 }
 
 impl SharedCell {
     pub fn new(id: CellId, controllers: ControllerProxy) -> Self {
-        Self { id, controllers, seen: Mutex::default(), totals: Mutex::default() }
+        Self { id, controllers, store: Mutex::default(), seen: Mutex::default(), totals: Mutex::default() }
     }
 
     /// Returns the newest metadata version that any thread has seen.
@@ -27,9 +28,13 @@ impl SharedCell {
         *self.seen.lock().expect(UNPOISONED)
     }
 
-    /// Returns the cell's store, which is known from the first renewal on.
+    /// Returns the store that has answered the last renewal.
     pub fn store(&self) -> Option<StoreId> {
-        self.seen().map(|seen| seen.store)
+        *self.store.lock().expect(UNPOISONED)
+    }
+
+    pub fn set_store(&self, store: StoreId) {
+        *self.store.lock().expect(UNPOISONED) = Some(store);
     }
 
     /// Records the metadata version of an answer. The version from an earlier answer is kept if it is newer. It is

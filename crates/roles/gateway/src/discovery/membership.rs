@@ -74,6 +74,10 @@ impl Membership {
             let volume = self.controllers.call(lookup).await?;
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
+                // A store that has the volume is no empty one that was met by mistake, and now a client depends on it.
+                if let Some(store) = self.shared.store().filter(|_| session.is_some()) {
+                    self.controllers.keep_to_cell_of(store);
+                }
                 return Some((session, volume));
             }
         }

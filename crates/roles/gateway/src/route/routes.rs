@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{CellId, Epoch, VolumeId};
+use weir_core::{Epoch, StoreId, VolumeId};
 use weir_host::Host;
 use weir_wire::control::{Release, VolumeInfo};
 use weir_wire::rpc::{Addressee, Link};
@@ -25,7 +25,7 @@ pub struct Routes {
     pub(super) busy_poll: Rc<BusyPoll>,
     routes: RefCell<BTreeMap<VolumeId, Rc<Route>>>,
     /// The links to other gateways, by address.
-    peers: RefCell<BTreeMap<(CellId, String), Rc<Link>>>,
+    peers: RefCell<BTreeMap<(StoreId, String), Rc<Link>>>,
 }
 
 impl Routes {
@@ -105,11 +105,11 @@ impl Routes {
 
     pub(super) fn peer(&self, cell: &CellClient, address: String) -> Rc<Link> {
         let store = cell.shared.store().expect("a claim needs a lease, which comes with a renewal");
-        let connect = |(_, address): &(CellId, String)| {
+        let connect = |(_, address): &(StoreId, String)| {
             let link = Link::new(&self.host, address).meant_for(Addressee::in_cell_of(store));
             Rc::new(link.with_relays(cell.nodes.relays()))
         };
-        self.peers.borrow_mut().entry((cell.shared.id, address)).or_insert_with_key(connect).clone()
+        self.peers.borrow_mut().entry((store, address)).or_insert_with_key(connect).clone()
     }
 
     /// Gives up `epoch`. If this thread has no route for the volume, then no other has, and nobody is serving it.
