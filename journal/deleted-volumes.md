@@ -30,9 +30,8 @@ identifier, which is random and in the URI already, finds the volume when the na
 
 ## Changing the tenant
 
-The record changes first, so that the old tenant's lookups fail. The command then has every gateway disconnect all tenants but the new one, since a
-repeat of it no longer knows the old one. A client in the middle of its handshake is marked and turned away. Waiting for such clients instead would have let any tenant
-hold the command up by asking for the name. If the command is interrupted between the two steps, the old tenant's connections stay until it is repeated.
+The controller has every gateway disconnect all tenants but the new one, and [only then changes the record](bug-old-tenant-keeps-reading.md). A client in the middle of its handshake is marked and turned away. Waiting for such clients instead would have let any tenant
+hold the command up by asking for the name.
 
 ## Quotas
 

@@ -357,7 +357,8 @@ pub enum Notification {
     /// An operator is waiting to hear who has these volumes open, or is opening one by its name. The gateway answers
     /// with [`ReportClients`].
     ///
-    /// If a [`Whom`] is given, the gateway first disconnects those clients.
+    /// If a [`Whom`] is given, the gateway first disconnects those clients. So it does with all clients of a volume
+    /// that is described as deleted.
     ListClients(PollId, Vec<VolumeInfo>, Option<Whom>),
 }
 

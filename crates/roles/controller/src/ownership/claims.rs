@@ -24,6 +24,9 @@ impl Volumes {
     /// Finds a volume for a new connection, and issues its fencing token. The term must be confirmed before the token
     /// goes out, because a later term may have issued higher ones.
     pub fn lookup(&mut self, cx: &Context, call: &Lookup) -> Option<LookedUp> {
+        if call.tenant.is_some() {
+            self.check_keeps_tenant(&call.name).ok()?;
+        }
         let record = self.named(&call.name).map(|volume| &volume.record);
         let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());

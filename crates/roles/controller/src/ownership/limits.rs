@@ -28,6 +28,7 @@ impl Volumes {
         GrowVolume { name, size_bytes, seen }: GrowVolume,
     ) -> Result<(), String> {
         check_size(size_bytes)?;
+        self.check_keeps_tenant(&name)?;
         self.check_seen(&seen, [&*name])?;
         let info = &self[self.find(&name)?].record.info;
         tenants.check_quota(

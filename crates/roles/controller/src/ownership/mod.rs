@@ -4,6 +4,7 @@ mod adoption;
 mod attachments;
 mod claims;
 mod client_polls;
+mod evictions;
 mod lease;
 mod limits;
 mod log;

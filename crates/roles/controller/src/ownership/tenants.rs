@@ -49,7 +49,9 @@ impl Volumes {
     pub fn allocations(&self) -> Allocations {
         let mut allocations = Allocations::new();
         for info in self.listed_heads().map(|volume| &volume.record.info) {
-            if let Some(tenant) = &info.tenant {
+            // A volume that is changing hands counts for both.
+            let next = self.next_tenant_of(info.id).and_then(|next| next.tenant.as_ref());
+            for tenant in info.tenant.iter().chain(next) {
                 let held = allocations.entry(tenant.clone()).or_default();
                 *held = held.plus(Allocation::of(1, info.size_bytes));
             }

@@ -53,6 +53,7 @@ impl Trash {
         purged_at
     }
 
+    /// The volume's [eviction](super::evictions) must be complete.
     pub fn undelete_volume(
         &mut self,
         cx: &mut Context,
@@ -72,6 +73,7 @@ impl Trash {
         let info = &volumes[id].record.info;
         tenants.check_quota(volumes, info.tenant.as_deref(), Allocation::of(1, info.size_bytes))?;
         self.take_out_of_trash(volumes, id);
+        volumes.forget_eviction(id);
         let record = &mut volumes.volume_mut(id).record;
         (record.request, record.info.name) = (call.request, call.name.clone());
         volumes.set_listed(id, true);
@@ -128,6 +130,7 @@ impl Volumes {
         id: VolumeId,
         purged_at: Duration,
     ) {
+        self.forget_eviction(id);
         let (owner, next_fencing_token) = (self.owner_of(sessions, id), self.issue_fencing_token(cx));
         let record = &mut self.volume_mut(id).record;
         record.purged_at = Some(purged_at);

@@ -3,6 +3,7 @@
 mod admin;
 mod authorization;
 mod control;
+mod evictions;
 mod leader;
 mod node_commands;
 mod reach;

@@ -57,6 +57,8 @@ impl ControllerState {
         let mut missing = Vec::new();
         for call in undelete {
             match self.volumes.is_kept_as_deleted(call.volume) {
+                // The directory will find the name missing, and ask again.
+                true if self.must_wait_to_undelete(call.volume) => {}
                 true => self.undelete_volume(&call)?,
                 false => missing.push(call.volume),
             }

@@ -7,6 +7,7 @@
 mod background;
 mod calls;
 mod directory;
+mod evictions;
 mod extents;
 mod log;
 mod new_policy;
@@ -129,6 +130,7 @@ impl ControllerState {
         volumes
             .into_values()
             .for_each(|volume| self.volumes.add_volume(self.cx.now, &mut self.sessions, volume));
+        self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
@@ -156,6 +158,7 @@ impl ControllerState {
         self.nodes.pace_inventories();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
         self.close_outdated_extents();
+        self.watch_evictions();
         self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);
         self.volumes.offer_ownerless_volumes(&mut self.cx, &mut self.sessions, &self.space, &self.repairs);
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);

@@ -1,5 +1,7 @@
 //! Quotas, which hold for all cells together. Whatever gives a tenant more is therefore asked of the directory.
 
+use std::time::Duration;
+
 use futures::future::try_join_all;
 use futures::lock::MutexGuard;
 use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
@@ -8,6 +10,9 @@ use weir_wire::rpc::Call;
 use weir_wire::tenants::{Allocation, ListAllocations, SetQuota, SetTenant};
 
 use super::{CELL_TIMEOUT, Leader};
+
+/// A change of tenant may wait out the lease of a gateway. This outlasts that, and is within a command's time-out.
+const CHANGE_TIMEOUT: Duration = Duration::from_secs(12);
 
 /// Until this is dropped, nothing else is admitted against a quota.
 pub struct Admission<'a> {
@@ -70,6 +75,6 @@ impl Leader {
         let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
         let (tenant, more) = wanted(report.ok_or_else(missing)?.info);
         let _admission = self.admit(tenant.as_deref(), more).await?;
-        reconciler.call(&self.host, call, CELL_TIMEOUT).await?
+        reconciler.call(&self.host, call, CHANGE_TIMEOUT).await?
     }
 }

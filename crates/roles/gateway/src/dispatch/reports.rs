@@ -53,6 +53,7 @@ impl Dispatcher {
     /// Lists the clients of these volumes that are left once the `evicted` have been disconnected.
     pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
         evicted.iter().for_each(|whom| self.handshakes.evict(volumes, whom));
+        self.handshakes.evict_from_deleted(volumes);
         let describe = |volume| OpenClient {
             volume,
             name: "a client that is connecting".into(),
@@ -62,10 +63,14 @@ impl Dispatcher {
             open_for: None,
         };
         let mut clients: Vec<OpenClient> = self.handshakes.among(volumes).into_iter().map(describe).collect();
-        let ask = |&VolumeInfo { id, .. }| {
-            let evicted = evicted.clone();
-            self.call(id, async move |shard| {
-                let route = shard.routes.get(id)?;
+        let ask = |info: &VolumeInfo| {
+            let (info, evicted) = (info.clone(), evicted.clone());
+            self.call(info.id, async move |shard| {
+                let route = shard.routes.get(info.id)?;
+                if info.is_deleted {
+                    route.limits.learn(&info);
+                    route.disconnect_clients_if_deleted();
+                }
                 evicted.inspect(|whom| route.evict(whom));
                 Some(route.open_clients())
             })

@@ -173,7 +173,7 @@ impl Route {
 
     /// A deleted volume that is still kept gets an owner for its background work. That gateway may have had a client of
     /// it, or may get one that looked the volume up before the deletion.
-    fn disconnect_clients_if_deleted(&self) {
+    pub fn disconnect_clients_if_deleted(&self) {
         if self.limits.is_deleted() {
             self.clients.borrow().iter().for_each(|client| client.disconnect());
         }

@@ -1,8 +1,13 @@
 //! A deleted volume that the cell keeps is as safe as any other, and comes back with all that was acknowledged.
 
+use std::future::poll_fn;
+use std::io::IoSlice;
+
 use weir_core::{Policy, VolumeId};
+use weir_host::Inbox;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::admin::{AttachMode, ListClients};
 use weir_wire::names::{PurgeVolumes, UndeleteVolume};
 
 use crate::{SECOND, replicated};
@@ -98,5 +103,76 @@ fn a_gateway_that_adopts_a_deleted_volume_serves_none_of_its_old_clients() {
         assert_ne!(idle.try_write(0..1), Outcome::Done, "seed {seed}");
         undelete(&cluster, &volume, id);
         cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn an_attachment_does_not_write_after_the_deletion_that_ended_it_has_returned() {
+    for seed in 0..5 {
+        let cluster = keeping(seed);
+        let volume = replicated(&cluster, 3, 1024);
+        let attaching = cluster.orchestrator_of(&volume);
+        let uri = cluster.wait("an attachment", attaching.attach(0, AttachMode::Exclusive)).unwrap();
+        let guest = cluster.connect(&volume, &uri).unwrap();
+        guest.write(0..1);
+
+        cluster.partition(Gateway(0), Controller(0));
+        let id = delete(&cluster, &volume);
+        cluster.world.run_for(SECOND / 10);
+        undelete(&cluster, &volume, id);
+        assert_eq!(cluster.volumes()[0].attachments.all().count(), 0);
+        let outcome = cluster.world.try_block_on(SECOND, guest.begin_write(1..2));
+        assert_ne!(outcome, Some(Outcome::Done), "seed {seed}: an attachment that has ended has written");
+    }
+}
+
+#[test]
+fn a_client_of_a_shared_volume_does_not_outlast_its_deletion() {
+    for (seed, cells) in (0..5).flat_map(|seed| [(seed, 1), (seed, 2)]) {
+        let cluster =
+            Cluster::new(seed, Shape { keep_deleted: 3600 * SECOND, cells, ..Shape::roomy(5 * cells) });
+        let volume = cluster.create_volume("disk", 64, Policy::new(3, None).unwrap(), true);
+        let guests = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+        guests.iter().for_each(|guest| guest.write(0..8));
+
+        let id = delete(&cluster, &volume);
+        cluster.world.run_for(60 * SECOND);
+        undelete(&cluster, &volume, id);
+        cluster.world.run_for(60 * SECOND);
+        for guest in guests {
+            assert_ne!(guest.try_write(0..8), Outcome::Done, "seed {seed}, {cells} cells");
+        }
+        cluster.read_back(&volume, 1);
+    }
+}
+
+/// The client reads nothing, so the last reply of its handshake does not fit into its socket.
+#[test]
+fn a_client_that_draws_out_its_handshake_does_not_outlast_a_deletion_whether_or_not_its_gateway_is_away() {
+    for is_away in [false, true] {
+        let cluster = keeping(1);
+        let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+        cluster.attach(&volume, 0).write(0..8);
+        let list = ListClients { volumes: vec![cluster.report_on(&volume).info.id] };
+        let stream =
+            cluster.wait("a connection", cluster.world.host().connect(&Gateway(1).nbd_address())).unwrap();
+        let send =
+            |bytes: &[u8]| cluster.wait("room", poll_fn(|cx| stream.poll_write(cx, &[IoSlice::new(bytes)])));
+        cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 128);
+        send(b"\0\0\0\x01IHAVEOPT\0\0\0\x01\0\0\0\x04disk").unwrap();
+        cluster.world.run_for(2 * SECOND);
+        cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 256 << 10);
+        assert_eq!(cluster.ask(&list).clients[0].1.name, "a client that is connecting");
+
+        if is_away {
+            cluster.partition(Gateway(1), Controller(0));
+        }
+        undelete(&cluster, &volume, delete(&cluster, &volume));
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        let mut inbox = Inbox::new(stream.clone());
+        cluster.wait("the rest of the handshake", inbox.take(18 + 134)).unwrap();
+        let _unless_closed = send(&[&[0x25, 0x60, 0x95, 0x13][..], &[0; 23], &[1]].concat());
+        assert!(cluster.wait("a read of one byte", inbox.take(17)).is_err(), "away: {is_away}");
     }
 }

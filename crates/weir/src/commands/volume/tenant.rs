@@ -40,6 +40,7 @@ impl ChangeTenant {
     }
 }
 
+/// A controller of version 8 leaves this to the command, and may have left the clients of an earlier change connected.
 async fn disconnect_others(cell: &Client, info: &VolumeInfo, tenant: &Option<String>) -> Result<()> {
     let snapshots = cell.order(&ListSnapshots { volumes: vec![info.name.clone()] }).await?;
     let volume = describe_again(cell, info).await?;

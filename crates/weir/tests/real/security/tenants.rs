@@ -3,12 +3,15 @@
 use std::fs;
 use std::path::Path;
 use std::process::Command;
+use std::time::Duration;
 
+use futures::future::join;
 use serde_json::Value;
 use weir_core::size::MIB;
+use weir_host::Host;
 
 use super::{holding, on_host, secured};
-use crate::support::{Cluster, items, pattern, spec, succeed};
+use crate::support::{Cluster, eventually, items, pattern, spec, succeed};
 
 fn uri(cluster: &Cluster, credentials: &Path, volume: &str) -> String {
     format!("nbds://{}/{volume}?tls-certificates={}", cluster.at("g0", "nbd"), credentials.display())
@@ -171,4 +174,61 @@ fn a_volume_that_is_given_to_another_tenant_loses_the_old_one_s_clients_and_keep
         connect(&blue, "g1", "red@s").await.unwrap();
     });
     assert_eq!((listed(&cluster, &red).len(), listed(&cluster, &blue).len()), (0, 2));
+}
+
+async fn connect(
+    host: &Host,
+    cluster: &Cluster,
+    credentials: &Path,
+    gateway: &str,
+) -> Option<weir_nbd::Client> {
+    weir_nbd::Client::connect(&holding(host, credentials), &cluster.at(gateway, "nbd"), "red").await.ok()
+}
+
+#[test]
+fn a_gateway_that_was_frozen_while_a_volume_changed_tenant_forwards_nothing_for_the_old_one() {
+    let cluster = secured("gateways = 2");
+    let [red, blue] = ["red", "blue"].map(|name| cluster.issue("tenant", name));
+    on_host(async |host| {
+        let writer = connect(host, &cluster, &red, "g0").await.unwrap();
+        writer.write(0, vec![7; 512].into()).await.unwrap();
+        let spy = connect(host, &cluster, &red, "g1").await.unwrap();
+        assert_eq!(spy.read(0, 512).await.unwrap(), vec![7; 512]);
+
+        cluster.freeze("g1");
+        cluster.run("volume set-tenant red blue");
+        let new = connect(host, &cluster, &blue, "g0").await.unwrap();
+        new.write(0, vec![8; 512].into()).await.unwrap();
+        let thaw = async {
+            host.sleep(Duration::from_millis(100)).await;
+            cluster.thaw("g1");
+        };
+        assert!(join(spy.read(0, 512), thaw).await.0.is_err());
+    });
+}
+
+#[test]
+fn a_change_of_tenant_outlives_its_command_and_its_controller_and_the_old_tenant_s_clients_do_not() {
+    let cluster = secured("gateways = 2");
+    let [red, blue] = ["red", "blue"].map(|name| cluster.issue("tenant", name));
+    on_host(async |host| {
+        let spy = connect(host, &cluster, &red, "g0").await.unwrap();
+        spy.write(0, vec![7; 512].into()).await.unwrap();
+
+        cluster.freeze("g0");
+        let mut command = cluster.command("volume set-tenant red blue").spawn().unwrap();
+        while connect(host, &cluster, &red, "g1").await.is_some() {}
+        command.kill().unwrap();
+        command.wait().unwrap();
+        cluster.kill(&["c0"]);
+        cluster.run("up --detach c0");
+        cluster.thaw("g0");
+
+        eventually("the new tenant", || cluster.json("volume show red")["tenant"] == "blue");
+        // A gateway whose session has ended disconnects all its clients once.
+        let write =
+            async || connect(host, &cluster, &blue, "g0").await?.write(0, vec![8; 512].into()).await.ok();
+        while write().await.is_none() {}
+        assert!(spy.read(0, 512).await.is_err());
+    });
 }

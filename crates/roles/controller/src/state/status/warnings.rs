@@ -20,6 +20,7 @@ impl ControllerState {
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);
+        warnings.extend(self.volumes.eviction_warnings(self.cx.now, &self.sessions));
         self.warn_of_room(&mut warnings);
         let deleted = self.trash.deleted_report(&self.volumes);
         if deleted.raw_bytes > 0 && self.space.is_tight() {

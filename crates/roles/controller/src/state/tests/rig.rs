@@ -348,6 +348,11 @@ impl Rig {
         let (cursor, notifications) = self.gateways.entry(session).or_default();
         let renewal = self.cell.renewal(session, *cursor, lease)?;
         *cursor = Some(renewal.cursor);
+        for notification in &renewal.notifications {
+            if let &Notification::ListClients(poll, ..) = notification {
+                self.cell.note_clients(ReportClients { session, poll, clients: Vec::new() });
+            }
+        }
         notifications.extend(renewal.notifications);
         Ok(())
     }

@@ -11,6 +11,10 @@ use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
 use super::rig::{Rig, copies};
 
 fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
+    begin_to_give(rig, name, tenant).inspect(|()| rig.run(0.1))
+}
+
+fn begin_to_give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
     rig.cell.set_tenant(&SetTenant {
         name: name.into(),
         tenant: Some(tenant.into()),
@@ -106,4 +110,29 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
     grow(&mut rig, 2 * GIB).unwrap();
     set(&mut rig, None, None);
     rig.cell.create_volumes(create).unwrap();
+}
+
+fn finds(rig: &mut Rig, tenant: &str) -> [bool; 2] {
+    ["v", "v@a"]
+        .map(|name| rig.cell.lookup(&Lookup { name: name.into(), tenant: Some(tenant.into()) }).is_some())
+}
+
+#[test]
+fn a_new_tenant_is_admitted_only_once_a_silent_gateway_s_session_has_ended_and_then_by_the_next_leader() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (silent, head) = rig.attach(copies(3));
+    give(&mut rig, "v", "red").unwrap();
+    rig.snapshot(head, "v@a", &[]);
+    rig.gateways.remove(&silent);
+    give(&mut rig, "v", "blue").unwrap();
+    for _ in 0..2 {
+        rig.run(2.0);
+        assert_eq!([finds(&mut rig, "red"), finds(&mut rig, "blue")], [[false; 2]; 2]);
+        assert_eq!(rig.cell.volumes.allocations()["blue"], Allocation::of(1, GIB));
+        assert!(begin_to_give(&mut rig, "v", "green").unwrap_err().contains("is being given"));
+        rig.fail_over();
+    }
+    rig.run(8.0);
+    assert_eq!([finds(&mut rig, "red"), finds(&mut rig, "blue")], [[false; 2], [true; 2]]);
+    assert!(rig.renew(silent).is_err());
 }

@@ -1,0 +1,185 @@
+//! Rids a volume of the clients that may not use it any more, before it gets another tenant or comes back from deletion.
+//!
+//! The clients go first, and nobody like them can look the volume up meanwhile. The change is committed only when every
+//! session has confirmed that, or has ended. So a failover can lose nothing but time: the next leader finds the volume
+//! unchanged, and begins again.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_core::compat::Added;
+use weir_core::{SessionId, VolumeId};
+use weir_host::Instant;
+use weir_wire::control::{Notification, PollId, VolumeInfo};
+use weir_wire::snapshots::volume_name_of;
+use weir_wire::writers::Whom;
+
+use super::{Sessions, Volumes};
+use crate::context::Context;
+use crate::records::NextTenant;
+
+/// A gateway's answer may be lost.
+const ASK_AGAIN_AFTER: Duration = Duration::from_secs(1);
+/// This outlasts the lease of a gateway that has died.
+const OVERDUE_AFTER: Duration = Duration::from_secs(10);
+
+pub struct Eviction {
+    /// If there is none, the volume is a deleted one, and loses all its clients.
+    next_tenant: Option<NextTenant>,
+    poll: PollId,
+    /// The volume and its snapshots.
+    versions: Vec<VolumeInfo>,
+    /// The sessions that have not confirmed it, each with the end of its notifications when it was last asked.
+    unconfirmed: BTreeMap<SessionId, u64>,
+    /// A write that a gateway forwarded before it confirmed, or lost its lease, may arrive at any time. It names the
+    /// owner's epoch, so that has to end once the last gateway is done.
+    must_end_epoch: bool,
+    began: Instant,
+    ask_again: Instant,
+}
+
+impl Volumes {
+    /// Notes a change of tenant for the next leader.
+    pub fn record_next_tenant(&mut self, cx: &mut Context, id: VolumeId, next: Added<9, NextTenant>) {
+        self.volume_mut(id).record.next_tenant = next;
+        self.save_volume(cx, id);
+    }
+
+    /// Begins to evict every other tenant from the volume and its snapshots.
+    pub fn evict_for_tenant(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: VolumeId,
+        next: NextTenant,
+    ) {
+        self.add_eviction(cx, sessions, id, Some(next));
+    }
+
+    /// Begins to evict every client of a deleted volume, unless that has been done in this term.
+    pub fn evict_for_undeletion(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
+        if self.is_kept_as_deleted(id) && !self.evictions.contains_key(&id) {
+            self.add_eviction(cx, sessions, id, None);
+        }
+    }
+
+    fn add_eviction(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        id: VolumeId,
+        next_tenant: Option<NextTenant>,
+    ) {
+        let (poll, info) = (PollId(self.issue_fencing_token(cx).0), &self[id].record.info);
+        // A deleted volume has no snapshots, though another volume may have its name by now.
+        let snapshots = self.snapshots_of(&info.name).filter(|_| next_tenant.is_some());
+        let eviction = Eviction {
+            poll,
+            versions: snapshots.chain([id]).map(|id| self[id].record.info.clone()).collect(),
+            unconfirmed: sessions.keys().map(|&session| (session, 0)).collect(),
+            // A deletion has ended the epoch already.
+            must_end_epoch: info.shared && next_tenant.is_some(),
+            next_tenant,
+            began: cx.now,
+            ask_again: cx.now,
+        };
+        self.evictions.insert(id, eviction);
+        self.pursue_eviction(cx, sessions, id);
+    }
+
+    /// Takes up the changes of tenant that the last leader had begun.
+    pub fn resume_evictions(&mut self, cx: &mut Context, sessions: &mut Sessions) {
+        let begun =
+            self.iter().filter_map(|(id, volume)| Some((id, volume.record.next_tenant.get()?.clone())));
+        for (id, next) in Vec::from_iter(begun) {
+            self.evict_for_tenant(cx, sessions, id, next);
+        }
+    }
+
+    /// Call this when the volume has changed hands, has been deleted or has come back. The caller saves the record.
+    pub fn forget_eviction(&mut self, id: VolumeId) {
+        self.evictions.remove(&id);
+        self.volume_mut(id).record.next_tenant = Added::default();
+    }
+
+    pub(super) fn confirm_eviction(&mut self, cx: &mut Context, session: SessionId, poll: PollId) {
+        for eviction in self.evictions.values_mut().filter(|eviction| eviction.poll == poll) {
+            eviction.unconfirmed.remove(&session);
+            cx.wake();
+        }
+    }
+
+    /// Returns the volumes that can be given to their next tenants now.
+    pub fn pursue_evictions(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+    ) -> Vec<(VolumeId, NextTenant)> {
+        let ids = Vec::from_iter(self.evictions.keys().copied());
+        ids.iter().for_each(|&id| self.pursue_eviction(cx, sessions, id));
+        let complete = ids.into_iter().filter(|&id| self.is_eviction_complete(sessions, id));
+        complete.filter_map(|id| Some((id, self.next_tenant_of(id)?.clone()))).collect()
+    }
+
+    fn pursue_eviction(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
+        sessions.end_if_lapsed(cx, self, &self.evictions[&id].unconfirmed.keys().copied().collect());
+        let eviction = self.evictions.get_mut(&id).expect("the eviction exists");
+        eviction.unconfirmed.retain(|session, _| sessions.contains_key(session));
+        if cx.now >= eviction.ask_again {
+            eviction.ask_again = cx.now + ASK_AGAIN_AFTER;
+            let whom = eviction.next_tenant.as_ref().map(|next| Whom::OtherTenants(next.tenant.clone()));
+            for (session, asked_up_to) in &mut eviction.unconfirmed {
+                if sessions[session].notifications.has_confirmed(*asked_up_to) {
+                    let question =
+                        Notification::ListClients(eviction.poll, eviction.versions.clone(), whom.clone());
+                    sessions.tell(cx, *session, question);
+                    *asked_up_to = sessions[session].notifications.end();
+                }
+            }
+        }
+        if eviction.unconfirmed.is_empty() && std::mem::take(&mut eviction.must_end_epoch) {
+            self.volume_mut(id).record.must_release = self.owner_of(sessions, id);
+            self.fencing.insert(id);
+            self.save_volume(cx, id);
+        }
+    }
+
+    pub fn is_eviction_complete(&self, sessions: &Sessions, id: VolumeId) -> bool {
+        self.evictions.get(&id).is_some_and(|eviction| {
+            let is_confirmed = eviction.unconfirmed.is_empty() && !eviction.must_end_epoch;
+            is_confirmed && self.is_fenced(sessions, id)
+        })
+    }
+
+    /// Returns the tenant that a volume is being given to.
+    pub fn next_tenant_of(&self, id: VolumeId) -> Option<&NextTenant> {
+        self.evictions.get(&id)?.next_tenant.as_ref()
+    }
+
+    /// Fails if the volume of that name, or of the snapshot of that name, is being given to another tenant.
+    pub fn check_keeps_tenant(&self, name: &str) -> Result<(), String> {
+        let name = volume_name_of(name);
+        match self.named(name).and_then(|volume| self.next_tenant_of(volume.record.info.id)) {
+            Some(_) => Err(format!("volume '{name}' is being given to another tenant: wait for that")),
+            None => Ok(()),
+        }
+    }
+
+    /// Says what the volume's eviction is waiting for, if it has taken longer than a dead gateway would explain.
+    pub fn overdue_eviction(&self, now: Instant, sessions: &Sessions, id: VolumeId) -> Option<String> {
+        let eviction = self.evictions.get(&id).filter(|eviction| now - eviction.began > OVERDUE_AFTER)?;
+        let owner = self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id));
+        let gateway = eviction.unconfirmed.keys().chain(&owner).find_map(|session| sessions.get(session))?;
+        let change = if eviction.next_tenant.is_some() { "get its new tenant" } else { "be brought back" };
+        Some(format!(
+            "{} can {change} only when {} has confirmed that it has disconnected the old clients, or has been stopped",
+            self[id].record.info.title(),
+            gateway.record.name
+        ))
+    }
+
+    pub fn eviction_warnings(&self, now: Instant, sessions: &Sessions) -> Vec<String> {
+        let overdue = self.evictions.keys().filter_map(|&id| self.overdue_eviction(now, sessions, id));
+        overdue.map(|what| format!("The {what}.")).collect()
+    }
+}

@@ -1,0 +1,73 @@
+//! The calls that are carried out only once a volume's old clients are gone.
+//!
+//! That may take as long as a lease. So each is held for a while, and then answered as a standby would answer it, which
+//! makes every caller ask again.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::VolumeId;
+use weir_wire::admin::Outcome;
+use weir_wire::control::NotActive;
+use weir_wire::directory::{ChangeVolumes, Declined};
+use weir_wire::names::UndeleteVolume;
+use weir_wire::tenants::SetTenant;
+
+use super::admin::tell_quorum;
+use super::leader::Leader;
+use crate::state::ControllerState;
+
+const HOLD_FOR_EVICTION: Duration = Duration::from_millis(500);
+
+pub async fn set_tenant(leader: Rc<Leader>, call: SetTenant) -> Outcome<()> {
+    let set = |state: &mut ControllerState| {
+        state.set_tenant(&call)?;
+        let id = state.volumes().find(&call.name)?;
+        Ok(state.volumes().next_tenant_of(id).map(|_| id))
+    };
+    let mut outcome = leader.decide(set);
+    if let Ok(Some(id)) = outcome {
+        hold_while(&leader, |state| state.volumes().next_tenant_of(id).is_some()).await;
+        outcome = leader.decide(set);
+    }
+    match outcome {
+        Ok(Some(id)) => put_off(&leader, id).await,
+        Ok(None) => {
+            tell_quorum(&leader).await?;
+            leader.confirmed(Ok(())).await
+        }
+        Err(refusal) => leader.confirmed(Err(refusal)).await,
+    }
+}
+
+pub async fn undelete_volume(leader: Rc<Leader>, call: UndeleteVolume) -> Outcome<()> {
+    if let Err(refusal) = leader.look(ControllerState::check_stands_alone) {
+        return leader.confirmed(Err(refusal)).await;
+    }
+    prepare_to_undelete(&leader, std::slice::from_ref(&call)).await;
+    match leader.look(|state| state.must_wait_to_undelete(call.volume)) {
+        true => put_off(&leader, call.volume).await,
+        false => leader.confirmed(leader.decide(|state| state.undelete_volume(&call))).await,
+    }
+}
+
+/// An undeletion that is not ready is left out, so that it does not hold up the directory's other changes.
+pub async fn change_volumes(leader: Rc<Leader>, call: ChangeVolumes) -> Outcome<Declined> {
+    prepare_to_undelete(&leader, &call.undelete).await;
+    leader.confirmed(leader.decide(|state| state.change_volumes(call))).await
+}
+
+async fn prepare_to_undelete(leader: &Rc<Leader>, calls: &[UndeleteVolume]) {
+    leader.decide(|state| calls.iter().for_each(|call| state.evict_for_undeletion(call.volume)));
+    hold_while(leader, |state| calls.iter().any(|call| state.must_wait_to_undelete(call.volume))).await;
+}
+
+async fn hold_while(leader: &Leader, is_waiting: impl Fn(&ControllerState) -> bool) {
+    let _ = leader.host.timeout(HOLD_FOR_EVICTION, leader.wake.until(|| !leader.look(&is_waiting))).await;
+}
+
+/// Has the caller ask again, unless it is time to tell an operator why the call takes so long.
+async fn put_off(leader: &Leader, volume: VolumeId) -> Outcome<()> {
+    let why = leader.look(|state| state.overdue_eviction(volume)).ok_or(NotActive)?;
+    leader.confirmed(Err(why)).await
+}

@@ -1,0 +1,72 @@
+//! The changes that wait until a volume's old clients are gone: a new tenant, and an undeletion.
+
+use weir_core::VolumeId;
+use weir_core::compat::Added;
+use weir_wire::tenants::{Allocation, SetTenant};
+
+use super::ControllerState;
+use crate::records::NextTenant;
+
+impl ControllerState {
+    /// Begins the change, which then finishes by itself. Until it has, lookups find the volume for no tenant. Before
+    /// version 9 a failover calls it off, and leaves the volume with its old tenant.
+    pub fn set_tenant(&mut self, call: &SetTenant) -> Result<(), String> {
+        call.check()?;
+        self.cell.check_store(self.cx.now)?;
+        self.volumes.check_seen(&call.seen, [&*call.name])?;
+        let (id, next) = (self.volumes.find(&call.name)?, NextTenant { tenant: call.tenant.clone() });
+        if self.volumes.next_tenant_of(id) == Some(&next) {
+            return Ok(());
+        }
+        self.volumes.check_keeps_tenant(&call.name)?;
+        let info = &self.volumes[id].record.info;
+        if info.tenant == call.tenant {
+            return Ok(());
+        }
+        self.tenants.check_quota(
+            &self.volumes,
+            call.tenant.as_deref(),
+            Allocation::of(1, info.size_bytes),
+        )?;
+        let recorded = Added::if_switched_on(self.cell.cluster_version(), next.clone());
+        self.volumes.record_next_tenant(&mut self.cx, id, recorded);
+        self.volumes.evict_for_tenant(&mut self.cx, &mut self.sessions, id, next);
+        self.watch_evictions();
+        Ok(())
+    }
+
+    pub(super) fn watch_evictions(&mut self) {
+        let vacated = self.volumes.pursue_evictions(&mut self.cx, &mut self.sessions);
+        // A store that has been rolled back may have forgotten sessions, whose leases must be waited out too.
+        if !vacated.is_empty()
+            && self.cell.stale_store(self.cx.now).is_none()
+            && !self.wait_for_grace_period()
+        {
+            vacated.into_iter().for_each(|(id, next)| self.give_to_tenant(id, next));
+        }
+    }
+
+    fn give_to_tenant(&mut self, id: VolumeId, NextTenant { tenant }: NextTenant) {
+        // A snapshot that has been taken and is not listed yet would keep the old tenant.
+        self.versions.cancel_snapshots_of(&mut self.cx, id);
+        self.volumes.forget_eviction(id);
+        let snapshots = self.volumes.snapshots_of(&self.volumes[id].record.info.name);
+        for id in Vec::from_iter(snapshots.chain([id])) {
+            self.volumes.revise(&mut self.cx, &mut self.sessions, id, |info| info.tenant = tenant.clone());
+        }
+        self.cx.wake();
+    }
+
+    pub fn evict_for_undeletion(&mut self, id: VolumeId) {
+        self.volumes.evict_for_undeletion(&mut self.cx, &mut self.sessions, id);
+    }
+
+    /// Whether the volume is a deleted one that some gateway may still have a client of.
+    pub fn must_wait_to_undelete(&self, id: VolumeId) -> bool {
+        self.volumes.is_kept_as_deleted(id) && !self.volumes.is_eviction_complete(&self.sessions, id)
+    }
+
+    pub fn overdue_eviction(&self, id: VolumeId) -> Option<String> {
+        self.volumes.overdue_eviction(self.cx.now, &self.sessions, id)
+    }
+}
