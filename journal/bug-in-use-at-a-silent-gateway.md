@@ -14,7 +14,7 @@ lease, and serves a client only under a session that is older than the client's 
 
 **The cost.** For up to 7 s after a gateway has died, these commands are refused throughout its cells. A gateway that is cut off from all controllers no
 longer forwards once its lease has run out. It lost its clients on its return before, too. The first client of a cell waits for the gateway to join it, and is
-looked up twice. No format has changed.
+looked up twice. A gateway that stops or leaves a cell says so with a new call, `Leave`, and before version 9 is switched on it counts as dead.
 
 **What was rejected.** The owner could count a gateway that has lately forwarded as a client. That misses an idle client, and refuses a deletion just after
 a client has left. Waiting in the handshake for a session broke the rule that clients wait while a store is refused, so that wait comes after the handshake.

@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{ClusterVersion, Software};
+use weir_core::compat::{ClusterVersion, Gate, Software};
 use weir_core::{
     CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, FencingToken, Incarnation, Labels, Layout,
     Lineage, MetadataVersion, NodeId, PieceId, Policy, SessionId, Term, VolumeId,
@@ -47,6 +47,7 @@ crate::service! {
         342: Review by Gateway => Answer<Result<(), Refusal>>,
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
         350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
+        385: Leave by Gateway => Answer<()>,
     }
 }
 
@@ -190,6 +191,13 @@ pub struct Succession {
 impl Succession {
     /// A gateway names no more than this many dead runs. Several in a row may die before they have joined.
     pub const MAX_DEAD_RUNS: usize = 32;
+}
+
+/// Says that a gateway has stopped serving under a session for good, so that nobody need wait for its lease.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Leave {
+    pub gate: Gate<9>,
+    pub session: SessionId,
 }
 
 /// Asks whether the cell has too few gateways to adopt its ownerless volumes.
@@ -393,7 +401,7 @@ pub struct VolumeInfo {
     pub keeping: Keeping,
     /// Its owner is to copy all that it does not keep, and then to call [`FinishFlatten`].
     pub is_flattening: bool,
-    /// The volume has been deleted, and is only kept in case it is wanted back. Its owner must serve no client.
+    /// It has been deleted, and is only kept in case it is wanted back, or for its clones. Its owner must serve no client.
     pub is_deleted: bool,
 }
 

@@ -60,6 +60,7 @@ use std::time::Duration;
 
 pub use config::{BadThreads, Cluster, Config, Threads};
 pub use extents::Location;
+use futures::future::join_all;
 pub use log::{Record, end as log_end};
 pub use map::{BlockMap, Root, Summary, page as map_page};
 use weir_host::Host;
@@ -73,6 +74,8 @@ use crate::front::Front;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const SHUTDOWN_GRACE: Duration = Duration::from_millis(1800);
+/// A gateway that has stopped serving spends this long on telling its cells so.
+const FAREWELL_WITHIN: Duration = Duration::from_millis(100);
 /// Clients are served for this long after the last has been accepted. Whoever restarts the gateway may bind its sockets
 /// meanwhile, so that they are not refused when they connect again.
 const SOCKETS_TAKEN_WITHIN: Duration = Duration::from_millis(30);
@@ -133,8 +136,10 @@ pub async fn run_monitored(
         dispatcher.leave().await;
     };
     let _ = host.timeout(SHUTDOWN_GRACE, leave).await;
+    let farewells = Vec::from_iter(locator.cells().iter().map(|cell| cell.farewell()));
     locator.leave();
     dispatcher.stop().await;
+    let _ = host.timeout(FAREWELL_WITHIN, join_all(farewells)).await;
     Ok(())
 }
 

@@ -1,4 +1,4 @@
-//! Commands whose answer is lost, and which are therefore repeated.
+//! Commands whose answer is lost, and which are therefore repeated, and commands whose answer is held up.
 
 use std::io::{self, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
@@ -39,4 +39,39 @@ fn a_deletion_whose_answer_is_lost_spares_the_volume_that_is_given_the_name_next
 
     assert!(deleting.join().unwrap().contains("Deleted db"));
     assert_eq!(names(&cluster), ["db"]);
+}
+
+#[test]
+fn a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached() {
+    let cluster = Cluster::start(&spec("", &[128; 4]));
+    cluster.run("volume create db --size 8MiB --stripe none");
+    cluster.run("volume attach db --gateway g0");
+    let uri = cluster.run("volume attach db --gateway g0 --migrate");
+    let export = &uri.trim()[uri.find("/db/").unwrap() + 1..];
+    let attachment = u64::from_str_radix(&export[3..], 16).unwrap();
+    let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line =
+        format!("volume detach db --abort-migration --tcp-only --cluster {}", listener.local_addr().unwrap());
+    let aborting = thread::spawn(move || weir().args(line.split(' ')).output().unwrap());
+
+    // The target writes while the first answer that lists its attachment is on its way.
+    let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(controller).unwrap());
+    let (listed, mut has_written) = (&weir_core::compat::encode(&attachment)[1..], false);
+    thread::scope(|scope| {
+        scope.spawn(|| io::copy(&mut &near, &mut &far).and(far.shutdown(Shutdown::Both)));
+        let mut answer = [0; 65536];
+        while let Ok(length @ 1..) = (&far).read(&mut answer) {
+            if !has_written && answer[..length].windows(listed.len()).any(|bytes| bytes == listed) {
+                cluster
+                    .attach("g0", export, async |client| client.write(0, vec![1; 512].into()).await)
+                    .unwrap();
+                has_written = true;
+            }
+            let _unless_done = (&near).write_all(&answer[..length]);
+        }
+    });
+    let output = aborting.join().unwrap();
+    assert!(has_written && !output.status.success(), "{output:?}");
+    assert!(String::from_utf8_lossy(&output.stderr).contains("too late"), "{output:?}");
 }

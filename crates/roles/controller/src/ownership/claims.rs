@@ -111,6 +111,8 @@ impl Volumes {
                 self.ask_for_hand_over(cx, sessions, id, owner);
                 return ClaimDecision::Answer(Claimed::Wait);
             }
+            // Only a client would make use of its owner's address.
+            Some(_) if info.is_deleted => return ClaimDecision::Answer(Claimed::NoSuchVolume),
             Some(owner) => {
                 return ClaimDecision::Answer(Claimed::Elsewhere {
                     address: sessions[&owner].record.address.clone(),

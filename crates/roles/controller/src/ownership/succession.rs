@@ -1,4 +1,5 @@
-//! Ending a session before its lease has run out, because its gateway has been started again on the same machine.
+//! Ending a session before its lease has run out, because its gateway has left, or has been started again on the same
+//! machine.
 //!
 //! The new run names those that it knows to be dead. That is a fact about the past, so it does no harm if it arrives
 //! late or twice. It is not recorded: after a failover the lease is waited out, as for any other gateway.
@@ -8,6 +9,7 @@
 
 use std::time::Duration;
 
+use weir_core::SessionId;
 use weir_host::Instant;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
 
@@ -38,6 +40,11 @@ impl Session {
 }
 
 impl Sessions {
+    /// Takes a gateway's own word that it has stopped serving, as it would a successor's.
+    pub fn note_departure(&mut self, now: Instant, id: SessionId) {
+        self.all.entry(id).and_modify(|session| _ = session.reported_dead_at.get_or_insert(now));
+    }
+
     pub(super) fn note_dead_runs(&mut self, now: Instant, join: &Join) {
         for session in self.all.values_mut().filter(|session| session.record.name == join.name) {
             if session.record.run.is_some_and(|run| join.succession.dead_runs.contains(&run)) {

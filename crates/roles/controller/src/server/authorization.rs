@@ -26,6 +26,9 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         ControlCall::Claim(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, Err(Refusal::SessionEnded));
         }
+        ControlCall::Leave(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
+            refuse(dispatcher, to, ());
+        }
         ControlCall::ReportClients(call, to)
             if belongs_to_another(dispatcher, &to, Session(call.session)) =>
         {

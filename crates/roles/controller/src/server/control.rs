@@ -68,6 +68,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             let is_relayed = to.is_relayed();
             dispatcher.answer(to, |leader| renew(leader, call, is_relayed));
         }
+        ControlCall::Leave(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.note_departure(call.session));
+            ready(Ok(()))
+        }),
         ControlCall::Lookup(call, to) => {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.lookup(&call))));
         }

@@ -188,6 +188,10 @@ impl ControllerState {
         self.sessions.join(&mut self.cx, &mut self.cell, join)
     }
 
+    pub fn note_departure(&mut self, id: SessionId) {
+        self.sessions.note_departure(self.cx.now, id)
+    }
+
     pub fn note_path_of_session(&mut self, id: SessionId, is_relayed: bool) {
         self.sessions.note_path_of_session(self.cx.now, id, is_relayed)
     }

@@ -53,6 +53,7 @@ impl Versions {
         if outcome.freed.is_some() {
             remove_version(cx, sessions, volumes, id);
         } else if self.tree.get(id).is_some() {
+            volumes.bar_clients(cx, id);
             self.save_version(cx, volumes, id);
             volumes.put_up_for_adoption(id, cx.now);
             self.update_keeping_below(cx, volumes, id);

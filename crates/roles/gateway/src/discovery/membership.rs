@@ -1,6 +1,6 @@
 //! Keeps the gateway in a cell for as long as it has work there.
 //!
-//! To leave is to give back every volume and let the session run out, so it ends as any session may. The
+//! To leave is to give back every volume and let the session run out, so it ends as any session may, only sooner. The
 //! [`Membership`] stays, with the newest metadata version that we have seen: a store that is rolled back in our
 //! absence is still refused.
 
@@ -11,10 +11,11 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select;
+use weir_core::compat::Gate;
 use weir_core::{CellId, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
-use weir_wire::control::{ListSnapshotNames, LookedUp, Lookup, WantsGateway};
+use weir_wire::control::{Leave, ListSnapshotNames, LookedUp, Lookup, WantsGateway};
 
 use super::CellLocator;
 use super::renewal::keep_lease;
@@ -122,6 +123,20 @@ impl Membership {
         self.is_joined.get()
     }
 
+    /// Returns what to tell the controller once nothing is served under the present session any more. A session that just
+    /// fell silent would hold up deletions until its lease had run out.
+    pub fn farewell(&self) -> impl Future<Output = ()> + use<> {
+        let (settings_and_space, controllers) =
+            (self.state.borrow().settings_and_space, self.controllers.clone());
+        let gate = settings_and_space.and_then(|(settings, _)| Gate::open(settings.cluster_version).ok());
+        let call = gate.zip(self.session()).map(|(gate, session)| Leave { gate, session });
+        async move {
+            if let Some(call) = call {
+                let _unless_unreachable = controllers.try_each(&call, ANSWER_WITHIN).await;
+            }
+        }
+    }
+
     /// Stops renewing the lease, because the gateway is stopping.
     pub(super) fn stop_renewing(&self) {
         self.session_task.take();
@@ -154,8 +169,14 @@ impl Drop for SessionGuard {
 async fn run_session(locator: Rc<CellLocator>, cell: Rc<Membership>) {
     select(pin!(keep_lease(&locator.config, &cell)), pin!(close_when_idle(&locator, &cell))).await;
     tracing::info!("leaving a cell in which this gateway has nothing to do");
+    let (farewell, dispatcher) = (cell.farewell(), cell.dispatcher.clone());
     cell.update(|state| (state.lease, state.nodes) = (None, None));
     cell.is_joined.set(false);
+    cell.host.spawn(async move {
+        // Once a shard has answered, it knows that the session is over.
+        dispatcher.call_all(async |_| ()).await;
+        farewell.await;
+    });
 }
 
 /// Returns when the shards have given back all that they owned in the cell, and nobody here wants anything of it.

@@ -23,6 +23,7 @@ pub use handshakes::Connecting;
 use handshakes::Handshakes;
 pub use moves::keep_balanced;
 pub use peers::serve_peers;
+use remote_clients::RemoteClients;
 use weir_core::{CellId, VolumeId};
 use weir_host::{Host, Remote, Signal};
 use weir_wire::control::VolumeInfo;
@@ -48,6 +49,7 @@ pub struct Dispatcher {
     /// The state of each cell that every shard has been sent, and that a new shard must be sent too.
     cells: RefCell<BTreeMap<CellId, CellState>>,
     pub handshakes: Handshakes,
+    remote_clients: Rc<RemoteClients>,
     move_ended: Signal,
 }
 
@@ -79,6 +81,7 @@ impl Dispatcher {
             placements: RefCell::default(),
             cells: RefCell::default(),
             handshakes: Handshakes::default(),
+            remote_clients: Rc::default(),
             move_ended: Signal::default(),
         };
         for _ in 0..*dispatcher.config.threads.range(host.cores()).start() {

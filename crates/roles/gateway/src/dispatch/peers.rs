@@ -8,11 +8,10 @@ use weir_wire::forward::{Cancel, ForwardError, GatewayCall};
 use weir_wire::rpc::{self, Addressee};
 
 use super::Dispatcher;
-use super::remote_clients::RemoteClients;
 use crate::shard::Shard;
 
 pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>) {
-    let (host, clients) = (dispatcher.host.clone(), Rc::new(RemoteClients::default()));
+    let (host, clients) = (dispatcher.host.clone(), dispatcher.remote_clients.clone());
     // Another cluster has volumes with the same identifiers and epochs.
     let member = dispatcher.clone();
     let is_this_gateway = move |addressee: &Addressee| {

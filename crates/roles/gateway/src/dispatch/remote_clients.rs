@@ -1,7 +1,7 @@
 //! Tracks the connections at other gateways whose requests are under way here.
 
 use std::cell::RefCell;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::rc::{Rc, Weak};
 use std::sync::Arc;
 use std::sync::atomic::{AtomicBool, Ordering};
@@ -13,8 +13,16 @@ use crate::volume::Caller;
 
 type Key = (VolumeId, FencingToken);
 
+/// This many evicted connections are remembered, which is several times what one command can name.
+const MAX_EVICTED: usize = 65_536;
+
 #[derive(Default)]
-pub struct RemoteClients(RefCell<BTreeMap<Key, Weak<RemoteClient>>>);
+pub struct RemoteClients {
+    clients: RefCell<BTreeMap<Key, Weak<RemoteClient>>>,
+    evicted: RefCell<BTreeSet<Key>>,
+    /// The same connections, oldest first.
+    evicted_in_order: RefCell<VecDeque<Key>>,
+}
 
 /// A connection at another gateway. It is listed for as long as it has a request here.
 pub struct RemoteClient {
@@ -31,16 +39,30 @@ pub struct RemoteCaller {
 
 impl RemoteClients {
     pub fn get(self: &Rc<Self>, volume: VolumeId, fencing_token: FencingToken) -> Rc<RemoteClient> {
-        let (key, mut clients) = ((volume, fencing_token), self.0.borrow_mut());
+        let (key, mut clients) = ((volume, fencing_token), self.clients.borrow_mut());
         clients.get(&key).and_then(Weak::upgrade).unwrap_or_else(|| {
-            let client = Rc::new(RemoteClient { all: self.clone(), key, has_cancelled: Arc::default() });
+            let has_cancelled = Arc::new(self.evicted.borrow().contains(&key).into());
+            let client = Rc::new(RemoteClient { all: self.clone(), key, has_cancelled });
             clients.insert(key, Rc::downgrade(&client));
             client
         })
     }
 
+    /// Cancels a connection's requests, and those that are still on their way here. No other gateway will carry those
+    /// out, since they name this one's epoch.
+    pub fn evict(&self, volume: VolumeId, fencing_token: FencingToken) {
+        self.cancel(volume, fencing_token);
+        let (mut evicted, mut in_order) = (self.evicted.borrow_mut(), self.evicted_in_order.borrow_mut());
+        if evicted.insert((volume, fencing_token)) {
+            in_order.push_back((volume, fencing_token));
+        }
+        if in_order.len() > MAX_EVICTED {
+            in_order.pop_front().inspect(|oldest| _ = evicted.remove(oldest));
+        }
+    }
+
     pub fn cancel(&self, volume: VolumeId, fencing_token: FencingToken) {
-        let client = self.0.borrow().get(&(volume, fencing_token)).and_then(Weak::upgrade);
+        let client = self.clients.borrow().get(&(volume, fencing_token)).and_then(Weak::upgrade);
         client.inspect(|client| client.has_cancelled.store(true, Ordering::SeqCst));
     }
 }
@@ -53,7 +75,7 @@ impl RemoteClient {
 
 impl Drop for RemoteClient {
     fn drop(&mut self) {
-        self.all.0.borrow_mut().remove(&self.key);
+        self.all.clients.borrow_mut().remove(&self.key);
     }
 }
 

@@ -54,6 +54,11 @@ impl Dispatcher {
     pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
         evicted.iter().for_each(|whom| self.handshakes.evict(volumes, whom));
         self.handshakes.evict_from_deleted(volumes);
+        if let Some(Whom::Connections(fencing_tokens)) = &evicted {
+            for info in volumes.iter().filter(|info| info.shared) {
+                fencing_tokens.iter().for_each(|&token| self.remote_clients.evict(info.id, token));
+            }
+        }
         let describe = |volume| OpenClient {
             volume,
             name: "a client that is connecting".into(),

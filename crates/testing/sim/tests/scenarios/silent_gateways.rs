@@ -10,7 +10,7 @@ use weir_wire::admin::{DeleteVolumes, EvictClients, ListClients};
 use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
 use weir_wire::writers::Whom;
 
-use crate::{SECOND, replicated};
+use crate::{SECOND, plain_client, replicated};
 
 const BLOCKS: u32 = 64;
 
@@ -131,10 +131,7 @@ fn neither_a_volume_nor_a_snapshot_is_deleted_under_a_reader_whose_gateway_stall
     let volume = replicated(&cluster, 3, BLOCKS);
     cluster.attach(&volume, 0).write(0..BLOCKS);
     let snapshot = cluster.snapshot(&volume, "old");
-    let host = cluster.world.host();
-    let address = Gateway(1).nbd_address();
-    let connect = |name| cluster.wait("a client", weir_nbd::Client::connect(&host, &address, name)).unwrap();
-    let (of_snapshot, _of_volume) = (connect("disk@old"), connect("disk"));
+    let [of_snapshot, _of_volume] = ["disk@old", "disk"].map(|name| plain_client(&cluster, 1, name));
     let snapshots = vec![cluster.report_on_snapshot(&snapshot).info.id];
     let delete_snapshot = DeleteSnapshots { snapshots, force: false };
 
@@ -178,4 +175,51 @@ fn an_owner_whose_news_of_a_forced_deletion_was_lost_in_a_failover_stops_serving
     cluster.heal();
     cluster.world.run_for(20 * SECOND);
     assert_ne!(cluster.wait("a read", guest.begin_read(0..1)), Outcome::Done);
+}
+
+#[test]
+fn a_gateway_that_has_been_stopped_holds_up_no_deletion() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 1).write(0..8);
+    cluster.stop_gateway(1);
+    assert_eq!(cluster.ask(&deletion(false)), Ok(()));
+}
+
+#[test]
+fn an_evicted_client_s_write_that_the_network_holds_up_never_lands() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+    let stays = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", stays.write(4096, vec![1; 4096].into())).unwrap();
+    let goes = plain_client(&cluster, 1, "disk");
+    cluster.wait("a write", goes.write(0, vec![2; 4096].into())).unwrap();
+    let volumes = vec![cluster.volumes()[0].info.id];
+    let listed = cluster.ask(&ListClients { volumes: volumes.clone() }).clients;
+    let tokens = listed.iter().filter(|(at, _)| at == "g1").filter_map(|(_, client)| client.fencing_token);
+
+    cluster.partition(Gateway(0), Gateway(1));
+    assert!(cluster.world.try_block_on(SECOND / 100, goes.write(0, vec![3; 4096].into())).is_none());
+    let left = cluster.ask(&EvictClients { volumes, whom: Whom::Connections(tokens.collect()) });
+    assert!(left.clients.len() == 1 && left.silent_gateways.is_empty());
+    cluster.process(Gateway(1)).pause();
+    cluster.heal();
+    cluster.world.run_for(3 * SECOND);
+    assert!(cluster.wait("a read", stays.read(0, 4096)).unwrap() == vec![2; 4096], "the write has landed");
+}
+
+#[test]
+fn no_reader_outlasts_the_forced_deletion_of_a_snapshot_that_clones_still_need() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let snapshot = cluster.snapshot(&volume, "old");
+    cluster.clone_snapshot(&snapshot, "clone");
+    let readers = [0, 1].map(|gateway| plain_client(&cluster, gateway, "disk@old"));
+    readers.iter().for_each(|reader| drop(cluster.wait("a read", reader.read(0, 4096)).unwrap()));
+
+    let snapshots = vec![cluster.report_on_snapshot(&snapshot).info.id];
+    cluster.ask(&DeleteSnapshots { snapshots, force: true }).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(readers.map(|reader| cluster.wait("a read", reader.read(0, 4096)).is_ok()), [false; 2]);
 }

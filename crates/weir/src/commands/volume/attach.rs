@@ -7,7 +7,7 @@ use serde_json::json;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, VolumeReport};
 use weir_wire::writers::{Attachment, AttachmentId};
 
-use super::{describe, volume_name};
+use super::{describe, describe_again, volume_name};
 use crate::client::Client;
 use crate::terminal::Output;
 
@@ -72,6 +72,17 @@ impl Detach {
         };
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
         change(cell, &volume, how).await?;
+        // A migration's first write takes it off the list of those that can be aborted.
+        if self.abort_migration
+            && let Some(holder) = describe_again(cell, &volume.info).await?.attachments.holder
+        {
+            ensure!(
+                !ending.contains(&&holder),
+                "it is too late to abort the migration of '{}': its target at {} has written, and has the volume now",
+                self.name,
+                holder.gateway
+            );
+        }
         let gateways: Vec<&str> = ending.iter().map(|attachment| attachment.gateway.as_str()).collect();
         output.show(&json!({ "name": self.name, "detached_from": gateways }), || match gateways[..] {
             [] => format!("{} had no such attachment.", self.name),

@@ -131,9 +131,11 @@ pub async fn evict(
 ) -> Result<()> {
     let (call, deadline) = (EvictClients { volumes, whom }, cell.host().now() + EVICTED_WITHIN);
     loop {
-        let ClientList { clients, silent_gateways, .. } = cell.ask(&call).await?;
+        let ClientList { clients, silent_gateways, silent_owners } = cell.ask(&call).await?;
         let left = clients.into_iter().filter(|(_, client)| call.whom.includes(client));
         let silent = silent_gateways.into_iter().filter(|gateway| may_have_one(gateway));
+        // The owner may hold a write that has been forwarded to it.
+        let silent = silent.chain(silent_owners.into_iter().map(|(gateway, _)| gateway));
         let Some(gateway) = left.map(|(gateway, _)| gateway).chain(silent).next() else { return Ok(()) };
         if cell.host().now() >= deadline {
             bail!("{gateway} has not confirmed that it has disconnected its clients: see `weir status`");
