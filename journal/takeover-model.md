@@ -24,8 +24,8 @@ those slots their full count some other way. Acknowledged slots are safe either 
 ## A blackout, and one node stays away
 
 After a power cut no copy is a witness, so a successor needed an answer from every copy. In an audit even 3-copy volumes then waited for an
-operator. Now, after 3 s and once the controller misses the node too, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
-the disks that it had, and knows of no damage. In the simulator such a volume serves 9.6 s after the power returns, of which 6.4 s are the old lease.
+operator. Now, once the node is lost, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
+the disks that it had, and knows of no damage. At first they did so after 3 s, which [lost writes](bug-guessed-log-end.md).
 
 A second audit brought every node back but for one disk, and the volume waited again, since the node was up. A node's answer that the disk has failed now counts as
 its absence does.
@@ -37,10 +37,7 @@ The model lets a successor presume at any moment, and a copy lose slots either k
 | Two intact copies, with any two failures of which at most one is unnoticed | Nothing breaks |
 | Any two answers, which was our first thought | Two nodes return empty while the third is slow to boot. That is within the policy's tolerance, and loses writes |
 | One intact copy, which 2-copy volumes would need | One unnoticed rollback loses writes. So they still wait, and status names the node |
-| Both intact copies rolled back unnoticed, and the third away | Loses writes. This is the third fault that we accept |
-
-The simulator's storms could deal that last combination, since they never counted an absence as a fault. They now roll back only one failure domain
-between two healings, and wipe the other instead. The model still has two rollbacks whenever every copy answers.
+| Both intact copies rolled back unnoticed, and the third lost | Loses writes. This is the third fault that we accept |
 
 ## The cut, which that model left out
 
@@ -61,8 +58,6 @@ Leases are not modelled. They are the simulator's to check.
 
 ## A slot that no copy has intact
 
-A takeover also cuts the log at a slot that it cannot read while it evens out the copies, unless a node remembers that the slot was
-acknowledged. Nodes forget that when they restart. The cut is still safe: it is made only when every copy has answered or been
-written off, and each lacks the slot or has it damaged. An acknowledged slot was synced on all of them, and a restart loses nothing
-that was synced, so that takes as many faults as there are copies. Beyond that tolerance the loss shows only in the gateway's log. Never
+A takeover also cuts the log at a slot that it cannot read while it evens out the copies, but only if an intact copy ends before
+that slot. An acknowledged slot was synced on every copy, so this one was never acknowledged. Never
 cutting would let one rotten, unacknowledged slot keep a volume down. This is argued, not modelled.

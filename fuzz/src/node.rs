@@ -56,6 +56,7 @@ pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnatio
                 encode_after: minute,
                 heat_half_life: minute,
                 max_extent_slots: 64,
+                rebuild_after: Default::default(),
             };
             responder.reply(Ok(Ok(HeartbeatReply {
                 metadata_version: METADATA_VERSION,

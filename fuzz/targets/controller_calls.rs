@@ -111,7 +111,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&ListClients { volumes: vec![volume] }),
         model(&EvictClients { volumes: vec![volume], whom: weir_wire::writers::Whom::OtherTenants(None) }),
         model(&DrainNode { name: "n0".into() }),
-        model(&ForgetNode { name: "n1".into() }),
+        model(&ForgetNode { name: "n1".into(), even_with_last_copies: Default::default() }),
         model(&StartScrub),
         model(&CreateSnapshots {
             request: 1,

@@ -5,12 +5,14 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
+use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
 use crate::seen::{Bearer, FindBearers, Seen};
 use crate::snapshots::{
@@ -68,6 +70,7 @@ crate::service! {
         458: ListAllocations by Controller | Operator => Answer<Allocations>,
         470: EvictClients by Operator => Answer<ClientList>,
         475: FindBearers by Operator => Outcome<Vec<Bearer>>,
+        471: AcceptLoss by Operator => Outcome<()>,
     }
 }
 
@@ -320,6 +323,8 @@ pub struct ResumeNode {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ForgetNode {
     pub name: String,
+    /// Without this, a node is not forgotten while some data cannot be read without it.
+    pub even_with_last_copies: Added<9, bool>,
 }
 
 /// Starts a full scrub at full speed. The reply is the number of the pass, as status will show it.

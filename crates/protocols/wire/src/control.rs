@@ -6,7 +6,7 @@
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{ClusterVersion, Gate, Software};
+use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{
     CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, FencingToken, Incarnation, Labels, Layout,
     Lineage, MetadataVersion, NodeId, PieceId, Policy, SessionId, Term, VolumeId,
@@ -14,6 +14,7 @@ use weir_core::{
 
 use crate::disk::Disks;
 use crate::latency::Latencies;
+use crate::loss::ReportLoss;
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
 use crate::versions::{
@@ -47,6 +48,7 @@ crate::service! {
         342: Review by Gateway => Answer<Result<(), Refusal>>,
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
         350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
+        371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
         385: Leave by Gateway => Answer<()>,
     }
 }
@@ -87,6 +89,8 @@ pub struct Settings {
     pub encode_after: Duration,
     pub heat_half_life: Duration,
     pub max_extent_slots: u32,
+    /// How long a node is away before it is lost.
+    pub rebuild_after: Added<9, Duration>,
 }
 
 /// A standby controller sends this to the others. It is answered at once, and with `Ok` only by the active one.

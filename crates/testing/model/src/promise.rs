@@ -7,6 +7,7 @@ use crate::takeover::{LAST_EPOCH, State, Takeover};
 pub const KEEPS_ACKNOWLEDGED: &str = "a seal keeps every slot that had been acknowledged";
 pub const NOTHING_ACKNOWLEDGED_LATER: &str = "nothing beyond a seal is acknowledged afterwards";
 pub const SEALED_SLOTS_SURVIVE: &str = "some copy has every sealed slot";
+pub const NEEDS_NO_OPERATOR: &str = "an answer from every copy decides the end";
 
 pub fn all() -> Vec<Property<Takeover>> {
     vec![
@@ -19,6 +20,7 @@ pub fn all() -> Vec<Property<Takeover>> {
         Property::always(SEALED_SLOTS_SURVIVE, |_, state: &State| {
             state.seal.is_none_or(|seal| state.some_copy_has(seal.slots))
         }),
+        Property::always(NEEDS_NO_OPERATOR, |_, state: &State| !state.needs_an_operator()),
         Property::sometimes("a second successor seals acknowledged slots", |_, state: &State| {
             state.epoch == LAST_EPOCH && state.seal.is_some_and(|seal| seal.acknowledged_then > 0)
         }),

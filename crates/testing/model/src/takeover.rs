@@ -1,7 +1,7 @@
 //! The states of the extent, and the steps between them.
 
 use stateright::{Model, Property};
-use weir_gateway::log_end::{Answer, find_end, presume_end};
+use weir_gateway::log_end::{Answer, find_end, longest_left, presume_end};
 
 use crate::copy::{Copy, Response};
 use crate::promise;
@@ -26,8 +26,12 @@ pub enum Bug {
     LeaveSilentCopiesShort,
     /// One more copy may fail than the policy tolerates.
     EveryCopyMayFail,
-    /// A silent copy is passed over although both others have been rolled back unnoticed. That is a third fault.
-    TwoRollbacksAndASilence,
+    /// The same, but each node knows of its loss. This breaks nothing, since the successor then waits.
+    EveryCopyMayFailNoticeably,
+    /// The same again, and the successor ends the log at the longest copy even if none is intact.
+    EndWithoutAnIntactCopy,
+    /// A silent copy is passed over before its node is lost, so that its silence is not one of the tolerated faults.
+    PassOverASlowNode,
     /// A copy that knows that it has lost slots is taken to be intact.
     TrustEmptiedCopies,
     /// One intact copy is enough to pass over the silent ones.
@@ -59,7 +63,7 @@ pub enum Step {
     OwnerSeals,
     TakeOver,
     FindEnd,
-    /// The successor has waited long enough for a silent copy, which may yet answer.
+    /// The node of a silent copy has been lost, though it may yet answer.
     PresumeEnd,
     SuccessorSeals,
     AtCopy(usize, Event),
@@ -177,6 +181,7 @@ impl Takeover {
                 let intact = self.has(Bug::TrustEmptiedCopies);
                 Copy { slots, is_authoritative: false, intact, failed: true, ..copy }
             }
+            Event::RollBackTo(_) if self.notices_every_loss() => return None,
             Event::RollBackTo(slots) if may_fail && copy.intact && state.seal.is_none() => {
                 Copy { slots, is_authoritative: false, rolled_back: true, failed: true, ..copy }
             }
@@ -187,7 +192,8 @@ impl Takeover {
 
     fn find_end(&self, state: &State) -> Option<u8> {
         let answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
-        let mut end = find_end(&answers)?;
+        let guess = || longest_left(&answers).filter(|_| self.has(Bug::EndWithoutAnIntactCopy));
+        let mut end = find_end(&answers).or_else(guess)?;
         if self.has(Bug::SealAtShortestCopy) {
             end = answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?;
         }
@@ -195,9 +201,10 @@ impl Takeover {
     }
 
     fn presume_end(&self, state: &State) -> Option<u8> {
+        // With two rollbacks that nobody has noticed, a node that is lost would be a third fault.
         let rollbacks = state.copies.iter().filter(|copy| copy.rolled_back).count();
         let mut answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
-        if find_end(&answers).is_some() || (rollbacks >= 2 && !self.has(Bug::TwoRollbacksAndASilence)) {
+        if find_end(&answers).is_some() || (rollbacks >= 2 && !self.has(Bug::PassOverASlowNode)) {
             return None;
         }
         if self.has(Bug::TrustOneCopy) {
@@ -214,7 +221,15 @@ impl Takeover {
     }
 
     fn tolerance(&self) -> usize {
-        if self.has(Bug::EveryCopyMayFail) { self.copies } else { self.copies - 1 }
+        if self.has(Bug::EveryCopyMayFail) || self.notices_every_loss() {
+            self.copies
+        } else {
+            self.copies - 1
+        }
+    }
+
+    fn notices_every_loss(&self) -> bool {
+        self.has(Bug::EveryCopyMayFailNoticeably) || self.has(Bug::EndWithoutAnIntactCopy)
     }
 
     fn has(&self, bug: Bug) -> bool {
@@ -232,6 +247,14 @@ impl State {
         self.end.is_some()
             && find_end(&self.copies.iter().map(Copy::answer).collect::<Vec<_>>()).is_none()
             && self.copies.iter().all(|copy| copy.heard != Response::CaughtUp)
+    }
+
+    pub(crate) fn needs_an_operator(&self) -> bool {
+        let answers: Vec<Answer> = self.copies.iter().map(Copy::answer).collect();
+        self.is_taken_over()
+            && self.end.is_none()
+            && longest_left(&answers).is_some()
+            && find_end(&answers).is_none()
     }
 
     fn is_taken_over(&self) -> bool {

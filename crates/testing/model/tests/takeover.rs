@@ -46,8 +46,14 @@ fn one_failure_more_than_the_policy_tolerates_loses_acknowledged_writes() {
 }
 
 #[test]
+fn failures_that_the_nodes_know_of_never_shorten_the_log_however_many_they_are() {
+    search_all(2, 3, Some(Bug::EveryCopyMayFailNoticeably)).assert_no_discovery(KEEPS_ACKNOWLEDGED);
+    assert_breaks(Bug::EndWithoutAnIntactCopy, KEEPS_ACKNOWLEDGED);
+}
+
+#[test]
 fn passing_over_a_silent_copy_loses_writes_if_both_others_were_rolled_back_unnoticed() {
-    assert_breaks_at(&[(3, 2)], Bug::TwoRollbacksAndASilence, KEEPS_ACKNOWLEDGED);
+    assert_breaks_at(&[(3, 2)], Bug::PassOverASlowNode, KEEPS_ACKNOWLEDGED);
 }
 
 #[test]

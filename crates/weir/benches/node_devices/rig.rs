@@ -47,6 +47,7 @@ impl Rig {
                 encode_after: Duration::from_secs(3600),
                 heat_half_life: Duration::from_secs(60),
                 max_extent_slots: PIECE_SLOTS,
+                rebuild_after: Default::default(),
             };
             let metadata_version =
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };

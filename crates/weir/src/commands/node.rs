@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use weir_core::compat::Added;
 use weir_core::size::Size;
 use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_wire::disk::{DiskAction, DiskReport};
@@ -40,11 +41,14 @@ pub enum Command {
         #[arg(long = "for", default_value = "30m", value_name = "DURATION", value_parser = humantime::parse_duration)]
         period: Duration,
     },
-    /// Take a node back into service, ending its maintenance or its drain
+    /// Take a node back into service, ending its maintenance or its drain, or undoing `forget`
     Resume { name: String },
     /// Give a node up for good, with everything on it
     Forget {
         name: String,
+        /// Go ahead even if some data cannot be read without the node
+        #[arg(long)]
+        lose_data: bool,
         #[command(flatten)]
         consent: Consent,
     },
@@ -101,10 +105,12 @@ impl Command {
                 output
                     .show(&json!({ "name": name, "resumed": true }), || format!("{name} is back in service."))
             }
-            Self::Forget { name, consent } => {
-                let held = Size(find(&client.status().await?, &name)?.used_bytes);
+            Self::Forget { name, lose_data, consent } => {
+                let status = client.status().await?;
+                let held = Size(find(&status, &name)?.used_bytes);
                 consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
-                client.order(&ForgetNode { name: name.clone() }).await?;
+                let even_with_last_copies = Added::if_switched_on(status.upgrade.cluster_version, lose_data);
+                client.order(&ForgetNode { name: name.clone(), even_with_last_copies }).await?;
                 output.show(&json!({ "name": name, "forgotten": true }), || format!("Forgot {name}."))
             }
         }

@@ -46,6 +46,8 @@ pub struct InventoryState {
     pub compared: Option<Incarnation>,
     /// Whether that comparison was made since the node was last suspect.
     current: bool,
+    /// The newest piece that the node had when it last returned on other disks, if that was in this term.
+    pub(super) emptied_up_to: Option<PieceId>,
     serial: u64,
     /// While an inventory is under way, these are the pieces that have got their final length since it was asked for.
     /// It cannot check them.

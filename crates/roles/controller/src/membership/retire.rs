@@ -2,11 +2,15 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::NodeId;
+use weir_core::compat::Gate;
+use weir_core::{ExtentId, NodeId, Piece};
+use weir_wire::control::Extent;
 use weir_wire::status::NodeState;
 
 use super::{Membership, NodeChange};
+use crate::cell_info::CellInfo;
 use crate::context::Context;
+use crate::extents::{Extents, is_open};
 use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
 
@@ -38,19 +42,63 @@ impl Membership {
         Ok(Some(id))
     }
 
-    /// Ends its drain and its maintenance. What has moved off it stays where it is.
+    /// Ends its drain and its maintenance. What has moved off it stays where it is. A node that has been forgotten is
+    /// taken back while some layout still names it, since it may have what no other has.
     pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, String> {
         let id = self.named(name)?;
+        let is_empty = self[id].pieces.is_empty();
         let record = &mut self.node_mut(id).record;
-        if record.forgotten {
+        if record.forgotten && is_empty {
             return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
-        (record.draining, record.maintenance) = (false, None);
+        (record.draining, record.maintenance, record.forgotten) = (false, None, false);
         self.save_node(cx, id);
         Ok(id)
     }
 
-    /// Removes a node for good, so that gateways stop waiting for what it may have held.
+    /// Fails if some extent cannot be read without a node that is away. Other nodes that are away do not count, since
+    /// nobody knows that they will return.
+    pub fn check_has_no_last_copy(
+        &self,
+        cell: &CellInfo,
+        extents: &Extents,
+        name: &str,
+    ) -> Result<(), String> {
+        let id = self.named(name)?;
+        let node = &self[id];
+        // A command cannot insist before version 9 is on, and a dead node of the old release keeps it from being
+        // switched on.
+        let can_insist = Gate::<9>::open(cell.cluster_version()).is_ok();
+        if node.is_up() || node.record.forgotten || (node.record.lost && !can_insist) {
+            return Ok(());
+        }
+        let needs_node = |extent: &&ExtentId| {
+            let extent = &extents[*extent];
+            let others = extent.layout.pieces().iter().filter(|&&piece| self.may_stand_in(extent, piece));
+            others.count() < extent.layout.scheme().data_pieces()
+        };
+        let or_else = match can_insist {
+            true => "add --lose-data to give that up",
+            false => "wait until it is lost",
+        };
+        match node.pieces.values().filter(needs_node).count() {
+            0 => Ok(()),
+            count => Err(format!(
+                "{name} may have the last copy of data, in {count} of its extents: start it or the other nodes \
+                 that are away, or {or_else}"
+            )),
+        }
+    }
+
+    /// Whether a piece is good, as far as the controller can tell. It cannot check an open piece, but knows if its node
+    /// has returned empty.
+    fn may_stand_in(&self, extent: &Extent, piece: Piece) -> bool {
+        let inventory = &self[piece.node].inventory;
+        let is_emptied = is_open(extent) && Some(piece.id) <= inventory.emptied_up_to;
+        self.is_good(piece) && inventory.is_current() && !is_emptied
+    }
+
+    /// Removes a node, so that gateways stop waiting for what it may have held.
     pub fn forget(&mut self, cx: &mut Context, name: &str) -> Result<(NodeId, NodeChange), String> {
         let id = self.named(name)?;
         let node = self.node_mut(id);

@@ -8,6 +8,7 @@ mod evictions;
 mod lease;
 mod limits;
 mod log;
+mod loss;
 mod notifications;
 mod renaming;
 mod sessions;

@@ -103,6 +103,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
         ControlCall::Commit(call, to) => {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.commit(call))));
         }
+        ControlCall::ReportLoss(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.report_loss(call))));
+        }
         ControlCall::CommitCut(call, to) => {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.commit_cut(call))));
         }

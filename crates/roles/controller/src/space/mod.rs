@@ -90,6 +90,7 @@ impl SpaceAccounts {
                 encode_after: Duration::ZERO,
                 heat_half_life: Duration::ZERO,
                 max_extent_slots: 1,
+                rebuild_after: Default::default(),
             },
             domains: 0,
             deficit_bytes: 0,

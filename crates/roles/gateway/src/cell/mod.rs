@@ -52,6 +52,7 @@ impl CellClient {
             encode_after: Duration::MAX,
             heat_half_life: Duration::MAX,
             max_extent_slots: 0,
+            rebuild_after: Default::default(),
         };
         let space = Space {
             write_admission: [WriteAdmission::Paused; 2],

@@ -2,7 +2,10 @@
 //!
 //! The end must not be before the last acknowledged slot. An *authoritative* copy, whose node has been up ever since
 //! the extent was opened, has every such slot and knows that it does. Any other copy may have been wiped, rolled
-//! back or damaged, and then looks merely short.
+//! back or damaged, and then looks merely short. So a log is ended only on the word of an *intact* copy, whose disks
+//! are those that took the appends, and have lost nothing that they know of. An empty disk, a damaged slot, a forgotten
+//! node and silence prove nothing. A copy that no fault has touched is intact, so within the policy's tolerance there is
+//! always one.
 
 use std::cmp::Ordering;
 
@@ -31,16 +34,30 @@ pub fn find_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
     // What the shortest authoritative copy lacks was never acknowledged, and now that it is fenced never will be.
     let shortest_authoritative = copies().filter(|copy| copy.is_authoritative).map(|copy| copy.slots).min();
-    let longest = || copies().map(|copy| copy.slots).max().unwrap_or(0);
-    shortest_authoritative.or_else(|| (!answers.contains(&Answer::Silent)).then(longest))
+    shortest_authoritative.or_else(|| longest_left(answers).filter(|_| copies().any(|copy| copy.intact)))
 }
 
-/// Decides the end when [`find_end`] has waited in vain for a silent copy. Each of two intact copies has every acknowledged slot,
-/// unless it has been rolled back unnoticed. For both to be, while the third is away, is one fault more than three
-/// copies promise to survive.
+/// Returns how much of the extent is left, once no copy is silent. Without an intact copy that may be less than was
+/// acknowledged, so it is the end only if an operator accepts that.
+pub fn longest_left(answers: &[Answer]) -> Option<u32> {
+    let longest = answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).max().unwrap_or(0);
+    (!answers.contains(&Answer::Silent)).then_some(longest)
+}
+
+/// Decides the end when the silent copy's node has been lost. Each of two intact copies has every acknowledged slot,
+/// unless it has been rolled back unnoticed. For both to be, with the third lost, is one fault more than three
+/// copies promise to survive. A node that is only slow to boot is no fault, so it must not be passed over.
 pub fn presume_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
     copies().map(|copy| copy.slots).max().filter(|_| copies().filter(|copy| copy.intact).count() >= 2)
+}
+
+/// Returns the slot from which on the log may be cut, where no copy can supply it. Those are the slots that an intact
+/// copy never had, and that were therefore never acknowledged.
+pub fn unacknowledged_from(answers: &[Answer]) -> Option<u32> {
+    let copies = || answers.iter().filter_map(Answer::fenced);
+    let shortest_intact = copies().filter(|copy| copy.intact).map(|copy| copy.slots).min()?;
+    Some(copies().map(|copy| copy.acknowledged_slots).fold(shortest_intact, u32::max))
 }
 
 /// Returns how much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
@@ -61,6 +78,10 @@ mod tests {
         Answer::Fenced(Fenced { slots, acknowledged_slots: 0, is_authoritative, intact: true })
     }
 
+    fn harmed(slots: u32) -> Answer {
+        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, is_authoritative: false, intact: false })
+    }
+
     #[test]
     fn one_authoritative_copy_is_enough() {
         assert_eq!(find_end(&[Answer::Silent, copy(2, false), copy(9, true)]), Some(9));
@@ -78,15 +99,18 @@ mod tests {
     }
 
     #[test]
+    fn no_log_is_ended_or_cut_without_an_intact_copy() {
+        for answers in [[harmed(0), harmed(0)], [harmed(4), Answer::MarkedLost], [Answer::MarkedLost; 2]] {
+            assert_eq!((find_end(&answers), unacknowledged_from(&answers)), (None, None));
+        }
+        let answers = [harmed(9), harmed(2), copy(4, false)];
+        assert_eq!((find_end(&answers), unacknowledged_from(&answers)), (Some(9), Some(4)));
+    }
+
+    #[test]
     fn two_intact_copies_stand_in_for_a_silent_one_but_an_emptied_copy_does_not_count() {
-        let emptied = Answer::Fenced(Fenced {
-            slots: 0,
-            acknowledged_slots: 0,
-            is_authoritative: false,
-            intact: false,
-        });
         assert_eq!(presume_end(&[copy(4, false), copy(5, false), Answer::Silent]), Some(5));
-        assert_eq!(presume_end(&[copy(4, false), emptied, Answer::Silent]), None);
+        assert_eq!(presume_end(&[copy(4, false), harmed(0), Answer::Silent]), None);
         assert_eq!(presume_end(&[copy(4, false), Answer::Silent]), None);
     }
 

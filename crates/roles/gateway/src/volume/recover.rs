@@ -14,7 +14,7 @@ use super::{Volume, tasks};
 use crate::blocks::BLOCK;
 use crate::error::IoError;
 use crate::log::end::checkpointed_slots;
-use crate::log::{Ended, Need, Record, end_extent};
+use crate::log::{Ended, Loss, Need, Record, end_extent};
 use crate::map::{BlockMap, BrokenInvariant, Malformed, Root, SnapshotMap, Summary, WarmPages};
 use crate::ownership::{Ownership, Phase};
 use crate::scheduler::Class;
@@ -90,12 +90,17 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
-    let mut ended = end_open_extents(ownership, &grant).await;
+    let loss = Loss::default();
+    let mut ended = end_open_extents(ownership, &loss, &grant).await;
     let fencing = lap();
     ownership.note_progress();
     for end in &mut ended {
-        extents.set_length(end.number, end.slots);
         let checkpointed = checkpointed_slots(end.number, &summary);
+        if !end.is_proven && checkpointed == u32::MAX {
+            // The map may point anywhere into it, and those blocks must give an error if they are gone.
+            end.slots = extents.all().entry(end.number).map_or(end.slots, |entry| entry.slots);
+        }
+        extents.set_length(end.number, end.slots);
         end.under_replicated_from = end.under_replicated_from.max(checkpointed).min(end.slots);
     }
 
@@ -107,7 +112,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     *volume.map.borrow_mut() = BlockMap::new(stored);
     volume.map.borrow_mut().warm_up(warm);
     volume.checkpointer.note_recovered(summary);
-    let under_replicated = replay(volume, replay_from, &ended).await?;
+    let under_replicated = replay(volume, &loss, replay_from, &ended).await?;
     let soundness = volume.map.borrow().check();
     soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
@@ -125,7 +130,10 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         // Empty extents may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
         grant.extents.retain(|extent| extents.get(extent.number).is_some());
         let rewriting = pin!(re_replicate(volume, under_replicated));
-        select(rewriting, pin!(watch_lacking(volume, &grant))).await.factor_first().0?;
+        select(rewriting, pin!(watch_lacking(volume, &loss, &grant))).await.factor_first().0?;
+    } else if loss.has_occurred() {
+        // No later owner then replays the extents whose loss has been accepted, so the acceptance is used up.
+        volume.checkpointer.checkpoint().await?;
     }
     // The extents are sealed only now, so that a successor who interrupts us knows that their ends may still lack
     // copies.
@@ -139,9 +147,9 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     Ok(())
 }
 
-async fn end_open_extents(ownership: &Ownership, grant: &Grant) -> Vec<Ended> {
+async fn end_open_extents(ownership: &Ownership, loss: &Loss, grant: &Grant) -> Vec<Ended> {
     let open = grant.extents.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
-    join_all(open.map(|extent| end_extent(ownership, extent))).await
+    join_all(open.map(|extent| end_extent(ownership, loss, extent))).await
 }
 
 /// Gives the log's tail its full count of copies before any of it is served, by writing its live blocks again. The
@@ -166,11 +174,11 @@ async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoEr
 /// With too few nodes or too little room, the tail cannot be written again. This reports that, and keeps trying to
 /// complete the short copies. It has the volume recovered afresh once each node that lacked the tail has it, or has
 /// been given up.
-async fn watch_lacking(volume: &Volume, grant: &Grant) -> Result<(), IoError> {
+async fn watch_lacking(volume: &Volume, loss: &Loss, grant: &Grant) -> Result<(), IoError> {
     let ownership = &volume.ownership;
     loop {
         ownership.host.sleep(REPORT_EVERY).await;
-        let ended = end_open_extents(ownership, grant).await;
+        let ended = end_open_extents(ownership, loss, grant).await;
         if ended.iter().all(|end| end.lacking.is_empty()) {
             return Err(IoError::Closed);
         }

@@ -10,6 +10,7 @@ mod free_runs;
 mod journal;
 mod piece;
 mod restore;
+mod rot;
 mod segments;
 mod space;
 mod tombstones;
@@ -43,6 +44,8 @@ pub struct Catalog {
     damaged: BTreeSet<PieceId>,
     /// The unsealed pieces that were lost with a spindle while the node was running.
     lost: BTreeSet<PieceId>,
+    /// Those of them that a takeover may still ask about, because the controller has not sealed or deleted them.
+    lost_while_open: BTreeSet<PieceId>,
     /// Fenced and deleted pieces are remembered separately, so that a stream of deletions cannot push a fence
     /// out.
     fenced: Tombstones,
@@ -104,6 +107,11 @@ impl Catalog {
     /// Whether the piece has everything that this incarnation has given it.
     pub fn has_lost_nothing(&self, id: PieceId) -> bool {
         !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
+    }
+
+    /// Whether a piece has been lost of which no record is left, and which a takeover may still ask about.
+    pub fn has_lost_open_pieces(&self) -> bool {
+        !self.lost_while_open.is_empty()
     }
 
     pub fn accept_append(&mut self, append: &Append, slots: u32) -> Result<(), NodeError> {
@@ -197,6 +205,7 @@ impl Catalog {
     /// slots intact.
     pub fn seal(&mut self, id: PieceId, slots: u32, deferred_frees: &mut DeferredFrees) -> bool {
         self.fence(id);
+        self.lost_while_open.remove(&id);
         let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
         // The missing slots may come back with their device, so the piece is not shortened.
         if self.is_on_unloaded_spindle(piece) || piece.length < slots && self.journal_is_unreliable {
@@ -211,6 +220,7 @@ impl Catalog {
     pub fn delete(&mut self, id: PieceId, deferred_frees: &mut DeferredFrees) {
         self.deleted.add(id);
         self.lost.remove(&id);
+        self.lost_while_open.remove(&id);
         self.damaged.remove(&id);
         let Some(piece) = self.pieces.remove(&id) else { return };
         self.release_after_commit(piece.spindle, |backlog| backlog.truncate(id, 0));
@@ -234,6 +244,9 @@ impl Catalog {
             self.release_after_commit(spindle, |backlog| backlog.truncate(id, 0));
             if state != State::Sealed {
                 self.lost.insert(id);
+            }
+            if matches!(state, State::Open | State::Closed) {
+                self.lost_while_open.insert(id);
             }
         }
         self.space.remove_spindle(spindle);

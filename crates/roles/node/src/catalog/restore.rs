@@ -15,9 +15,12 @@ use weir_host::Instant;
 
 use super::backlog::Backlog;
 use super::piece::{pages_for, shares_page};
+use super::rot::Rot;
 use super::space::{Access, MAX_SPANS};
 use super::{Catalog, DeferredFrees, JournalSlot, Piece, Segments, State};
-use crate::format::{Address, Change, DeviceId, LoggedChange, PlacedRun, Record, SpindleGeometry, Table};
+use crate::format::{
+    Address, Change, DeviceId, LoggedChange, PlacedRun, Record, ScannedFrame, SpindleGeometry, Table,
+};
 
 pub struct SpindleState {
     pub id: DeviceId,
@@ -35,6 +38,7 @@ pub struct Restore {
     recent: Vec<(PieceId, Range<u32>)>,
     /// For each piece that may have slots in the journal: the index of the first, and the addresses found so far.
     tails: FxHashMap<PieceId, (u32, Vec<Address>)>,
+    rot: Rot,
 }
 
 impl SpindleState {
@@ -78,7 +82,12 @@ impl Restore {
             let first = piece.destaged - u32::from(piece.rewriting);
             (first < piece.capacity).then_some((id, (first, Vec::new())))
         };
-        Self { tails: catalog.pieces_after(None).filter_map(tail).collect(), catalog, recent }
+        Self {
+            tails: catalog.pieces_after(None).filter_map(tail).collect(),
+            catalog,
+            recent,
+            rot: Rot::default(),
+        }
     }
 
     /// Returns the slots that are on a spindle according to the journal, but not yet according to that
@@ -99,6 +108,11 @@ impl Restore {
         }
     }
 
+    /// Frames must be noted in the order in which they were written.
+    pub fn note_frame(&mut self, frame: ScannedFrame) {
+        self.rot.note(frame);
+    }
+
     /// Lists the journal's copies of destaged slots that have been found. Each must be checked, since a torn
     /// commit may have left only the summary of a segment that held an earlier copy.
     pub fn copies_for_rewrites(&self) -> Vec<JournalSlot> {
@@ -115,9 +129,9 @@ impl Restore {
         }
     }
 
-    /// Completes the catalog. An unsealed piece ends at the first slot that is missing. A sealed one knows
-    /// its length, so it is damaged instead, and keeps the slots beyond. While the journal's device
-    /// `is_missing`, no slot is given up.
+    /// Completes the catalog. An unsealed piece ends at the first slot that is missing, and is damaged if that slot
+    /// has rotted. A sealed one knows its length, so it is damaged in any case, and keeps the slots beyond. While the
+    /// journal's device `is_missing`, no slot is given up.
     pub fn finish(self, segments: Option<Segments>, is_missing: bool, now: Instant) -> Catalog {
         let (mut catalog, mut deferred_frees) = (self.catalog, DeferredFrees::default());
         catalog.backlog = Backlog::new(segments.as_ref().map_or(0, Segments::nominal_slots));
@@ -125,6 +139,7 @@ impl Restore {
         if !is_missing {
             for (id, (first, addresses)) in self.tails {
                 catalog.restore_tail(id, first, addresses, &mut deferred_frees, now);
+                catalog.note_rot(id, &self.rot);
             }
         }
         // Nothing is written to these pages before the first commit, which saves the shorter records.
@@ -218,6 +233,19 @@ impl Catalog {
             spans.iter().for_each(|&span| self.space.release(spindle, span));
             record.spans = spans;
             self.restore_record(spindle, &record);
+        }
+    }
+
+    fn note_rot(&mut self, id: PieceId, rot: &Rot) {
+        let piece = &self.pieces[&id];
+        let is_loaded = !self.is_on_unloaded_spindle(piece);
+        if piece.state != State::Sealed
+            && is_loaded
+            && rot.has_shortened(id, piece.length)
+            && self.damaged.insert(id)
+        {
+            tracing::warn!(piece = %id, "a piece's last slots are damaged");
+            self.record(id);
         }
     }
 

@@ -10,7 +10,7 @@ use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_device::PAGE_BYTES;
 
 use super::frame::{SLOT_ALIGNMENT, counter};
-use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Salt, SavedMetadataVersions};
+use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Mismatch, Salt, SavedMetadataVersions};
 
 /// The usual bytes that one copy of a summary takes for each change. [`USUAL_RUN_BYTES`] is the same for each
 /// run.
@@ -101,6 +101,14 @@ pub struct SegmentContents {
     pub runs: Vec<PlacedRun>,
 }
 
+/// What a scan has seen of one frame, with the slots that failed their checksums.
+pub struct ScannedFrame {
+    pub sequence: u64,
+    pub first_unconfirmed: u64,
+    pub runs: Vec<Run>,
+    pub spoiled: Vec<(PieceId, u32, Mismatch)>,
+}
+
 impl SegmentContents {
     /// Finds the frames in all the `bytes` of a segment, stepping over damage. Only intact slots are listed.
     pub fn scan(
@@ -109,7 +117,8 @@ impl SegmentContents {
         geometry: &FlashGeometry,
         segment: u32,
         bytes: &[u8],
-    ) -> Result<Self, UnknownFormat> {
+    ) -> Result<(Self, Vec<ScannedFrame>), UnknownFormat> {
+        let mut scanned = Vec::new();
         let (mut contents, mut offset) = (Self::default(), geometry.summary_bytes);
         while offset < bytes.len() {
             // A frame with a lower sequence is left over from an earlier use of the segment.
@@ -126,13 +135,22 @@ impl SegmentContents {
             };
             let slots_offset = offset + prefix.slots_offset();
             let mut slots = bytes[slots_offset..].chunks_exact(SLOT_BYTES);
-            let is_intact =
-                |piece, index| slots.next().is_some_and(|slot| salt.is_intact(piece, index, slot));
+            let (sequence, first_unconfirmed, runs) =
+                (header.sequence, header.first_unconfirmed, header.runs.clone());
+            let mut spoiled = Vec::new();
+            let is_intact = |piece, index| {
+                let Some(mismatch) = slots.next().map(|slot| salt.mismatch(piece, index, slot)) else {
+                    return false;
+                };
+                spoiled.extend((mismatch != Mismatch::NONE).then_some((piece, index, mismatch)));
+                mismatch == Mismatch::NONE
+            };
             let address = Address::at(geometry.segment_offset(segment) + slots_offset as u64);
             offset += prefix.frame_bytes();
             contents.add(header, address, offset, is_intact);
+            scanned.push(ScannedFrame { sequence, first_unconfirmed, runs, spoiled });
         }
-        Ok(contents)
+        Ok((contents, scanned))
     }
 
     /// Adds a frame whose slots start at `address`. Each slot is offered to `keep`, in order.

@@ -21,6 +21,22 @@ pub struct SaltedSlots {
     pub runs: Vec<Bytes>,
 }
 
+/// The bits in which a slot's checksum differs from the one that was stored with it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Mismatch(u32);
+
+impl Mismatch {
+    pub const NONE: Self = Self(0);
+
+    /// Whether the slot is one bit away from passing. A CRC is linear, so each bit has a mismatch of its own, whatever
+    /// the slot holds. A torn write gives one of those by chance once in 130,000 times.
+    pub fn is_of_one_bit(self) -> bool {
+        const POLYNOMIAL: u32 = 0x82f6_3b78;
+        let of_earlier_bit = |bits: &u32| Some((bits >> 1) ^ ((bits & 1) * POLYNOMIAL));
+        std::iter::successors(Some(1 << 31), of_earlier_bit).take(8 * SLOT_BYTES).any(|bits| bits == self.0)
+    }
+}
+
 impl SaltedSlots {
     pub fn indices(&self) -> Range<u32> {
         self.first..self.first + self.runs.iter().map(|run| slot::count(run)).sum::<u32>()
@@ -71,8 +87,12 @@ impl Salt {
 
     /// Checks a salted slot.
     pub fn is_intact(self, piece: PieceId, index: u32, slot: &[u8]) -> bool {
+        self.mismatch(piece, index, slot) == Mismatch::NONE
+    }
+
+    pub fn mismatch(self, piece: PieceId, index: u32, slot: &[u8]) -> Mismatch {
         let stored = (&slot[BODY_BYTES..]).get_u32_le();
-        stored ^ self.base(piece).wrapping_add(index) == checksum(&slot[..BODY_BYTES])
+        Mismatch(stored ^ self.base(piece).wrapping_add(index) ^ checksum(&slot[..BODY_BYTES]))
     }
 
     /// Returns a piece's mask, made with SplitMix64's finalizer. A checksum would not do, because it is

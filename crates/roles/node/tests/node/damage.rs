@@ -184,3 +184,25 @@ fn a_node_whose_disk_fails_under_several_rounds_of_destaging_serves_again_once_i
         (1..=40).for_each(|piece| rig.read(piece, 0..1).unwrap());
     }
 }
+
+#[test]
+fn a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is() {
+    for (flipped_bits, is_confirmed, is_intact) in [(1, false, false), (512, true, false), (512, false, true)]
+    {
+        let mut rig = Rig::small(1);
+        let opened = rig.incarnation();
+        rig.append(1, 20, 0..4).unwrap();
+        rig.append(1, 20, 4..5).unwrap();
+        if is_confirmed {
+            rig.append(2, 20, 0..1).unwrap();
+        }
+        rig.process.crash();
+        let offset = rig.flash().find(needle(1, 4).as_bytes())[0];
+        (offset..offset + flipped_bits).for_each(|offset| rig.flash().flip_bit(offset));
+        // The frames of a later start do not make the torn one count as rotten.
+        for _ in 0..20 {
+            rig.restart();
+            assert_eq!(rig.fence(1, opened).map(|it| (it.slots, it.intact)), Ok((4, is_intact)));
+        }
+    }
+}

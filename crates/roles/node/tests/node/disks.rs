@@ -114,6 +114,26 @@ fn an_open_copy_that_was_lost_with_a_replaced_spindle_is_not_authoritative() {
 }
 
 #[test]
+fn copies_that_are_opened_after_a_spindle_was_replaced_are_intact_once_the_lost_ones_are_sealed() {
+    for is_sealed in [false, true] {
+        let mut rig = Rig::small(1);
+        let opened = rig.incarnation();
+        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        rig.drives(SPINDLE)[0].fail();
+        rig.world.run_for(6 * SECOND);
+        add(&rig, SPINDLE, Tier::Slow, 8 << 20);
+        if is_sealed {
+            rig.seal_and_delete(&[(0, 10), (1, 10), (2, 10)], &[]);
+        }
+        rig.world.run_for(4 * SECOND);
+        rig.append(3, 20, 0..10).unwrap();
+        rig.process.lose_power();
+        rig.restart();
+        assert_eq!(rig.fence(3, opened).unwrap().intact, is_sealed);
+    }
+}
+
+#[test]
 fn dead_flash_costs_only_what_had_not_left_it_and_the_node_goes_on_storing_whole_pieces() {
     let mut rig = with_nine_pieces(Rig::small(1));
     rig.append(9, 10, 0..10).unwrap();

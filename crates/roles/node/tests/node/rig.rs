@@ -90,6 +90,7 @@ impl Rig {
                 encode_after: SECOND,
                 heat_half_life: HALF_LIFE,
                 max_extent_slots: 256,
+                rebuild_after: Default::default(),
             };
             responder.reply(Ok(Ok(HeartbeatReply {
                 metadata_version: metadata_version(1),

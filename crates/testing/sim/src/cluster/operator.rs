@@ -100,9 +100,10 @@ impl Cluster {
     }
 
     /// Has the controller forget a node. It first waits until the node has been missed, since one that is up cannot be
-    /// forgotten.
+    /// forgotten, and until all its data can be read without it.
     pub fn forget(&self, node: usize) {
-        let forget = ForgetNode { name: Machine::Node(node).to_string() };
+        let forget =
+            ForgetNode { name: Machine::Node(node).to_string(), even_with_last_copies: Default::default() };
         self.wait_until("a node to be forgotten", || {
             self.ask_cell(self.shape.cell_of(node), &forget).is_ok()
         });

@@ -1,11 +1,15 @@
 //! All power fails while a volume is being written, and a node that has a copy of its last writes does not come back.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_sim::Machine::Node;
-use weir_sim::{Cluster, Machine, Outcome, Shape, Volume};
+use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
 
 use crate::{MILLISECOND, SECOND, longest_wait, replicated};
+
+/// A takeover waits this long for a third copy, and 12 s cover all the rest of it.
+const LOST_AFTER: Duration = Duration::from_secs(20);
 
 /// Returns the volume, and the nodes of the extent that was being written.
 fn black_out_under_load(cluster: &Cluster, copies: u8) -> (Rc<Volume>, Vec<usize>) {
@@ -30,19 +34,23 @@ fn shape_with_slow_loss(controllers: usize) -> Shape {
     Shape { controllers, rebuild_after: 600 * SECOND, ..Shape::roomy(5) }
 }
 
+/// Until then the node may only be slow to boot, and may have writes that both other disks have lost unnoticed.
 #[test]
-fn a_volume_with_three_copies_serves_within_fifteen_seconds_and_loses_nothing_when_the_node_returns() {
+fn a_volume_with_three_copies_serves_within_fifteen_seconds_once_the_absent_node_is_forgotten() {
     for seed in 0..24 {
         let cluster = Cluster::new(seed, shape_with_slow_loss([1, 3][seed as usize % 2]));
         let (volume, homes) = black_out_under_load(&cluster, 3);
         let powered_on = cluster.world.elapsed();
-        power_on_all_but(&cluster, homes[seed as usize % 3]);
+        let away = homes[seed as usize % 3];
+        power_on_all_but(&cluster, away);
+        cluster.forget(away);
         let guest = cluster.attach(&volume, seed as usize / 2 % 2);
         guest.verify(0..64);
         guest.write(8..16);
         let waited = cluster.world.elapsed() - powered_on;
         assert!(waited < 15 * SECOND, "seed {seed}: {waited:?}");
 
+        cluster.destroy(away);
         cluster.heal();
         cluster.settle_and_scrub();
         cluster.read_back(&volume, 0);
@@ -50,10 +58,75 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_and_loses_nothing_wh
 }
 
 #[test]
-fn a_volume_with_three_copies_serves_within_fifteen_seconds_when_every_node_returns_but_one_disk_does_not() {
+fn a_volume_with_three_copies_serves_once_the_absent_node_is_lost_and_loses_nothing_when_it_returns() {
+    for seed in 0..24 {
+        let shape = Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss([1, 3][seed as usize % 2]) };
+        let cluster = Cluster::new(seed, shape);
+        let (volume, homes) = black_out_under_load(&cluster, 3);
+        let powered_on = cluster.world.elapsed();
+        power_on_all_but(&cluster, homes[seed as usize % 3]);
+        let guest = cluster.attach(&volume, seed as usize / 2 % 2);
+        guest.verify(0..64);
+        guest.write(8..16);
+        let waited = cluster.world.elapsed() - powered_on;
+        assert!((LOST_AFTER..LOST_AFTER + 12 * SECOND).contains(&waited), "seed {seed}: {waited:?}");
+
+        cluster.heal();
+        cluster.settle_and_scrub();
+        cluster.read_back(&volume, 0);
+    }
+}
+
+/// Each owner is asked for the volume long before it could have waited out the absence by itself.
+#[test]
+fn a_client_that_keeps_changing_gateways_is_served_after_a_blackout_without_a_node_or_its_journal() {
+    for seed in 0..8 {
+        let shape = Shape { rebuild_after: LOST_AFTER, gateways: 3, ..shape_with_slow_loss(1) };
+        let cluster = Cluster::new(seed, shape);
+        let (volume, homes) = black_out_under_load(&cluster, 3);
+        power_on_all_but(&cluster, homes[0]);
+        if seed % 2 == 0 {
+            cluster.drives_of(homes[0], "flash")[0].unplug();
+            cluster.ensure_running(Node(homes[0]));
+        }
+        let is_served = |gateway| {
+            let guest = cluster.try_attach(&volume, gateway, 2 * SECOND);
+            let write = |guest: Guest| cluster.world.try_block_on(2 * SECOND, guest.begin_write(0..1));
+            guest.and_then(write) == Some(Outcome::Done)
+        };
+        assert!((0..3).cycle().take(30).any(is_served), "seed {seed}");
+    }
+}
+
+/// The power fails in the middle of appends, and again before any takeover, so that torn frames lie before newer ones.
+#[test]
+fn torn_appends_and_unwritten_extents_need_no_operator_while_one_copy_is_unharmed() {
+    for seed in 0..60 {
+        let cluster = Cluster::new(seed, shape_with_slow_loss(1));
+        let volume = replicated(&cluster, 2, 64);
+        let guest = cluster.attach(&volume, 0);
+        longest_wait(&cluster, &guest, 0..64, SECOND / 5);
+        let newest = cluster.extents().pop().unwrap();
+        guest.leave_write(0..32);
+        cluster.world.run_for(seed as u32 * MILLISECOND / 30);
+        cluster.black_out();
+        cluster.destroy(newest.nodes[0][1..].parse().unwrap());
+        for _ in 0..seed % 12 {
+            (0..5).for_each(|node| cluster.ensure_running(Node(node)));
+            cluster.world.run_for(SECOND / 2);
+            cluster.black_out();
+        }
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_away_for_as_long() {
     for (seed, path) in (0..12).zip(["slow/spindle-0", "slow/spindle-1", "flash/journal"].into_iter().cycle())
     {
-        let cluster = Cluster::new(seed, Shape { spindles: 2, ..shape_with_slow_loss(1) });
+        let cluster =
+            Cluster::new(seed, Shape { spindles: 2, rebuild_after: LOST_AFTER, ..shape_with_slow_loss(1) });
         let (volume, homes) = black_out_under_load(&cluster, 3);
         let drive = cluster.disks[homes[seed as usize / 3 % 3]].get(path).unwrap();
         drive.unplug();
@@ -64,7 +137,7 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_when_every_node_retu
         guest.verify(0..64);
         guest.write(8..16);
         let waited = cluster.world.elapsed() - powered_on;
-        assert!(waited < 15 * SECOND, "seed {seed}: {waited:?}");
+        assert!(waited < LOST_AFTER + 12 * SECOND, "seed {seed}: {waited:?}");
 
         drive.revive();
         cluster.black_out();
@@ -99,8 +172,8 @@ fn two_copies_that_are_rolled_back_unnoticed_lose_nothing_if_the_third_returns_w
 
 #[test]
 fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
-    for copies in [2, 3] {
-        let cluster = Cluster::new(1, shape_with_slow_loss(1));
+    for (copies, rebuild_after) in [(2, 600 * SECOND), (3, 600 * SECOND), (2, LOST_AFTER), (3, LOST_AFTER)] {
+        let cluster = Cluster::new(1, Shape { rebuild_after, ..shape_with_slow_loss(1) });
         let (volume, homes) = black_out_under_load(&cluster, copies);
         homes.iter().skip(2).for_each(|&node| cluster.destroy(node));
         power_on_all_but(&cluster, homes[0]);

@@ -6,6 +6,7 @@ mod clone;
 mod create;
 mod delete;
 mod deleted;
+mod loss;
 mod policy;
 mod report;
 mod size;
@@ -97,6 +98,10 @@ pub enum Command {
     Undelete(Undelete),
     /// Free the space of deleted volumes now. They cannot be brought back afterwards
     Purge(Purge),
+    /// Let a volume go on without its last writes, once status says that they are gone
+    ///
+    /// If the disks that had them return first, the volume goes on by itself, and loses nothing.
+    AcceptLoss(loss::Accept),
 }
 
 #[derive(clap::Args)]
@@ -176,6 +181,7 @@ impl Command {
             Self::SetTenant(change) => change.run(client, output).await,
             Self::Undelete(undelete) => undelete.run(client, output).await,
             Self::Purge(purge) => purge.run(client, output).await,
+            Self::AcceptLoss(accept) => accept.run(client, output).await,
             Self::Delete(delete) => delete.run(client, output).await,
         }
     }

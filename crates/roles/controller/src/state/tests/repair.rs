@@ -144,7 +144,7 @@ fn a_drain_empties_a_node_and_nothing_is_ever_degraded() {
     let mut rig = Rig::new(&[256; 5]);
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 100);
-    assert!(rig.cell.forget_node("n0").unwrap_err().contains("drain it"));
+    assert!(rig.cell.forget_node("n0", false).unwrap_err().contains("drain it"));
     rig.hold_builds = true;
     rig.cell.drain_node("n0").unwrap();
     rig.run(1.0);
@@ -172,7 +172,7 @@ fn a_forgotten_node_is_rebuilt_at_once_and_may_return_only_empty() {
     rig.write(owned, 10);
     rig.kill(0);
     rig.run(2.0);
-    rig.cell.forget_node("n0").unwrap();
+    rig.cell.forget_node("n0", false).unwrap();
     rig.run(0.2);
     rig.assert_at_rest();
     rig.restart(0);
@@ -190,7 +190,7 @@ fn a_heartbeat_that_was_on_its_way_from_an_empty_disk_does_not_bring_back_a_forg
     let last_beat = rig.nodes[0].beat.clone();
     rig.kill(0);
     rig.run(2.0);
-    rig.cell.forget_node("n0").unwrap();
+    rig.cell.forget_node("n0", false).unwrap();
     rig.cell.heartbeat(last_beat).unwrap();
     rig.run(1.0);
     assert!(rig.cell.nodes.views()[0].forgotten);

@@ -28,7 +28,7 @@ fn a_node_that_is_away_is_remembered_to_be_behind_through_a_failover_until_it_is
     );
     assert!(refusal(&mut rig).contains(&behind), "{}", refusal(&mut rig));
 
-    rig.cell.forget_node("n0").unwrap();
+    rig.cell.forget_node("n0", false).unwrap();
     assert!(!refusal(&mut rig).contains("n0"));
     assert_eq!(rig.cell.status().upgrade.cluster_version.get(), VERSION);
 }

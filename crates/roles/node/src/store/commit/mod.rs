@@ -65,7 +65,8 @@ impl Commits {
     pub fn after_recovery(last_sequence: u64, first_unconfirmed: u64) -> Self {
         Self {
             membership_is_unlogged: Cell::new(true),
-            last_sequence: Cell::new(last_sequence),
+            // The gap tells the next recovery that the frames before it may be torn.
+            last_sequence: Cell::new(last_sequence + 1),
             durable_sequence: Cell::new(last_sequence),
             recovered_unconfirmed: Cell::new(first_unconfirmed),
             ..Self::default()

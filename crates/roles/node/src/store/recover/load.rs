@@ -11,7 +11,7 @@ use weir_wire::node::Class;
 
 use crate::format::{
     FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, Salt, SavedMetadataVersions,
-    SegmentContents, SpindleGeometry, Table, TableArea,
+    ScannedFrame, SegmentContents, SpindleGeometry, Table, TableArea,
 };
 
 const READ_ATTEMPTS: u32 = 8;
@@ -93,7 +93,7 @@ impl JournalReader<'_> {
     pub async fn read_records(self) -> io::Result<JournalRecords> {
         let (mut records, mut order, mut membership_sequence) = (JournalRecords::default(), Vec::new(), 0);
         let mut segments = std::pin::pin!(self.read_segments((0..self.geometry.segments).collect()));
-        while let Some((segment, contents, is_summary)) = segments.try_next().await? {
+        while let Some((segment, contents, scanned)) = segments.try_next().await? {
             if contents.first_sequence == 0 {
                 continue;
             }
@@ -114,7 +114,7 @@ impl JournalReader<'_> {
                 (records.last_sequence, records.first_unconfirmed) =
                     (contents.last_sequence, contents.first_unconfirmed);
                 records.metadata_versions = contents.metadata_versions;
-                records.head = (!is_summary).then_some((segment, contents));
+                records.head = scanned.map(|_| (segment, contents));
             }
         }
         order.sort_unstable();
@@ -122,19 +122,16 @@ impl JournalReader<'_> {
         Ok(records)
     }
 
-    /// Yields each segment's number and contents, and whether those come from its summary.
+    /// Yields each segment's number and contents, and its frames unless the contents come from its summary.
     pub fn read_segments(
         self,
         segments: Vec<u32>,
-    ) -> impl Stream<Item = io::Result<(u32, SegmentContents, bool)>> {
+    ) -> impl Stream<Item = io::Result<(u32, SegmentContents, Option<Vec<ScannedFrame>>)>> {
         let read = move |segment| async move {
-            let summary = self.read_summary(segment).await?;
-            let is_summary = summary.is_some();
-            let contents = match summary {
-                Some(contents) => contents,
-                None => self.scan(segment).await?,
-            };
-            Ok((segment, contents, is_summary))
+            match self.read_summary(segment).await? {
+                Some(contents) => Ok((segment, contents, None)),
+                None => self.scan(segment).await.map(|(contents, frames)| (segment, contents, Some(frames))),
+            }
         };
         stream::iter(segments).map(read).buffered(SEGMENTS_AT_ONCE)
     }
@@ -177,7 +174,7 @@ impl JournalReader<'_> {
         prefix.header(&bytes).map_err(io::Error::other)
     }
 
-    async fn scan(self, segment: u32) -> io::Result<SegmentContents> {
+    async fn scan(self, segment: u32) -> io::Result<(SegmentContents, Vec<ScannedFrame>)> {
         let bytes = read_with_retries(
             self.device,
             self.geometry.segment_offset(segment),

@@ -1,0 +1,49 @@
+//! An operator's acceptance that writes at the end of a volume's log are gone.
+//!
+//! It is given only to a volume that is waiting for it. Otherwise it would be a standing permission to lose writes in
+//! silence.
+
+use std::time::Duration;
+
+use weir_core::ExtentNumber;
+use weir_core::compat::Added;
+use weir_host::Instant;
+use weir_wire::loss::{AcceptLoss, ReportLoss};
+
+use super::Volumes;
+use crate::context::Context;
+use crate::records::AcceptedLoss;
+
+/// An owner that waits reports about once a second. This also bridges a change of owner.
+const REPORT_COUNTS_FOR: Duration = Duration::from_secs(15);
+
+impl Volumes {
+    /// Returns the extent number below which a loss has been accepted. The caller has checked the owner.
+    pub fn note_loss(&mut self, now: Instant, report: ReportLoss) -> ExtentNumber {
+        let volume = self.volume_mut(report.volume);
+        let below = volume.record.accepted_loss.get().map_or(ExtentNumber(0), |accepted| accepted.below);
+        volume.loss_reported_at = (report.extent >= below).then_some(now);
+        below
+    }
+
+    pub fn accept_loss(&mut self, cx: &mut Context, call: AcceptLoss) -> Result<(), String> {
+        let volume = self.get(call.volume).ok_or("the volume has been deleted")?;
+        let record = &volume.record;
+        if record.accepted_loss.get().is_some_and(|accepted| accepted.request == call.request) {
+            return Ok(());
+        }
+        if volume.loss_reported_at.is_none_or(|reported_at| cx.now - reported_at > REPORT_COUNTS_FOR) {
+            return Err(format!(
+                "{} is not waiting for a loss to be accepted: read from it, and see what `weir status` says",
+                record.info.title()
+            ));
+        }
+        tracing::warn!(volume = record.info.name, "the loss of writes has been accepted");
+        let accepted = AcceptedLoss { request: call.request, below: record.next_extent };
+        let volume = self.volume_mut(call.volume);
+        volume.record.accepted_loss = Added::new(call.gate, accepted);
+        volume.loss_reported_at = None;
+        self.save_volume(cx, call.volume);
+        Ok(())
+    }
+}

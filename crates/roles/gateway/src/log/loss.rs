@@ -1,0 +1,52 @@
+//! Asks whether an operator has accepted the loss of a part of the log, and until then tells them how to.
+
+use std::cell::Cell;
+use std::time::Duration;
+
+use weir_core::ExtentNumber;
+use weir_core::compat::Gate;
+use weir_wire::loss::ReportLoss;
+
+use crate::ownership::Ownership;
+
+/// A controller that is away must not keep the recovery from noticing that a disk has returned.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
+
+/// What one recovery has learnt of the operator's will.
+#[derive(Default)]
+pub struct Loss {
+    accepted_below: Cell<ExtentNumber>,
+    has_occurred: Cell<bool>,
+}
+
+impl Loss {
+    /// Returns whether the recovery may go on without what `extent` has lost. If not, status shows `why` it waits.
+    pub async fn is_accepted(&self, ownership: &Ownership, extent: ExtentNumber, why: &str) -> bool {
+        let gate = Gate::open(ownership.cell.settings().cluster_version);
+        if let Ok(gate) = gate
+            && extent >= self.accepted_below.get()
+        {
+            let report = ReportLoss { gate, volume: ownership.info.id, epoch: ownership.epoch, extent };
+            if let Ok(Ok(below)) = ownership.host.timeout(ANSWERED_WITHIN, ownership.change(&report)).await {
+                self.accepted_below.set(below);
+            }
+        }
+        let (is_accepted, volume) = (extent < self.accepted_below.get(), &ownership.info.name);
+        if is_accepted {
+            tracing::warn!(volume, %extent, "going on with what is left of the log, as the operator has allowed");
+            self.has_occurred.set(true);
+        } else {
+            let first = if gate.is_ok() { "" } else { "finish the upgrade and " };
+            ownership.report_wait(format!(
+                "{why}. It goes on if the disks that had them return. If they never will, {first}run \
+                 `weir volume accept-loss {volume}`"
+            ));
+        }
+        is_accepted
+    }
+
+    /// Whether the recovery has gone on without a part of the log.
+    pub fn has_occurred(&self) -> bool {
+        self.has_occurred.get()
+    }
+}

@@ -1,0 +1,44 @@
+//! Tells a slot that has rotted in the journal from one whose write was torn.
+//!
+//! Either ends an unsealed piece early. A torn slot was never acknowledged, so the piece has lost nothing. A rotten one
+//! may have been, and the piece must then not vouch for its length.
+//!
+//! A frame was whole once if the same incarnation went on to write a frame that confirms it. Each start skips a
+//! sequence number, so that it confirms no frame that was torn. In the last commit before a start, only a single flipped
+//! bit can be told from a tear, which spoils whole sectors.
+
+use rustc_hash::FxHashMap;
+use weir_core::PieceId;
+
+use crate::format::{Mismatch, ScannedFrame};
+
+#[derive(Default)]
+pub(super) struct Rot {
+    last_sequence: u64,
+    unconfirmed: Vec<ScannedFrame>,
+    confirmed_slots: FxHashMap<PieceId, u32>,
+    spoiled: FxHashMap<(PieceId, u32), Mismatch>,
+}
+
+impl Rot {
+    /// Frames must be noted in the order in which they were written.
+    pub fn note(&mut self, frame: ScannedFrame) {
+        if frame.sequence != self.last_sequence + 1 {
+            self.unconfirmed.clear();
+        }
+        self.last_sequence = frame.sequence;
+        let confirmed = self.unconfirmed.extract_if(.., |earlier| earlier.sequence < frame.first_unconfirmed);
+        for run in confirmed.flat_map(|earlier| earlier.runs) {
+            let slots = self.confirmed_slots.entry(run.piece).or_default();
+            *slots = (run.first + run.slots).max(*slots);
+        }
+        self.spoiled.extend(frame.spoiled.iter().map(|&(piece, index, mismatch)| ((piece, index), mismatch)));
+        self.unconfirmed.push(frame);
+    }
+
+    /// Whether a piece that has been found to have `length` slots once had more.
+    pub fn has_shortened(&self, piece: PieceId, length: u32) -> bool {
+        self.confirmed_slots.get(&piece).is_some_and(|&slots| slots > length)
+            || self.spoiled.get(&(piece, length)).is_some_and(|mismatch| mismatch.is_of_one_bit())
+    }
+}

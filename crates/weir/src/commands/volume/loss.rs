@@ -1,0 +1,33 @@
+//! `weir volume accept-loss`.
+
+use anyhow::Result;
+use serde_json::json;
+use weir_core::compat::Gate;
+use weir_wire::loss::AcceptLoss;
+
+use super::{describe, volume_name};
+use crate::client::Client;
+use crate::terminal::{Consent, Output};
+
+#[derive(clap::Args)]
+pub struct Accept {
+    #[arg(value_parser = volume_name)]
+    name: String,
+    #[command(flatten)]
+    consent: Consent,
+}
+
+impl Accept {
+    pub async fn run(self, client: &Client, output: Output) -> Result<()> {
+        let Self { name, consent } = self;
+        let (cell, volume) = describe(client, &name).await?;
+        let gate = Gate::open(cell.status().await?.upgrade.cluster_version)?;
+        consent.obtain(&format!(
+            "give up the writes to {name} that no node can supply, so that their blocks read as they were before"
+        ))?;
+        cell.order(&AcceptLoss { gate, request: client.host().random(), volume: volume.info.id }).await?;
+        output.show(&json!({ "name": name, "loss_accepted": true }), || {
+            format!("{name} goes on without those writes. Restart its guest, and check its file systems.")
+        })
+    }
+}

@@ -1,0 +1,49 @@
+# A takeover guessed where the log ended (L7, and the takeover's side of L3)
+
+An independent review found that a new owner served the bytes from before acknowledged writes, and had whole copies deleted, with no warning.
+A log is now ended only on the word of an intact copy. Otherwise the volume waits, until the disks return or an operator accepts the loss.
+That cost the 15 s in which a volume with 3 copies served after a blackout without one node.
+
+## How it showed
+
+After a blackout: when all the copies' nodes started on blank disks, or were forgotten; when one copy was wiped and a bit had flipped in the other;
+and with 3 copies, when two disks had rotted or gone back while the third node took 30 s to boot.
+
+## The causes, and the fixes
+
+| Cause | Fix |
+|---|---|
+| Once every copy had answered or been forgotten, the longest was the end, even if none could know | `find_end` needs an intact copy. The others are asked again twice a second, in case their disks return |
+| The log was cut at any slot that no copy could supply | Only if an intact copy ends before that slot |
+| A node took a rotten slot at its journal's end for a torn one, and called the copy intact | It marks the piece as damaged if a later frame of the same start confirms the slot's frame, or if the checksum is off by one bit (`node/catalog/rot`) |
+| A silent third copy was passed over after 3 s | Only once its node is lost, or its disk has been away for as long |
+| `node forget` gave up a last copy without a word, and for good | It is refused without `--lose-data`, and `node resume` undoes it |
+
+`weir volume accept-loss` is the way out. It names the volume by identifier, is kept in the volume's record, and covers only the extents that
+exist. It is refused unless an owner has just reported a loss, so that it is never a standing permission.
+
+The rule must not call for an operator within the tolerance, so an unharmed copy must always be intact. It was not, in two ways. A node
+remembered only 8 starts, and now remembers 128. And a node that had given up a disk vouched for nothing until its next start, and now does again once what it lost is on record (`node/store/vouch`).
+
+## The tests
+
+`scenarios/lost_log_tail.rs`; `torn_appends_and_unwritten_extents_need_no_operator_while_one_copy_is_unharmed`;
+`a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is`; and the model, which now lets every copy fail noticeably, and checks that no tolerated fault calls for an operator.
+
+## What it cost
+
+- **Availability.** After a blackout that one node or disk does not survive, a volume with 3 copies that was being written waits for `rebuild_after`, which is ten minutes by default, or for `node forget` or `disk remove`. It used to serve after 10 s.
+- Beyond the tolerance a volume waits even if its doubtful extent was empty, or is whole.
+- **Formats.** Version 9 has two new calls, and a field each in a volume's record, the cell's settings and `ForgetNode`. The rule itself works at version 8, but a loss can be accepted only after `upgrade finish`.
+  Until then a missing disk is waited for for ten minutes, and a node with a last copy can be forgotten once it is lost, since it might otherwise block the upgrade.
+- A node's membership grows by up to 1.2 KB. Writes are as fast as before.
+
+## What could not be kept
+
+**Both the data and the 15 s.** Take two runs. In one, a write is acknowledged, two disks go back to just before it, and the third node boots slowly. In the other the write was
+never made, and the third node is dead. For the first 15 s every running process sees the same in both, so a read that is answered in the second is answered wrongly in the first. The model finds that
+run (`PassOverASlowNode`). Serving at once and merging the third copy later keeps the data, but not the answers. Only a fourth witness of every acknowledgement would do, which is a fourth durable write.
+
+**Rot of more than one bit in a node's very last commit.** A power cut can leave the same bytes, from a write that was never acknowledged. Doubting them would call for an operator after
+plain blackouts, and telling them apart takes a second sync before every acknowledgement, which was not tried. So if that happens to the only copy that is left, the write is still lost in silence.
+`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes` shows it, and is expected to fail.
