@@ -39,6 +39,9 @@ The model lets a successor presume at any moment, and a copy lose slots either k
 | One intact copy, which 2-copy volumes would need | One unnoticed rollback loses writes. So they still wait, and status names the node |
 | Both intact copies rolled back unnoticed, and the third lost | Loses writes. This is the third fault that we accept |
 
+The simulator's storms set back as many failure domains as the policy survives, with one more node slow to boot. They do so while no other fault
+is in force, since any might keep that node away until it is lost.
+
 ## The cut, which that model left out
 
 The gateway chose "some other way": it writes the doubtful tail again, takes a checkpoint, and seals the extent short. The

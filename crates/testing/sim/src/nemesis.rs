@@ -70,6 +70,7 @@ pub enum Fault {
     Wipe,
     Rollback,
     /// All power fails just as a write is acknowledged, and as many nodes as may be are destroyed.
+    /// Or as many are set back to before that write, and another is slow to boot.
     Blackout,
 }
 
@@ -131,7 +132,7 @@ pub struct Nemesis<'a> {
     tolerance: usize,
     /// The nodes that may have lost data.
     harmed: BTreeSet<usize>,
-    /// The one harmed failure domain whose disks may have been rolled back.
+    /// The one harmed failure domain whose disks may have been rolled back while other faults go on.
     rolled_back: Option<usize>,
     slowed: BTreeSet<usize>,
     /// The nodes for which the order to slow down got no answer, so that it may still be on its way.
@@ -429,6 +430,7 @@ impl<'a> Nemesis<'a> {
             Fault::FailingDisk | Fault::FlippedBits | Fault::Wipe | Fault::Rollback => {
                 self.damage_disks(fault)
             }
+            Fault::Blackout if self.rng.random_bool(0.3) => return self.set_back_disks(),
             Fault::Blackout => return self.black_out(),
         };
         self.schedule_heal(heal);
@@ -472,7 +474,8 @@ impl<'a> Nemesis<'a> {
                 drives.iter().cycle().take(self.rng.one_of([1, 10, 100])).for_each(Drive::flip_random_bit)
             }
             _ => {
-                // Two rollbacks that nobody can notice, with the third copy away, would be three faults.
+                // Two rollbacks that nobody can notice, with the third copy's node lost, would be three faults.
+                // So two are dealt only by `set_back_disks`.
                 let domain = self.cluster.shape.domain_of(node);
                 let rolls_back =
                     fault == Fault::Rollback && *self.rolled_back.get_or_insert(domain) == domain;
@@ -487,7 +490,31 @@ impl<'a> Nemesis<'a> {
         Heal::EnsureRunning(Machine::Node(node))
     }
 
-    fn black_out(&mut self) {
+    /// Rolls back as many failure domains as may be, unnoticed, while one more node is away for less time than it takes
+    /// to be lost. The other faults end first, since they could keep a node away for longer.
+    fn set_back_disks(&mut self) {
+        self.heal_and_settle();
+        self.start_requests();
+        let Cluster { world, shape, .. } = self.cluster;
+        let newest = self.cluster.extents().pop().filter(|newest| newest.nodes.len() > self.tolerance);
+        let mut nodes: Vec<usize> = match newest {
+            Some(newest) => newest.nodes.iter().map(|name| Machine::number_in(name)).collect(),
+            None => (0..self.tolerance).map(|_| self.expendable_node()).chain([0]).collect(),
+        };
+        let slow = Machine::Node(nodes.pop().expect("there is one more than may be harmed"));
+        nodes.truncate(self.tolerance);
+        self.harmed.extend(&nodes);
+        let images: Vec<_> = nodes.iter().map(|&node| self.cluster.image_of(node)).collect();
+        self.cut_power_at_an_acknowledgement();
+        tracing::info!("setting back {nodes:?}, while {slow} is slow to boot");
+        nodes.iter().zip(&images).for_each(|(&node, image)| self.cluster.roll_back(node, image));
+        let others = shape.machines().into_iter().filter(|&machine| machine != slow);
+        others.for_each(|machine| self.cluster.ensure_running(machine));
+        world.run_for(shape.rebuild_after.mul_f64(self.rng.random_range(0.3..0.8)));
+        self.heal_and_settle();
+    }
+
+    fn cut_power_at_an_acknowledgement(&mut self) {
         let acknowledged = || self.volumes.iter().map(|volume| volume.tally().acknowledged).sum::<u64>();
         let before = acknowledged();
         let next_acknowledgement = poll_fn(|cx| {
@@ -497,6 +524,10 @@ impl<'a> Nemesis<'a> {
         self.burst();
         self.cluster.world.try_block_on(Duration::from_secs(2), next_acknowledgement);
         self.cluster.black_out();
+    }
+
+    fn black_out(&mut self) {
+        self.cut_power_at_an_acknowledgement();
         for _ in 0..self.tolerance {
             let node = self.expendable_node();
             tracing::info!("destroying n{node}");
