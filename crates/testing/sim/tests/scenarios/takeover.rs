@@ -87,6 +87,8 @@ fn a_takeover_that_lacks_room_says_so_and_does_not_advise_giving_up_a_node_for_a
         let volume = replicated(&cluster, 3, 256);
         let _client = cluster.multipath_client(&volume, &[0, 1], CLIENT_TIMEOUT);
         cluster.world.run_for(2 * SECOND + 300 * seed as u32 * MILLISECOND);
+        // An extent that has just been filled is sealed, and leaves no tail that would need room.
+        cluster.wait_until("a write in an open extent", || !volume.tally().acknowledged.is_multiple_of(64));
         lose_the_first_gateway(&cluster);
         cluster.process(Node(1)).lose_power();
         cluster.world.run_for(2 * LEASE);
