@@ -8,11 +8,14 @@ had ended, so the controller could not know of it at all.
 
 **The fix.** While any session has a lease and does not answer, no volume or snapshot is deleted or rolled back without force. A gateway forwards only under a
 lease, and serves a client only under a session that is older than the client's lookup. So a session that has ended has no clients, and
-[one that has lapsed is ended](bug-rollback-and-old-owner.md).
+[one that has lapsed is ended](bug-rollback-and-old-owner.md). Its guests may be waiting for it, though, so the volumes that it owned or had claimed count as
+in use for another minute, unless the gateway joins again or an operator evicts all their clients. The minute is a compromise, since a gateway that is dead for good looks the same,
+and a rollback has no `--force`. Only the leader remembers a session that has ended, so a failover can cut the minute short. No client is served afterwards either way.
 
 **The tests** are in `scenarios/silent_gateways.rs`, beginning with `a_volume_that_is_being_written_is_not_deleted_without_force`.
 
-**The cost.** For up to 7 s after a gateway has died, these commands are refused throughout its cells. A gateway that is cut off from all controllers no
+**The cost.** For up to 7 s after a gateway has died, these commands are refused throughout its cells, and for a minute more on the volumes that it served. One that goes ahead
+disconnects the guests of other volumes too, at every gateway that has lost its lease. A gateway that is cut off from all controllers no
 longer forwards once its lease has run out. It lost its clients on its return before, too. The first client of a cell waits for the gateway to join it, and is
 looked up twice. A gateway that stops or leaves a cell says so with a new call, `Leave`, and before version 9 is switched on it counts as dead.
 

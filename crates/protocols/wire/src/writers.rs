@@ -142,6 +142,7 @@ pub struct OpenClient {
 /// Which clients are to be disconnected.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Whom {
+    /// An empty list gives up the clients that cannot be listed, because their gateways have lost their leases.
     Connections(Vec<FencingToken>),
     /// The clients of every tenant but this one. Those that are still connecting are turned away too.
     OtherTenants(Option<String>),
@@ -169,7 +170,7 @@ pub struct ClientList {
     pub clients: Vec<(String, OpenClient)>,
     /// Gateways that did not answer, each with a volume that it owns and may still be serving.
     pub silent_owners: Vec<(String, VolumeId)>,
-    /// All the gateways that did not answer, and whose sessions have not ended.
+    /// All the gateways that did not answer, and may have clients.
     pub silent_gateways: Vec<String>,
 }
 

@@ -9,6 +9,7 @@ mod lease;
 mod limits;
 mod log;
 mod loss;
+mod missing;
 mod notifications;
 mod renaming;
 mod sessions;

@@ -5,7 +5,7 @@
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::admin::{CapVolume, ChangeAttachments, CommandDisk, ExtentReport, GrowVolume};
+use weir_wire::admin::{CapVolume, ChangeAttachments, CommandDisk, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
     Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
 };
@@ -139,13 +139,27 @@ impl ControllerState {
         self.volumes.note_clients(&mut self.cx, &self.sessions, call)
     }
 
-    pub fn end_client_poll(&mut self, id: PollId) -> ClientList {
+    fn end_client_poll(&mut self, id: PollId) -> ClientList {
         self.volumes.end_client_poll(&self.sessions, id)
     }
 
+    /// Ends the poll of these `volumes`. A missing gateway that was serving one of them counts as silent.
+    pub fn list_clients(&mut self, id: PollId, volumes: &[VolumeId]) -> ClientList {
+        let mut list = self.end_client_poll(id);
+        for gateway in volumes.iter().flat_map(|&id| self.sessions.missing_gateways_of(self.cx.now, id)) {
+            if !list.silent_gateways.contains(gateway) {
+                list.silent_gateways.push(gateway.clone());
+            }
+        }
+        list
+    }
+
     /// A gateway that is not listed as silent has disconnected those clients, or can never serve them again.
-    pub fn end_eviction(&mut self, id: PollId) -> ClientList {
+    pub fn end_eviction(&mut self, id: PollId, call: &EvictClients) -> ClientList {
         self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, id);
+        if call.whom == Whom::Connections(Vec::new()) {
+            self.sessions.give_up_missing_clients(&call.volumes);
+        }
         self.end_client_poll(id)
     }
 

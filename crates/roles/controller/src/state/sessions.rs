@@ -98,6 +98,9 @@ impl ControllerState {
         if !self.sessions.contains_key(&claim.session) {
             return Err(Refusal::SessionEnded);
         }
+        if self.volumes.get(claim.volume).is_some() {
+            self.sessions.note_claim(claim.session, claim.volume);
+        }
         if self.cell.stale_store(self.cx.now).is_some() {
             return Ok(Claimed::Wait);
         }

@@ -104,7 +104,7 @@ fn a_volume_that_is_being_written_is_not_rolled_back() {
     guest.verify(0..BLOCKS);
 }
 
-/// Either the writes go on and the deletion is refused, or they stop, and for good, before it is carried out.
+/// The writes wait once the lease has run out, and the deletion is refused all the same.
 #[test]
 fn a_volume_is_not_deleted_while_a_gateway_without_a_lease_forwards_writes_to_it() {
     let cluster = Cluster::new(1, Shape::roomy(5));
@@ -112,17 +112,37 @@ fn a_volume_is_not_deleted_while_a_gateway_without_a_lease_forwards_writes_to_it
     cluster.partition(Gateway(1), Controller(0));
     for _ in 0..200 {
         cluster.world.run_for(SECOND / 10);
-        let mut write = Box::pin(guest.begin_write(0..1));
-        let is_served = cluster.world.try_block_on(SECOND, &mut write) == Some(Outcome::Done);
-        if !is_served {
-            cluster.wait_until("the deletion", || cluster.ask(&deletion(false)).is_ok());
-            cluster.heal();
-            assert_ne!(cluster.wait("the write", write), Outcome::Done);
-            return;
-        }
+        guest.leave_write(0..1);
     }
     let outcome = cluster.ask(&deletion(false));
     assert!(outcome.is_err(), "the volume was deleted under a client that wrote to it ten times a second");
+}
+
+#[test]
+fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_a_minute_has_passed() {
+    for (shared, way) in [false, true].into_iter().flat_map(|shared| (0..3).map(move |way| (shared, way))) {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), shared);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        let guest = cluster.attach(&volume, 1);
+        guest.write(0..8);
+        let volumes = vec![cluster.report_on(&volume).info.id];
+        cluster.partition(Gateway(1), Controller(0));
+        cluster.world.run_for(30 * SECOND);
+        assert!(cluster.ask(&deletion(false)).is_err_and(|why| why.contains("waiting for g1")));
+        assert_eq!(cluster.ask(&ListClients { volumes: volumes.clone() }).silent_gateways, ["g1"]);
+
+        let write = guest.begin_write(0..1);
+        match way {
+            0 => cluster.heal(),
+            1 => drop(cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) })),
+            _ => cluster.world.run_for(30 * SECOND),
+        }
+        cluster.world.run_for(10 * SECOND);
+        assert_eq!(cluster.ask(&deletion(false)), Ok(()), "shared: {shared}, way {way}");
+        cluster.heal();
+        assert_ne!(cluster.wait("the write", write), Outcome::Done);
+    }
 }
 
 #[test]

@@ -96,7 +96,7 @@ impl Evict {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let (name, (cell, volume)) = (&self.name, find(client, &self.name).await?);
         let list = match self.all {
-            // An eviction, even of nobody, ends the sessions that have lapsed, with the clients that they cannot list.
+            // An eviction of nobody gives up the clients of gateways that have lost their leases, and lists the others.
             true => {
                 cell.ask(&EvictClients { volumes: vec![volume], whom: Whom::Connections(Vec::new()) }).await?
             }
