@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{ClusterVersion, Software};
+use weir_core::compat::{Added, ClusterVersion, Software};
 use weir_core::{CellId, MetadataVersion, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
@@ -43,10 +43,11 @@ impl CellInfo {
         // A history that the store has lost may have given the next numbers to gateways that still use them. The
         // term's nonce is random, so this skips over them.
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
-        let cell = Self { record, history, foreign_caller: None };
+        let mut cell = Self { record, history, foreign_caller: None };
         if is_new {
             cell.save(cx);
         }
+        cell.record_failure_domain(cx);
         cell
     }
 
@@ -75,7 +76,16 @@ impl CellInfo {
     /// Raises the cell's version to that of this release.
     pub fn raise_version(&mut self, cx: &mut Context) {
         self.record.cluster_version = ClusterVersion::OF_THIS_RELEASE;
+        self.record_failure_domain(cx);
         self.save(cx);
+    }
+
+    fn record_failure_domain(&mut self, cx: &mut Context) {
+        let level = Added::if_switched_on(self.record.cluster_version, cx.config.failure_domain);
+        if std::mem::replace(&mut self.record.failure_domain, level) != level {
+            tracing::info!(level = cx.config.failure_domain.name(), "recording the cell's failure domain");
+            self.save(cx);
+        }
     }
 
     /// A controller that has been deposed is behind too. Its verdict is never committed, and the server confirms

@@ -22,7 +22,10 @@ pub struct Config {
     pub encode_after: Duration,
     /// How long a volume that is deleted from now on can be brought back.
     pub keep_deleted: Duration,
+    /// The cell keeps a wider level that it has recorded. A leader has the level that is in force here.
     pub failure_domain: FailureDomain,
+    /// The operator wants `failure_domain` even if the cell has recorded a wider one.
+    pub may_lower_failure_domain: bool,
     /// By default, it follows from the size of the smallest node.
     pub max_extent_slots: Option<u32>,
     /// By default, it follows from the size of flash.
@@ -42,14 +45,15 @@ impl Config {
             encode_after: Duration::from_secs(600),
             keep_deleted: Duration::ZERO,
             failure_domain: FailureDomain::Node,
+            may_lower_failure_domain: false,
             max_extent_slots: None,
             heat_half_life: None,
         }
     }
 }
 
-/// The unit of failure. No two pieces of an extent may be in the same one.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+/// The unit of failure. No two pieces of an extent may be in the same one. Each is wider than the one before.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
 pub enum FailureDomain {
     #[default]

@@ -8,10 +8,10 @@ use weir_core::{ExtentId, NodeId, PieceId};
 use weir_placement::{Availability, NodeSpec, SpaceMap};
 use weir_wire::control::Extent;
 
-use crate::FailureDomain;
 use crate::extents::piece_bytes;
 use crate::membership::MAX_NODES;
 use crate::records::{Key, RecordError, Records};
+use crate::{FailureDomain, failure_domain};
 
 pub struct StandbyState {
     pub records: Records,
@@ -45,8 +45,12 @@ impl StandbyState {
         if let Key::Extent(id) = key {
             self.count_out(id);
         }
+        let level = self.likely_level();
         let applied = self.records.set(key, value);
         match key {
+            Key::Cell if self.likely_level() != level => Vec::from_iter(self.records.nodes.keys().copied())
+                .into_iter()
+                .for_each(|node| self.locate(node)),
             Key::Node(node) if !fits(node) => return Err(RecordError::Dangling(key)),
             Key::Node(node) => self.locate(node),
             Key::Extent(id) => self.count_in(id),
@@ -55,9 +59,14 @@ impl StandbyState {
         applied
     }
 
+    /// Returns the level that the next term will probably have. A wrong guess only makes its start slower.
+    fn likely_level(&self) -> FailureDomain {
+        self.failure_domain.max(failure_domain::recorded(&self.records).unwrap_or_default())
+    }
+
     fn locate(&mut self, node: NodeId) {
         let Some(profile) = self.records.nodes.get(&node).map(|record| &record.profile) else { return };
-        let domain = self.failure_domain.of(profile).unwrap_or(&profile.name).into();
+        let domain = self.likely_level().of(profile).unwrap_or(&profile.name).into();
         self.space_map.set_node(
             node,
             NodeSpec { capacity_bytes: 0, domain, spindles: 1, availability: Availability::Gone },

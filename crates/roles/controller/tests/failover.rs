@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_controller::Config;
+use weir_controller::{Config, FailureDomain};
 use weir_core::SessionId;
 use weir_core::compat::Software;
 use weir_metastore::MemoryStore;
@@ -20,9 +20,14 @@ fn address(name: &str) -> String {
 }
 
 fn start(world: &World, store: &MemoryStore, name: &str) -> Process {
+    start_with(world, store, Config::new(name, &address(name)))
+}
+
+fn start_with(world: &World, store: &MemoryStore, config: Config) -> Process {
+    let name = &config.name;
     let process = world.start(name);
     let store = store.connect(&process.host(), name);
-    let running = weir_controller::run(process.host(), Config::new(name, &address(name)), store);
+    let running = weir_controller::run(process.host(), config, store);
     process.spawn(async move {
         let Err(error) = running.await;
         panic!("{error}");
@@ -93,4 +98,24 @@ fn no_lease_is_renewed_while_the_store_is_out_of_reach() {
     assert!(world.try_block_on(Duration::from_secs(30), controllers.call(&renew(session))).is_none());
     store.set_faults(|faults| faults.down = false);
     assert!(world.block_on(controllers.call(&renew(session))).is_ok());
+}
+
+#[test]
+fn a_standby_with_a_wider_failure_domain_takes_over_once_to_record_it() {
+    let (world, store) = (World::new(3), MemoryStore::default());
+    let controllers = Controllers::new(&world.host(), &NAMES.map(address));
+    let active_after_a_while = || {
+        world.run_for(Duration::from_secs(10));
+        world.block_on(controllers.call(&GetStatus)).active_controller
+    };
+    let _forgetful = start(&world, &store, "c0");
+    assert_eq!(active_after_a_while(), "c0");
+    let by_rack = || Config { failure_domain: FailureDomain::Rack, ..Config::new("c1", &address("c1")) };
+    let right = start_with(&world, &store, by_rack());
+    assert_eq!(active_after_a_while(), "c1");
+
+    right.crash();
+    assert_eq!(active_after_a_while(), "c0");
+    let _right = start_with(&world, &store, by_rack());
+    assert_eq!(active_after_a_while(), "c0");
 }

@@ -32,9 +32,12 @@ pub struct Controller {
     /// How long a deleted volume can be brought back, and takes its space. The last one given counts [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, overrides_with = "keep_deleted")]
     keep_deleted: Option<Duration>,
-    /// What no two pieces of an extent may share
+    /// What no two pieces of an extent may share. The cell records it, and keeps a wider one that it has
     #[arg(long, default_value = "node", value_name = "node|machine|rack")]
     failure_domain: FailureDomain,
+    /// Give the cell this --failure-domain although it has a wider one. Take the flag away again afterwards
+    #[arg(long, requires = "failure_domain")]
+    lower_failure_domain: bool,
 }
 
 impl Controller {
@@ -57,6 +60,7 @@ impl Controller {
             encode_after: self.encode_after.unwrap_or(usual.encode_after),
             keep_deleted: self.keep_deleted.unwrap_or(usual.keep_deleted),
             failure_domain: self.failure_domain,
+            may_lower_failure_domain: self.lower_failure_domain,
             cell,
             has_directory: self.cell.is_some(),
             ..usual

@@ -231,7 +231,8 @@ impl SpaceMap {
         self.piece_sizes.max().max(self.largest_piece_bytes)
     }
 
-    pub(crate) fn widest(&self) -> usize {
+    /// Returns the number of pieces of the widest extent.
+    pub fn widest(&self) -> usize {
         self.widths.max()
     }
 

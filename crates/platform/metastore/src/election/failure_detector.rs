@@ -159,7 +159,7 @@ impl FailureDetector {
         }
         self.fitter_for = if fitness == Fitness::Better { self.fitter_for + passed } else { Duration::ZERO };
         if self.fitter_for >= FITTER_FOR {
-            return Some("more nodes reach this controller than the leader");
+            return Some("this controller would serve better than the leader");
         }
         let unheard_for = self.silent_for.min(if fitness == Fitness::Worse { still_for } else { idle_for });
 

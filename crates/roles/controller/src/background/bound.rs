@@ -141,7 +141,8 @@ impl Repairs {
             let pieces = || extent.layout.pieces().iter().copied();
             let sources: Nodes = pieces().filter(|&piece| is_good(piece)).map(|piece| piece.node).collect();
             // Each piece is counted as a job of its own, since their nodes may be given up at different times.
-            for (rebuilt, lost) in pieces().filter(|&piece| !is_good(piece)).enumerate() {
+            let to_rebuild = pieces().filter(|&piece| !is_good(piece) || nodes.is_crowded_out(extent, piece));
+            for (rebuilt, lost) in to_rebuild.enumerate() {
                 let urgency = Urgency::of((sources.len() + rebuilt) as isize - scheme.data_pieces() as isize);
                 let target = moves.iter().find(|planned| planned.piece == lost).map(|planned| planned.to);
                 rebuild.add(

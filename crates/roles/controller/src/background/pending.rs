@@ -29,7 +29,7 @@ pub type Moves = SmallVec<[Move; 2]>;
 
 #[derive(Default)]
 pub struct PendingRepair {
-    /// This is zero while all pieces are good, as in a drain.
+    /// This is zero while all pieces are good and apart, as in a drain.
     pub degraded_bytes: u64,
     /// How many more good pieces the extent could lose. It is negative if the extent may be unreadable already.
     pub redundancy: i8,
@@ -87,6 +87,8 @@ pub struct Repairs {
     pub(super) deadline: Deadline,
     /// The extents with fewer good pieces than it takes to read them.
     pub(super) critical: BTreeSet<ExtentId>,
+    /// The extents with two pieces in one failure domain.
+    crowded: BTreeSet<ExtentId>,
     /// The extents for which the last plan found too few targets.
     pub(super) unplaceable: BTreeSet<ExtentId>,
     pub(super) unplanned: BTreeSet<ExtentId>,
@@ -113,6 +115,10 @@ impl Repairs {
 
     pub fn critical(&self) -> &BTreeSet<ExtentId> {
         &self.critical
+    }
+
+    pub fn crowded(&self) -> &BTreeSet<ExtentId> {
+        &self.crowded
     }
 
     pub fn unplaceable(&self) -> &BTreeSet<ExtentId> {
@@ -228,7 +234,15 @@ impl Repairs {
         let has_become_repair = env.jobs.is_moving(id)
             && self.pending[&id].moves.iter().any(|planned| !env.nodes.is_good(planned.piece));
 
-        let degraded_bytes = if good < pieces.len() { slot::bytes_of(slots(extent)) } else { 0 };
+        let crowded_out = || pieces.iter().filter(|&&piece| env.nodes.is_crowded_out(extent, piece));
+        let is_crowded = crowded_out().next().is_some();
+        if is_crowded {
+            self.crowded.insert(id);
+        } else {
+            self.crowded.remove(&id);
+        }
+        let degraded_bytes =
+            if good < pieces.len() || is_crowded { slot::bytes_of(slots(extent)) } else { 0 };
         if self.pending.is_empty() {
             self.repaired_bytes = 0;
         }
@@ -240,7 +254,12 @@ impl Repairs {
             self.failing.remove(&id);
         }
         repair.degraded_bytes = degraded_bytes;
-        repair.redundancy = good as i8 - scheme.data_pieces() as i8;
+        // Pieces that fail together make the repair more urgent, but do not make the extent unreadable.
+        let (spare, doubled) = (
+            good as i8 - scheme.data_pieces() as i8,
+            crowded_out().filter(|&&piece| env.nodes.is_good(piece)).count(),
+        );
+        repair.redundancy = (spare - doubled as i8).max(spare.min(0));
         if repair.redundancy < 0 && !is_open(extent) {
             self.critical.insert(id);
         } else {
@@ -275,7 +294,7 @@ impl Repairs {
         }
         self.set_moves(env, id, Moves::new());
         self.degraded_bytes -= self.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
-        for set in [&mut self.critical, &mut self.unplaceable, &mut self.unplanned] {
+        for set in [&mut self.critical, &mut self.crowded, &mut self.unplaceable, &mut self.unplanned] {
             set.remove(&id);
         }
         self.open.remove(&id);

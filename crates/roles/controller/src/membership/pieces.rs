@@ -40,6 +40,15 @@ impl Membership {
         self.good_pieces(extent) == pieces.len() && !pieces.iter().any(|&piece| self.must_move(extent, piece))
     }
 
+    /// Whether the piece shares its failure domain with one that has a better claim to stay. It can be read, but adds
+    /// nothing to what the extent survives.
+    pub fn is_crowded_out(&self, extent: &Extent, piece: Piece) -> bool {
+        let domain = self[piece.node].domain_number;
+        let rank = |piece: Piece| (self[piece.node].is_leaving(), !self.is_good(piece), piece.id);
+        let mut others = extent.layout.pieces().iter().filter(|&&other| other != piece);
+        others.any(|&other| self[other.node].domain_number == domain && rank(other) < rank(piece))
+    }
+
     pub fn must_move(&self, extent: &Extent, piece: Piece) -> bool {
         let node = &self[piece.node];
         self.must_leave_its_node(extent, piece)
@@ -51,6 +60,7 @@ impl Membership {
     pub fn must_leave_its_node(&self, extent: &Extent, piece: Piece) -> bool {
         let node = &self[piece.node];
         node.is_leaving()
+            || self.is_crowded_out(extent, piece)
             || (node.is_overdue && self.good_pieces(extent) <= extent.layout.scheme().data_pieces())
     }
 }

@@ -26,10 +26,10 @@ use weir_wire::rpc::{Call, Responder, Role};
 
 use self::leader::Leader;
 use self::reach::Callers;
-use crate::Config;
 use crate::records::RecordError;
 use crate::standby_state::StandbyState;
 use crate::state::ControllerState;
+use crate::{Config, failure_domain};
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.
 const MAX_CALLS_HELD: usize = 65_536;
@@ -77,6 +77,7 @@ pub async fn run_monitored(
     loop {
         let mut standby = Standby {
             dispatcher: &dispatcher,
+            config: &config,
             standby_state: StandbyState::new(config.failure_domain),
             trouble: None,
         };
@@ -106,6 +107,7 @@ fn health_report(dispatcher: &Dispatcher, replica: &Replica) -> HealthReport {
 /// Decodes changes as they are committed, so that taking over needs no reading.
 struct Standby<'a> {
     dispatcher: &'a Dispatcher,
+    config: &'a Config,
     standby_state: StandbyState,
     trouble: Option<RecordError>,
 }
@@ -123,9 +125,12 @@ impl Follower for Standby<'_> {
 
     fn fitness(&self, term: Term) -> Fitness {
         let own = self.dispatcher.callers.borrow_mut().reach(self.dispatcher.host.now());
-        match self.standby_state.records.reach {
-            Some((recorded_in, leaders)) if recorded_in == term => reach::fitness(own.direct, leaders),
-            _ => Fitness::Equal,
+        let StandbyState { records, space_map, .. } = &self.standby_state;
+        match records.reach.filter(|&(recorded_in, _)| recorded_in == term) {
+            // Its term records the level, so this happens once.
+            _ if failure_domain::would_raise(self.config, records, space_map.widest()) => Fitness::Better,
+            Some((_, leaders)) => reach::fitness(own.direct, leaders),
+            None => Fitness::Equal,
         }
     }
 }

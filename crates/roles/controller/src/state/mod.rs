@@ -31,7 +31,6 @@ use weir_host::Instant;
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 
-use crate::Config;
 use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing};
 use crate::cell_info::{CellInfo, History};
 use crate::context::{Context, Effects, OWN_PAUSE};
@@ -42,6 +41,7 @@ use crate::records::VolumeRecord;
 use crate::space::{PieceIds, SpaceAccounts};
 use crate::standby_state::StandbyState;
 use crate::versions::Versions;
+use crate::{Config, failure_domain};
 
 /// What the store says at the start of a term.
 pub struct TermStart {
@@ -77,6 +77,8 @@ pub struct ControllerState {
     counters: Counters,
     latencies: Latencies,
     expiries: Expiries,
+    /// Why the failure domain is not the one that this controller was started with.
+    failure_domain_warning: Option<String>,
 }
 
 impl ControllerState {
@@ -90,7 +92,9 @@ impl ControllerState {
     ) -> Self {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
         let TermStart { term, metadata_version, history, leaderless_interval } = start;
-        let mut cx = Context::new(config, term, now, metadata_version, rng);
+        let (failure_domain, failure_domain_warning) =
+            failure_domain::choose(&config, &records, space_map.widest());
+        let mut cx = Context::new(Config { failure_domain, ..config }, term, now, metadata_version, rng);
         let piece_floor = records.cell.as_ref().map(|cell| cell.piece_floor).unwrap_or_default();
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
@@ -118,6 +122,7 @@ impl ControllerState {
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
+            failure_domain_warning,
         };
         state.jobs.set_cluster_version(state.cell.cluster_version());
         state.resume(records.volumes);

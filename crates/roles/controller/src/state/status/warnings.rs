@@ -63,6 +63,15 @@ impl ControllerState {
                 self.volumes_of(inconsistent),
             ));
         }
+        if !repairs.crowded().is_empty() {
+            warnings.push(format!(
+                "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",
+                repairs.crowded().len(),
+                self.volumes_of(repairs.crowded()),
+                self.cx.config.failure_domain.name(),
+            ));
+        }
+        warnings.extend(self.failure_domain_warning.clone());
         if !repairs.unplaceable().is_empty() {
             warnings.push(format!(
                 "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
