@@ -6,7 +6,8 @@ use std::time::Duration;
 use futures::future::join_all;
 use weir_core::Policy;
 use weir_gateway::Threads;
-use weir_sim::{Cluster, Guest, Machine, Shape, Volume};
+use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
+use weir_wire::names::UndeleteVolume;
 
 use crate::{MILLISECOND, SECOND, longest_wait_in_streams};
 
@@ -97,4 +98,32 @@ fn a_gateway_with_a_thread_that_hangs_loses_its_volumes_to_another() {
     assert!(cluster.world.elapsed() - began < 10 * SECOND);
     // The first gateway must not answer these from what it knew.
     cluster.world.block_on(join_all(guests.iter().map(|guest| guest.begin_read(0..4))));
+}
+
+#[test]
+fn the_client_of_an_undeleted_volume_stays_connected_when_the_volume_changes_threads() {
+    let shape = Shape {
+        keep_deleted: 3600 * SECOND,
+        gateways: 1,
+        gateway_threads: Threads::between(2, 2).unwrap(),
+        ..Shape::roomy(4)
+    };
+    let cluster = Cluster::new(1, shape);
+    let volume = cluster.create_volume("disk", 64, Policy::new(2, None).unwrap(), false);
+    cluster.attach(&volume, 0).write(0..64);
+    let id = cluster.report_on(&volume).info.id;
+    cluster.delete_volume(&volume);
+    // The gateway adopts the deleted volume meanwhile, to seal its log.
+    cluster.world.run_for(20 * SECOND);
+    let request = cluster.world.host().random();
+    cluster.ask_front(&UndeleteVolume { request, volume: id, name: volume.name.clone() }).unwrap();
+
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..1);
+    // This makes the gateway move the volume from thread to thread.
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+    for turn in 0..50 {
+        cluster.world.run_for(SECOND / 4);
+        assert_eq!(guest.try_write(0..1), Outcome::Done, "write {turn}");
+    }
 }
