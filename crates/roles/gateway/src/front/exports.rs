@@ -131,12 +131,14 @@ async fn find(
         connecting.note_found(found.volume.info.id);
         Some((found, connecting))
     };
-    let found = look_up(&lookup).await;
-    let is_elsewhere = |&id: &_| !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id));
-    if let Some(id) = attachment.filter(is_elsewhere)
+    let (mut found, mut tried) = (look_up(&lookup).await, None);
+    // The volume may be renamed again between the two questions.
+    while let Some(id) = attachment
+        && !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id))
         && let Some(name) = locator.name_of_attached(id).await
+        && tried.replace(name.clone()).as_ref() != Some(&name)
     {
-        return look_up(&Lookup { name, ..lookup }).await.or(found);
+        found = look_up(&Lookup { name, ..lookup.clone() }).await.or(found);
     }
     found
 }

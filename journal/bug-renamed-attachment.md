@@ -1,0 +1,12 @@
+# While the store was slow, a renamed volume's VM was told that it did not exist (W6)
+
+**How it showed.** With commits of 600 ms or more, the URI of an attachment was refused once its volume had been renamed: "there is no volume", or "its attachment has ended".
+
+**The cause.** The gateway gave each cell 500 ms to say whose the attachment was, and took silence for "nobody's".
+
+**The fix.** It waits for the cells, as a lookup by name does (`gateway/discovery/locator`). It refuses only once every cell has said no. It also asks again
+if the volume has been renamed a second time between the two questions.
+
+**Test.** `the_uri_of_a_renamed_volume_is_accepted_however_long_a_commit_takes`.
+
+**Cost.** While any cell is down, a client whose attachment has ended waits in its handshake instead of being refused.
