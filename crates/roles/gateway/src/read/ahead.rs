@@ -13,6 +13,7 @@ use weir_cache::volume::{ReadAheadHits, Streams, Stride};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Signal;
 
+use super::harvest::Harvest;
 use super::{Caching, Reader, Run};
 use crate::blocks::{Parts, ZEROS};
 use crate::extents::Location;
@@ -74,7 +75,12 @@ impl Reader {
             Some(run) if self.promotes_stream(run.location, count) => self.count_window(&stored),
             _ => Caching::Ignore,
         };
-        let mut parts = self.read_runs(&stored, caching).await.ok()?.into_iter();
+        let mut harvest = RefCell::<Harvest>::default();
+        self.read_runs(&stored, caching, &harvest).await;
+        if harvest.get_mut().take_setback().is_some() {
+            return None;
+        }
+        let mut parts = harvest.into_inner().into_parts().into_iter();
         for run in runs {
             prefetched.extend((0..run.count).map(|nth| match run.location {
                 Some(first) => Prefetched {

@@ -3,6 +3,7 @@
 //! After random writes a long read is a hundred runs or more, and a call costs more than a short run's bytes. Only
 //! the healthy case is handled here: at any trouble, each run goes on by itself.
 
+use std::cell::RefCell;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -14,8 +15,8 @@ use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
 use weir_wire::node::Gather;
 
+use super::harvest::{BrokenOff, Harvest};
 use super::{Caching, Reader, Run};
-use crate::blocks::Parts;
 use crate::cell::Node;
 use crate::extents::Location;
 use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
@@ -28,8 +29,6 @@ const CALLS_AT_ONCE: usize = 64;
 
 /// A run that lies in one piece.
 struct RunRead {
-    /// The run's place in the reply to the client.
-    nth: usize,
     run: Run,
     first: Location,
     options: ReadOptions,
@@ -43,34 +42,25 @@ struct Batch {
 }
 
 type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
-/// Blocks that have been read, each run with its place in the reply to the client.
-type Numbered = Vec<(usize, Parts)>;
 
 impl Reader {
-    pub(super) async fn read_together(
-        &self,
-        runs: &[Run],
-        caching: Caching,
-    ) -> Result<Parts, (Location, Failure)> {
+    pub(super) async fn read_together(&self, runs: &[Run], caching: Caching, harvest: &RefCell<Harvest>) {
         let (batches, unbatched) = self.sort_by_node(runs, caching);
-        let together = batches.into_iter().map(|batch| self.read_batch(batch).boxed_local());
-        let alone = unbatched.into_iter().map(|(nth, run)| {
-            self.read_run(run, caching).map(move |read| Ok(vec![(nth, read?)])).boxed_local()
+        let together = batches.into_iter().map(|batch| self.read_batch(batch, harvest).boxed_local());
+        let alone = unbatched.into_iter().map(|run| {
+            self.read_run(run, caching).map(move |read| harvest.borrow_mut().note(run, read)).boxed_local()
         });
-        let mut numbered: Numbered =
-            stream::iter(together.chain(alone)).buffer_unordered(CALLS_AT_ONCE).try_concat().await?;
-        numbered.sort_unstable_by_key(|&(nth, _)| nth);
-        Ok(numbered.into_iter().flat_map(|(_, parts)| parts).collect())
+        let _: Result<(), BrokenOff> =
+            stream::iter(together.chain(alone)).buffer_unordered(CALLS_AT_ONCE).try_collect().await;
     }
 
     /// Sorts the runs into batches by node. It also returns the runs that no healthy node is to be asked for.
-    fn sort_by_node(&self, runs: &[Run], caching: Caching) -> (Vec<Batch>, Vec<(usize, Run)>) {
+    fn sort_by_node(&self, runs: &[Run], caching: Caching) -> (Vec<Batch>, Vec<Run>) {
         let (mut batches, mut unbatched) = (Vec::<Batch>::new(), Vec::new());
         let (mut runs, mut rest) = (runs.iter().copied(), None);
-        for nth in 0.. {
-            let Some(run) = rest.take().or_else(|| runs.next()) else { break };
-            let Some(run_read) = self.plan_run_read(nth, run, caching) else {
-                unbatched.push((nth, run));
+        while let Some(run) = rest.take().or_else(|| runs.next()) {
+            let Some(run_read) = self.plan_run_read(run, caching) else {
+                unbatched.push(run);
                 continue;
             };
             let (node, slots) = (&run_read.piece_read.node, run_read.run.count);
@@ -87,7 +77,7 @@ impl Reader {
     }
 
     /// Plans a read of as much of the start of a run as is in one piece.
-    fn plan_run_read(&self, nth: usize, run: Run, caching: Caching) -> Option<RunRead> {
+    fn plan_run_read(&self, run: Run, caching: Caching) -> Option<RunRead> {
         let first = run.location?;
         let options = self.options_for(&run, first, caching);
         let piece_read = self
@@ -95,13 +85,14 @@ impl Reader {
             .piece_read(first, run.count, options)
             .ok()
             .filter(|piece_read| !piece_read.node.is_ejected())?;
-        Some(RunRead { nth, run: Run { count: piece_read.read.count, ..run }, first, options, piece_read })
+        Some(RunRead { run: Run { count: piece_read.read.count, ..run }, first, options, piece_read })
     }
 
     async fn read_batch(
         &self,
         Batch { node, slots, run_reads }: Batch,
-    ) -> Result<Numbered, (Location, Failure)> {
+        harvest: &RefCell<Harvest>,
+    ) -> Result<(), BrokenOff> {
         run_reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
         let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
         let (reply, host) =
@@ -116,19 +107,18 @@ impl Reader {
         let answer: Answer = checked.boxed_local().shared();
         if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await {
             let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
-            let place = |run_read: &RunRead| {
-                (run_read.nth, blocks.by_ref().take(run_read.run.count as usize).collect())
-            };
-            return Ok(run_reads.iter().map(place).collect());
+            return run_reads.iter().try_for_each(|&RunRead { run, .. }| {
+                harvest.borrow_mut().note(run, Ok(blocks.by_ref().take(run.count as usize).collect()))
+            });
         }
         let starts =
             run_reads.iter().scan(0, |end, run_read| Some(std::mem::replace(end, *end + run_read.run.count)));
         let retry_run = async |(run_read, start): (&RunRead, u32)| {
             let slots = self.retry_run(run_read, start, &answer).await;
             let blocks = slots.and_then(|slots| self.blocks_in(&slots, run_read.run));
-            blocks.map(|blocks| (run_read.nth, blocks)).map_err(|failure| (run_read.first, failure))
+            harvest.borrow_mut().note(run_read.run, blocks)
         };
-        try_join_all(run_reads.iter().zip(starts).map(retry_run)).await
+        try_join_all(run_reads.iter().zip(starts).map(retry_run)).await.map(drop)
     }
 
     /// Reads one run of a batch that is late or has failed. While the call is only late it is not made again, which
