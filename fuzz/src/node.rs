@@ -62,6 +62,7 @@ pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnatio
                 metadata_version: METADATA_VERSION,
                 settings,
                 reconciled: true,
+                is_provisional: Default::default(),
             })));
         }
     }));

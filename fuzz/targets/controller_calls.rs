@@ -34,6 +34,7 @@ fn heartbeat(name: &str) -> Heartbeat {
         incarnation: Incarnation(1),
         seen: None,
         relayed: Vec::new(),
+        echo: Default::default(),
         answered_for: Default::default(),
         counters: Default::default(),
         load: Default::default(),

@@ -129,6 +129,8 @@ pub struct Heartbeat {
     pub seen: Option<MetadataVersion>,
     /// The metadata versions that have come with calls, and that no controller has confirmed yet.
     pub relayed: Vec<MetadataVersion>,
+    /// The version in the last reply, if that was provisional. It shows that this heartbeat was sent after that reply.
+    pub echo: Added<9, MetadataVersion>,
     /// How long ago a controller first answered this incarnation.
     pub answered_for: Duration,
     /// The totals since this incarnation started.
@@ -162,6 +164,9 @@ pub struct HeartbeatReply {
     pub settings: Settings,
     /// This incarnation's inventory has been compared with the store, so it may now say what it lacks.
     pub reconciled: bool,
+    /// The store has not been validated, and may be the wrong one. The node keeps nothing of this reply, but sends its
+    /// version back as the next heartbeat's [`echo`](Heartbeat::echo).
+    pub is_provisional: Added<9, ()>,
 }
 
 // Sessions

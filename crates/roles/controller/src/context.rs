@@ -9,6 +9,7 @@ use weir_host::Instant;
 use weir_wire::node::{Build, CheckParity, Scrub};
 
 use crate::background::JobId;
+use crate::membership::SaveTicket;
 use crate::records::{Change, Key};
 use crate::space::SealDeleteBatch;
 use crate::{Config, records};
@@ -22,6 +23,7 @@ pub const OWN_PAUSE: Duration = Duration::from_millis(400);
 #[derive(Clone, Debug)]
 pub enum NodeCommand {
     RecordMetadataVersion,
+    SaveMetadataVersion(SaveTicket),
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
     Build(JobId, Build),

@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use futures::future::select;
 use weir_core::Incarnation;
-use weir_core::compat::Software;
+use weir_core::compat::{Added, Software};
 use weir_host::{Host, Instant};
 use weir_wire::Controllers;
 use weir_wire::control::{HEARTBEAT_INTERVAL, Heartbeat, Hello, NodeProfile, Refusal};
@@ -74,7 +74,7 @@ pub async fn send_for_ever(node: Rc<Node>) {
         config.controllers.iter().filter(|_| config.controllers.len() > 1).map(greet).collect();
     let (mut earlier, mut rates) = (CounterSample::of(&node, &node.store()), NodeLoad::default());
     let (mut retries, mut first_reply) = (0, None::<(Incarnation, Instant)>);
-    let mut last_term_nonce = None;
+    let (mut last_term_nonce, mut echo) = (None, Added::default());
     loop {
         let store = node.store();
         let sample = CounterSample::of(&node, &store);
@@ -89,6 +89,7 @@ pub async fn send_for_ever(node: Rc<Node>) {
             incarnation: store.incarnation,
             seen: store.metadata_versions().seen,
             relayed: store.metadata_versions().relayed().collect(),
+            echo: std::mem::take(&mut echo),
             answered_for: first_reply.map_or(Duration::ZERO, |(_, at)| sample.at - at),
             counters: sample.counters,
             load: NodeLoad {
@@ -108,6 +109,10 @@ pub async fn send_for_ever(node: Rc<Node>) {
                 store.heartbeat_reply(heartbeat_reply, &heartbeat);
                 node.accepted.set(Some((heartbeat.disk, heartbeat_reply.metadata_version.store)));
                 node.jobs.keep_to_cell_of(heartbeat_reply.metadata_version.store);
+                if heartbeat_reply.is_provisional.get().is_some() {
+                    let cluster_version = heartbeat_reply.settings.cluster_version;
+                    echo = Added::if_switched_on(cluster_version, heartbeat_reply.metadata_version);
+                }
                 node.last_heartbeat.replace(LastHeartbeat {
                     load: heartbeat.load,
                     answered_at: Some(sample.at),

@@ -52,7 +52,12 @@ impl Rig {
             let metadata_version =
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
             if let ControlCall::Heartbeat(_, responder) = call {
-                responder.reply(Ok(Ok(HeartbeatReply { metadata_version, settings, reconciled: true })));
+                responder.reply(Ok(Ok(HeartbeatReply {
+                    metadata_version,
+                    settings,
+                    reconciled: true,
+                    is_provisional: Default::default(),
+                })));
             }
         };
         let serving = host.spawn_scoped(rpc::serve(host.clone(), host.listen(&controller)?, heartbeat_reply));

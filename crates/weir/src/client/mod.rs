@@ -10,11 +10,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use anyhow::{Context, Error, Result, bail};
-use futures::future::select_all;
+use futures::future::{select_all, select_ok};
 use tokio::sync::OnceCell;
 use weir_core::CellId;
 use weir_host::Host;
-use weir_wire::admin::Outcome;
+use weir_wire::admin::{GetStatus, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::status::Status;
@@ -27,6 +27,7 @@ use crate::local::Manifest;
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// If no controller even listens, there is no failover to wait for, so a command gives up sooner.
 const TIMEOUT_IF_NONE_LISTENS: Duration = Duration::from_secs(3);
+const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -185,6 +186,10 @@ impl Client {
             return reply.map_err(|misfit| Error::msg(misfit.to_string()));
         }
         objection.take().map_or(Ok(()), Err)?;
+        if let Some(status) = self.status_of_active_controller().await {
+            let why = status.warnings.first().map_or("See `weir status`.", String::as_str);
+            bail!("the command was not confirmed in time, and may or may not have taken effect. {why}");
+        }
         let whom = match self.peer {
             Peer::OnlyCell | Peer::Unknown => "controller".into(),
             Peer::Cell(cell) => format!("controller of cell {cell}"),
@@ -197,5 +202,12 @@ impl Client {
         let reasons: Vec<_> = each.map(|(link, why)| format!("{}: {why}", link.address())).collect();
         let trouble = if refusing.iter().all(Cell::get) { "can be asked" } else { "is active" };
         bail!("no {whom} {trouble} ({})", reasons.join("; "))
+    }
+
+    /// An active controller gives no answer to a command that it cannot confirm, but its status says why.
+    async fn status_of_active_controller(&self) -> Option<Status> {
+        let ask = async |link: &Link| link.call(&GetStatus).await.ok().and_then(Result::ok).ok_or(());
+        let first = select_ok(self.controllers.iter().map(|link| Box::pin(ask(link))));
+        Some(self.host.timeout(EXPLAINED_WITHIN, first).await.ok()?.ok()?.0)
     }
 }

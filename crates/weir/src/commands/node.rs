@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
+use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode, UNSAVED};
 use weir_wire::disk::{DiskAction, DiskReport};
 use weir_wire::status::{NodeReport, NodeState, Status};
 
@@ -110,7 +110,10 @@ impl Command {
                 let held = Size(find(&status, &name)?.used_bytes);
                 consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
                 let even_with_last_copies = Added::if_switched_on(status.upgrade.cluster_version, lose_data);
-                client.order(&ForgetNode { name: name.clone(), even_with_last_copies }).await?;
+                match client.ask(&ForgetNode { name: name.clone(), even_with_last_copies }).await? {
+                    Err(unsaved) if unsaved == UNSAVED => eprintln!("weir: {unsaved}"),
+                    outcome => outcome.map_err(anyhow::Error::msg)?,
+                }
                 output.show(&json!({ "name": name, "forgotten": true }), || format!("Forgot {name}."))
             }
         }

@@ -100,7 +100,7 @@ impl Membership {
         let node = &self[id];
         let is_due = node.inventory.too_new.is_none() && node.inventory.due <= cx.now;
         let has_time = self.left_to_compare <= if node.is_up() { BURST } else { BURST_FOR_RETURNING };
-        if is_due && has_time && node.answers(cx.now) && cell.stale_store(cx.now).is_none() {
+        if is_due && has_time && node.answers(cx.now) && self.is_store_validated(cx.now, cell) {
             let cost = TIME_PER_PIECE * node.pieces.len() as u32;
             self.left_to_compare += cost;
             let progress = &mut self.node_mut(id).inventory;

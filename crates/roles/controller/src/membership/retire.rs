@@ -7,6 +7,7 @@ use weir_core::{ExtentId, NodeId, Piece};
 use weir_wire::control::Extent;
 use weir_wire::status::NodeState;
 
+use super::witnesses::{Seat, Standing};
 use super::{Membership, NodeChange};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
@@ -107,6 +108,7 @@ impl Membership {
         }
         tracing::warn!(node = name, "a node has been forgotten");
         node.record.forgotten = true;
+        node.seat = Seat::new(Standing::Excused);
         node.record.maintenance = None;
         node.inventory.outdate();
         let change = self.set_state(cx, id, NodeState::Lost);

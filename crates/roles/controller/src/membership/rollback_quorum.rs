@@ -20,7 +20,6 @@ use std::time::Duration;
 use weir_core::{MetadataVersion, NodeId};
 use weir_host::Instant;
 use weir_wire::control::Heartbeat;
-use weir_wire::status::NodeState;
 
 use super::{Membership, Node};
 use crate::cell_info::CellInfo;
@@ -95,8 +94,11 @@ impl Membership {
     }
 
     /// Tells a few quorum members how far the store has come, so that nobody waits for heartbeats. Returns that revision.
-    pub fn ask_quorum_to_record(&mut self, cx: &mut Context) -> u64 {
+    pub fn ask_quorum_to_record(&mut self, cx: &mut Context, cell: &CellInfo) -> u64 {
         let (revision, mut domains) = (cx.metadata_version.revision, BTreeSet::new());
+        if !self.may_spread_versions(cx.now, cell) {
+            return revision;
+        }
         let at_hand =
             self.quorum_members().filter(|(_, node)| node.answers(cx.now) && domains.insert(&node.domain));
         let called: Vec<_> = at_hand.map(|(id, _)| id).take(self.quorum() + SPARE_MEMBERS).collect();
@@ -121,9 +123,12 @@ impl Membership {
         let is_ours = |seen: &MetadataVersion| {
             seen.term_nonce == cx.metadata_version.term_nonce && seen.revision >= self.quorum.first_revision
         };
-        let Some(seen) = beat.seen.filter(is_ours) else { return };
+        match beat.seen.filter(is_ours) {
+            Some(seen) => self.note_recorded(id, seen.revision),
+            None if beat.echo.get().is_some_and(is_ours) => {}
+            None => return,
+        }
         self.node_mut(id).ack.is_current = true;
-        self.note_recorded(id, seen.revision);
         // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
         if beat.answered_for >= LONGEST_LEASE {
             self.node_mut(id).ack.has_validated = true;
@@ -137,14 +142,8 @@ impl Membership {
             first_revision: cx.metadata_version.revision + 1,
             ..RollbackQuorum::new(self.quorum.members, true, cx.now)
         };
-        for id in self.ids() {
-            let node = self.node_mut(id);
-            // A successor would have taken a suspect node to be up.
-            let may_have_taken = node.state != NodeState::Lost && !node.is_cordoned();
-            let still_awaited = node.awaited_since.filter(|_| !node.has_acknowledged_term());
-            node.awaited_since = may_have_taken.then_some(cx.now).or(still_awaited);
-            node.ack = RevisionAck::default();
-        }
+        self.all.iter_mut().for_each(|node| node.ack = RevisionAck::default());
+        self.await_witnesses();
     }
 
     fn review_grace_period(&mut self, cx: &mut Context) {

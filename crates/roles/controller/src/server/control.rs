@@ -6,10 +6,12 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
+use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Join, LeaseGrant,
     NotActive, Open, Opened, Refusal, Renew, Renewal,
 };
+use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
 
 use super::leader::Leader;
@@ -23,6 +25,8 @@ const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);
 const HOLD_CLAIM: Duration = Duration::from_millis(250);
 /// This is long enough for nodes that cannot be called to learn of a grant by their heartbeats.
 const HOLD_GRANT: Duration = Duration::from_secs(1);
+/// A call waits this long for the store to be validated.
+const HOLD_UNTIL_READY: Duration = Duration::from_millis(500);
 const HOLD_MEETING: Duration = Duration::from_millis(250);
 /// A node that is kept waiting for longer would miss its next heartbeat.
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
@@ -72,16 +76,15 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             leader.decide(|state| state.note_departure(call.session));
             ready(Ok(()))
         }),
-        ControlCall::Lookup(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.lookup(&call))));
-        }
-        ControlCall::ListNames(_, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.look(|state| state.volumes().names())));
-        }
+        ControlCall::Lookup(call, to) => dispatcher.answer(to, |leader| {
+            let asked = call.clone();
+            let look_up =
+                move |leader: Rc<Leader>| leader.confirmed(leader.decide(|state| state.lookup(&call)));
+            once(leader, move |state| state.answers_lookup(&asked), look_up)
+        }),
+        ControlCall::ListNames(_, to) => answer_from_records(dispatcher, to, |state| state.volumes().names()),
         ControlCall::ListNamesOf(call, to) => {
-            dispatcher.answer(to, |leader| {
-                leader.confirmed(leader.look(|state| state.volumes().names_of(&call.tenant)))
-            });
+            answer_from_records(dispatcher, to, move |state| state.volumes().names_of(&call.tenant))
         }
         ControlCall::WantsGateway(call, to) => {
             dispatcher.answer(to, |leader| ready(Ok(leader.look(|state| state.wants_gateway(call.besides)))))
@@ -95,45 +98,91 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             leader.decide(|state| state.release(call));
             leader.confirmed(())
         }),
-        ControlCall::Open(call, to) => dispatcher.answer(to, |leader| open(leader, call)),
-        // These change nothing if they are repeats, and only a confirmation then shows that the epoch is current.
+        ControlCall::Open(call, to) => {
+            let (volume, epoch) = (call.volume, call.epoch);
+            let is_ready =
+                move |state: &ControllerState| state.answers_owner(volume, epoch) && state.may_open_extents();
+            dispatcher.answer(to, |leader| once(leader, is_ready, |leader| open(leader, call)));
+        }
         ControlCall::Seal(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.seal(call))));
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.seal(call))
         }
         ControlCall::Commit(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.commit(call))));
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.commit(call))
         }
         ControlCall::ReportLoss(call, to) => {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.report_loss(call))));
         }
         ControlCall::CommitCut(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.commit_cut(call))));
+            answer_owner(dispatcher, to, (call.commit.volume, call.commit.epoch), |state| {
+                state.commit_cut(call)
+            })
         }
         ControlCall::Review(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.review(call))));
+            answer_owner(dispatcher, to, (call.volume, call.epoch), move |state| state.review(call))
         }
         ControlCall::FinishFlatten(call, to) => {
-            dispatcher
-                .answer(to, |leader| leader.confirmed(leader.decide(|state| state.finish_flatten(call))));
+            answer_owner(dispatcher, to, (call.volume, call.epoch), move |state| state.finish_flatten(call))
         }
-        ControlCall::Meet(call, to) => dispatcher.answer(to, |leader| meet(leader, call)),
-        ControlCall::FindAttachment(call, to) => {
-            dispatcher.answer(to, |leader| {
-                leader.confirmed(leader.look(|state| state.volumes().name_of_attached(call.attachment)))
-            });
-        }
+        ControlCall::Meet(call, to) => dispatcher.answer(to, |leader| {
+            once(
+                leader,
+                move |state| state.answers_owner(call.volume, call.epoch),
+                move |leader| meet(leader, call),
+            )
+        }),
+        ControlCall::FindAttachment(call, to) => answer_from_records(dispatcher, to, move |state| {
+            state.volumes().name_of_attached(call.attachment)
+        }),
         ControlCall::ListSnapshotNames(call, to) => {
-            dispatcher.answer(to, |leader| {
-                leader.confirmed(leader.look(|state| state.volumes().snapshot_names_of(&call.volume)))
-            });
+            answer_from_records(dispatcher, to, move |state| state.volumes().snapshot_names_of(&call.volume))
         }
         ControlCall::Squeeze(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.squeeze(call))));
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.squeeze(call))
         }
-        ControlCall::Describe(call, to) => dispatcher.answer(to, |leader| {
-            leader.confirmed(leader.look(|state| state.extents().get(&call.extent).cloned()))
-        }),
+        ControlCall::Describe(call, to) => {
+            answer_from_records(dispatcher, to, move |state| state.extents().get(&call.extent).cloned())
+        }
     }
+}
+
+/// Takes a call at once if the state `is_ready` for it, or else as soon as it is. If that takes long, the caller is sent
+/// away to try again.
+fn once<T, F: Future<Output = Answer<T>>>(
+    leader: Rc<Leader>,
+    is_ready: impl Fn(&ControllerState) -> bool,
+    take: impl FnOnce(Rc<Leader>) -> F,
+) -> impl Future<Output = Answer<T>> {
+    // This is a step, so that an absence from the store is noticed first.
+    if leader.decide(|state| is_ready(state)) {
+        return take(leader).left_future();
+    }
+    async move {
+        let _ = leader.host.timeout(HOLD_UNTIL_READY, leader.wake.until(|| leader.look(&is_ready))).await;
+        if leader.decide(|state| is_ready(state)) { take(leader).await } else { Err(NotActive) }
+    }
+    .right_future()
+}
+
+/// These calls change nothing if they are repeats, and only a confirmation then shows that the epoch is current.
+fn answer_owner<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Dispatcher,
+    to: Responder<C>,
+    (volume, epoch): (VolumeId, Epoch),
+    step: impl FnOnce(&mut ControllerState) -> T + 'static,
+) {
+    let is_ready = move |state: &ControllerState| state.answers_owner(volume, epoch);
+    dispatcher.answer(to, |leader| once(leader, is_ready, |leader| leader.confirmed(leader.decide(step))));
+}
+
+fn answer_from_records<C: Call<Reply = Answer<T>>, T: 'static>(
+    dispatcher: &Dispatcher,
+    to: Responder<C>,
+    look: impl FnOnce(&ControllerState) -> T + 'static,
+) {
+    dispatcher.answer(to, |leader| {
+        once(leader, ControllerState::is_validated, |leader| leader.confirmed(leader.look(look)))
+    });
 }
 
 /// Takes a step whose refusal is confirmed, because a deposed controller would refuse callers for knowing more than it
@@ -181,7 +230,7 @@ fn renew(
     renew: Renew,
     is_relayed: bool,
 ) -> impl Future<Output = Answer<Result<Renewal, Refusal>>> {
-    let (session, cursor) = (renew.session, renew.cursor);
+    let (session, cursor, seen) = (renew.session, renew.cursor, renew.seen);
     // A successor counts a whole lease from no earlier than this confirmation.
     let arrival = leader.confirmed(leader.decide(|state| state.renew(renew)));
     leader.decide(|state| state.note_path_of_session(session, is_relayed));
@@ -217,11 +266,10 @@ fn renew(
                 leader.durable(leader.decide(|state| state.renewal(session, cursor, lease))).await?
             }
         };
-        Ok(reply.map(|renewal| Renewal {
-            lease,
-            metadata_version: leader.leadership.metadata_version(),
-            ..renewal
-        }))
+        // A gateway would hold the version of a wrong store against the right one. It takes its first from a grant.
+        let kept = seen.filter(|_| !leader.look(ControllerState::may_spread_versions));
+        let metadata_version = kept.unwrap_or(leader.leadership.metadata_version());
+        Ok(reply.map(|renewal| Renewal { lease, metadata_version, ..renewal }))
     }
 }
 
@@ -240,6 +288,12 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
         if let Ok(Claimed::Granted(_)) = reply {
             leader.durable(()).await?;
             if leader.host.timeout(HOLD_GRANT, leader.recorded_by_quorum()).await.is_err() {
+                reply = Ok(Claimed::Wait);
+            }
+        }
+        if let Ok(Claimed::Granted(_) | Claimed::Kept) = reply {
+            let is_saved = || leader.look(|state| state.is_volume_saved(claim.volume));
+            if !is_saved() && leader.host.timeout(HOLD_CLAIM, leader.wake.until(is_saved)).await.is_err() {
                 reply = Ok(Claimed::Wait);
             }
         }

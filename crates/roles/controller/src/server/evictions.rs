@@ -13,7 +13,6 @@ use weir_wire::directory::{ChangeVolumes, Declined};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::tenants::SetTenant;
 
-use super::admin::tell_quorum;
 use super::leader::Leader;
 use crate::state::ControllerState;
 
@@ -32,10 +31,7 @@ pub async fn set_tenant(leader: Rc<Leader>, call: SetTenant) -> Outcome<()> {
     }
     match outcome {
         Ok(Some(id)) => put_off(&leader, id).await,
-        Ok(None) => {
-            tell_quorum(&leader).await?;
-            leader.confirmed(Ok(())).await
-        }
+        Ok(None) => leader.confirmed(Ok(())).await,
         Err(refusal) => leader.confirmed(Err(refusal)).await,
     }
 }

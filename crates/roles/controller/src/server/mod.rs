@@ -2,6 +2,7 @@
 
 mod admin;
 mod authorization;
+mod commands;
 mod control;
 mod evictions;
 mod leader;
@@ -24,6 +25,7 @@ use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc;
 use weir_wire::rpc::{Call, Responder, Role};
 
+use self::commands::Commands;
 use self::leader::Leader;
 use self::reach::Callers;
 use crate::records::RecordError;
@@ -67,8 +69,8 @@ pub async fn run_monitored(
     let serving = dispatcher.clone();
     let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
         Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => control::serve(&serving, call),
-        Either::Right(Either::Left(call)) => admin::serve(&serving, call),
-        Either::Right(Either::Right(call)) => admin::serve_directory(&serving, call),
+        Either::Right(Either::Left(call)) => admin::serve(&Commands(&serving), call),
+        Either::Right(Either::Right(call)) => admin::serve_directory(&Commands(&serving), call),
     }));
 
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));

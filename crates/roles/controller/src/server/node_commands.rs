@@ -30,6 +30,10 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
                 leader.wake.raise();
             }
         }
+        NodeCommand::SaveMetadataVersion(ticket) => {
+            let outcome = ask(&leader, node, &RecordMetadataVersion { metadata_version }, 0).await;
+            leader.decide(|state| state.note_save(node, ticket, matches!(outcome, Some(Ok(())))));
+        }
         NodeCommand::Inventory { serial } => {
             let piece_list =
                 ask(&leader, node, &Inventory { metadata_version }, 0).await.and_then(Result::ok);

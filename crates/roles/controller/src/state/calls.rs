@@ -88,7 +88,7 @@ impl ControllerState {
     }
 
     pub fn ask_quorum_to_record(&mut self) -> u64 {
-        self.nodes.ask_quorum_to_record(&mut self.cx)
+        self.nodes.ask_quorum_to_record(&mut self.cx, &self.cell)
     }
 
     pub fn note_recorded(&mut self, id: NodeId, revision: u64) {
@@ -183,7 +183,9 @@ impl ControllerState {
     }
 
     pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), String> {
-        self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)
+        let volume = self.volumes.find(&call.name);
+        self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)?;
+        volume.map(|volume| self.hide_until_saved(volume))
     }
 
     pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), String> {

@@ -19,6 +19,7 @@ mod status;
 #[cfg(test)]
 mod tests;
 mod upgrade;
+mod validation;
 mod volumes;
 
 use std::collections::BTreeMap;
@@ -35,7 +36,7 @@ use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing};
 use crate::cell_info::{CellInfo, History};
 use crate::context::{Context, Effects, OWN_PAUSE};
 use crate::extents::Extents;
-use crate::membership::Membership;
+use crate::membership::{Membership, SaveTicket};
 use crate::ownership::{Sessions, Tenants, Trash, Volumes};
 use crate::records::VolumeRecord;
 use crate::space::{PieceIds, SpaceAccounts};
@@ -60,6 +61,8 @@ pub struct ControllerState {
 
     sessions: Sessions,
     volumes: Volumes,
+    /// The volumes with a change that clients must not learn of before this ticket has been saved.
+    unsaved_volumes: BTreeMap<VolumeId, SaveTicket>,
     versions: Versions,
     tenants: Tenants,
     trash: Trash,
@@ -109,6 +112,7 @@ impl ControllerState {
             cx,
             sessions: Sessions::new(now, records.sessions, &records.leases, leaderless_interval),
             volumes: Volumes::default(),
+            unsaved_volumes: BTreeMap::new(),
             versions: Versions::new(&records.versions, &records.volumes),
             tenants: Tenants::new(records.quotas),
             trash: Trash::new(records.trash_clock, &records.volumes, now),
@@ -141,6 +145,7 @@ impl ControllerState {
         self.inherit_extents();
         self.measure_members();
         self.space.note_fault(self.cx.now);
+        self.review_validation();
         self.dispatch();
     }
 
@@ -159,6 +164,7 @@ impl ControllerState {
 
     pub fn tick(&mut self) {
         self.watch_nodes();
+        self.watch_witnesses();
         self.nodes.watch_quorum(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);

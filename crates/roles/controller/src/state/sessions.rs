@@ -90,10 +90,25 @@ impl ControllerState {
     /// A store that has lost the session is stale too, so this comes before asking whether it has ended.
     fn validate_store_for(&mut self, id: SessionId, seen: Option<MetadataVersion>) -> Result<(), Refusal> {
         let name = self.sessions.get(&id).map_or("a gateway", |session| &session.record.name).to_owned();
-        self.cell.validate_store(&mut self.cx, &name, seen)
+        self.cell.validate_store(&mut self.cx, &name, seen)?;
+        self.sessions.note_version_shown(&mut self.cx, id);
+        Ok(())
     }
 
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
+        let attachments = |state: &Self| {
+            state.volumes.get(claim.volume).map(|volume| volume.record.writers.attachments.revision)
+        };
+        let before = attachments(self);
+        let claimed = self.answer_claim(claim);
+        // A migration's first write ends the old attachment, which must never write again.
+        if attachments(self) != before {
+            self.hide_until_saved(claim.volume);
+        }
+        claimed
+    }
+
+    fn answer_claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
         self.validate_store_for(claim.session, claim.seen)?;
         if !self.sessions.contains_key(&claim.session) {
             return Err(Refusal::SessionEnded);
@@ -101,7 +116,7 @@ impl ControllerState {
         if self.volumes.get(claim.volume).is_some() {
             self.sessions.note_claim(claim.session, claim.volume);
         }
-        if self.cell.stale_store(self.cx.now).is_some() {
+        if !self.is_validated() {
             return Ok(Claimed::Wait);
         }
         let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
@@ -109,7 +124,7 @@ impl ControllerState {
             ClaimDecision::Grant(new_writers) => new_writers,
         };
         let copies = self.volumes[claim.volume].record.info.policy.copies();
-        if self.wait_for_grace_period() || !self.nodes.has_heard_enough_nodes(self.cx.now, copies) {
+        if self.wait_for_grace_period() || !self.nodes.has_heard_enough_nodes(copies) {
             return Ok(Claimed::Wait);
         }
         Ok(Claimed::Granted(self.grant(claim.volume, claim.session, new_writers)))

@@ -73,10 +73,13 @@ impl Extents {
             lagging,
             garbage: self.garbage(),
         };
+        let seen = cell.seen();
         let opened = ownership.change(&open).await.map_err(|_| OpenError::Closed)?;
         self.last_opening_was_refused.set(!matches!(opened, Opened::Extent { .. }));
         match opened {
             Opened::Extent { extent, grade, space, garbage_weight, metadata_version } => {
+                // A store that has forgotten this extent must not give out the next.
+                cell.observe_version(metadata_version, seen);
                 self.garbage_weight.set(garbage_weight);
                 cell.set_space(space);
                 let is_sound = matches!(&extent.state, ExtentState::Open { capacity_slots, incarnations }

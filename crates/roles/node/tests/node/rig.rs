@@ -96,6 +96,7 @@ impl Rig {
                 metadata_version: metadata_version(1),
                 settings,
                 reconciled: !heard.holds_back.get(),
+                is_provisional: Default::default(),
             })));
         }));
         let (link, process) = (Link::new(&host, "node:1"), world.start("node"));

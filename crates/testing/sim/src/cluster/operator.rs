@@ -48,7 +48,7 @@ impl Cluster {
     }
 
     /// Asks as [`Cluster::ask`] does, but gives up soon, for when there may be no leader.
-    pub(crate) fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
+    pub fn try_ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Option<T> {
         self.world.try_block_on(TRY_TIMEOUT, self.cells[0].call(call))
     }
 
@@ -105,7 +105,9 @@ impl Cluster {
         let forget =
             ForgetNode { name: Machine::Node(node).to_string(), even_with_last_copies: Default::default() };
         self.wait_until("a node to be forgotten", || {
-            self.ask_cell(self.shape.cell_of(node), &forget).is_ok()
+            self.ask_cell(self.shape.cell_of(node), &forget)
+                .err()
+                .is_none_or(|why| why == weir_wire::admin::UNSAVED)
         });
     }
 

@@ -7,7 +7,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::admin::{GetStatus, GrowVolume};
 
-use crate::{SECOND, plain_client};
+use crate::{SECOND, is_read_within, plain_client};
 
 fn is_in(cluster: &Cluster, gateway: usize, cell: usize) -> bool {
     cluster.ask_cell(cell, &GetStatus).gateways.contains(&Gateway(gateway).to_string())
@@ -133,8 +133,7 @@ fn a_store_that_is_rolled_back_while_a_gateway_is_away_is_exposed_when_it_return
         .for_each(|machine| cluster.process(machine).lose_power());
     cluster.stores[1].replace(old);
     cluster.ensure_running(Controller(1));
-    let read = cluster.attach(&far, 0);
-    assert_eq!(cluster.world.try_block_on(20 * SECOND, read.begin_read(0..8)), None);
+    assert!(!is_read_within(&cluster, &far, 0, 20 * SECOND));
 
     let warnings = cluster.ask_cell(1, &GetStatus).warnings;
     assert!(

@@ -13,7 +13,7 @@ use weir_wire::control::LEASE;
 use weir_wire::status::NodeState;
 use weir_world::DiskFaults;
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND, is_read_within, replicated};
 
 #[test]
 fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
@@ -57,12 +57,10 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
         cluster.ensure_running(Controller(0));
         cluster.ensure_running(Gateway(0));
         cluster.world.run_for(100 * MILLISECOND);
-        let guest = cluster.attach(&volume, 0);
-        let mut read = Box::pin(guest.begin_read(0..8));
-        assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+        assert!(!is_read_within(&cluster, &volume, 0, 20 * SECOND));
         assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is current")));
         cluster.heal();
-        assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut read), None);
+        assert!(!is_read_within(&cluster, &volume, 0, 20 * SECOND));
     }
 }
 
@@ -90,17 +88,13 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         assert!((2..=3).contains(&(0..7).filter(is_holder).count()), "a majority must know no better");
         let late = (0..7).filter(is_holder).filter(|_| are_holders_late);
         late.for_each(|node| cluster.partition(Controller(0), Node(node)));
-        let guest = cluster.attach(&volume, 1);
-        let mut read = Box::pin(guest.begin_read(0..8));
-        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut read), None);
+        assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND));
         cluster.heal();
-        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut read), None);
+        assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND));
         assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is older")));
 
         cluster.black_out();
         cluster.stores[0].replace(current);
-        // Nodes that believed the old store take this one for a rollback, until it has been restored.
-        cluster.restore_store_from_itself();
         cluster.heal();
         cluster.attach(&volume, 0).verify(0..8);
     }
@@ -518,7 +512,7 @@ fn a_gateway_that_had_been_silent_reads_again_with_as_many_nodes_dead_as_its_pol
 }
 
 #[test]
-fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote_to() {
+fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_have_written_to() {
     for (seed, suspect_for) in (0..20).map(|seed| (seed, 6)).chain((0..4).map(|seed| (seed, 310))) {
         let cluster =
             Cluster::new(seed, Shape { controllers: 3, rebuild_after: 3600 * SECOND, ..Shape::roomy(6) });
@@ -540,7 +534,8 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote
         let old = cluster.stores[0].image();
         cluster.partition(Gateway(0), leader);
         cluster.world.run_for(7 * SECOND);
-        writer.write(0..8);
+        // The successor has not heard enough nodes to give out an extent.
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, writer.begin_write(0..8)), None);
 
         let holders = others.into_iter().chain(suspects).chain([Gateway(0)]);
         holders.for_each(|machine| cluster.process(machine).lose_power());
@@ -548,7 +543,6 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_wrote
         cluster.ensure_running(leader);
         cluster.world.run_for(SECOND);
         cluster.ensure_running(Gateway(1));
-        let reader = cluster.attach(&volume, 1);
-        assert_eq!(cluster.world.try_block_on(60 * SECOND, reader.begin_read(0..8)), None);
+        assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND));
     }
 }

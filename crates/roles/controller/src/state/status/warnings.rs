@@ -17,6 +17,7 @@ const MAX_GATEWAY_WAITS: usize = 32;
 impl ControllerState {
     pub(super) fn warnings(&self) -> Vec<String> {
         let mut warnings: Vec<String> = self.cell.stale_store(self.cx.now).into_iter().collect();
+        warnings.extend(self.witness_warnings());
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);
@@ -114,25 +115,6 @@ impl ControllerState {
                 "This controller has just taken over, and too few nodes have vouched for its store. \
                  No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
                 left.as_secs() + 1
-            ));
-        }
-        let unconfirmed = self
-            .volumes
-            .copies_in_use()
-            .filter(|&copies| !self.nodes.has_heard_enough_nodes(self.cx.now, copies));
-        if let Some(copies) = either(unconfirmed) {
-            let silent =
-                self.nodes.iter().filter(|(_, node)| !node.has_acknowledged_term() && !node.record.forgotten);
-            let advice = match self.nodes.longest_wait_for_nodes(self.cx.now).as_secs() {
-                seconds @ 1.. if self.nodes.iter().any(|(_, node)| node.heard) => {
-                    format!(" Otherwise the wait ends within {seconds} s.")
-                }
-                _ => String::new(),
-            };
-            warnings.push(format!(
-                "No volume with {copies} copies can be attached, or served again after a lapsed lease, until more nodes have confirmed that the metadata \
-                 store is current. Start {}, or let them reach the controller.{advice}",
-                list(silent.map(|(_, node)| node.name()))
             ));
         }
         let live = || self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
@@ -258,7 +240,7 @@ pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
 }
 
 /// Returns `2`, or `2 or 3`.
-fn either(copies: impl Iterator<Item = u8>) -> Option<String> {
+pub(super) fn either(copies: impl Iterator<Item = u8>) -> Option<String> {
     let distinct = copies.collect::<BTreeSet<_>>().into_iter().map(|copies| copies.to_string());
     distinct.reduce(|some, last| format!("{some} or {last}"))
 }

@@ -12,7 +12,7 @@ impl ControllerState {
     }
 
     pub fn has_heard_enough_nodes(&self, copies: u8) -> bool {
-        self.nodes.has_heard_enough_nodes(self.cx.now, copies)
+        self.nodes.has_heard_enough_nodes(copies)
     }
 
     pub fn owner_of(&self, volume: VolumeId) -> Option<SessionId> {

@@ -14,11 +14,16 @@ use crate::extents::{is_open, slots};
 
 const NODES: usize = 10;
 
-/// The claim must wait while three of the nodes that `took_pieces` as the term began have not been heard since.
-/// Otherwise it must be granted.
-fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, took_pieces: &[NodeId]) -> Option<Owned> {
-    let may_hold_all_copies =
-        |rig: &Rig| took_pieces.iter().filter(|&&id| !rig.cell.nodes[id].heard).count() >= 3;
+/// The claim must wait while three of those that were `witnesses` as the term began have not been heard since, or
+/// have come back empty. Otherwise it must be granted.
+fn take_over(rig: &mut Rig, session: SessionId, owned: Owned, witnesses: &[NodeId]) -> Option<Owned> {
+    let may_hold_all_copies = |rig: &Rig| {
+        witnesses
+            .iter()
+            .filter(|&&id| !rig.cell.nodes[id].heard || rig.cell.nodes[id].has_returned_empty())
+            .count()
+            >= 3
+    };
     if may_hold_all_copies(rig) {
         rig.hear_nodes();
     }
@@ -42,7 +47,7 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
         let (session, mut owned) = rig.attach(striped(3));
         // Only these two ever lose data, which the policy survives.
         let fragile = [0, 1];
-        let mut took_pieces = Vec::new();
+        let mut witnesses = Vec::new();
         for _ in 0..400 {
             let (node, any) =
                 (rng.random_range(0..NODES), rig.cell.extents.values().choose(&mut rng).cloned());
@@ -64,11 +69,10 @@ fn whatever_happens_the_cell_comes_to_rest_with_nothing_lost_or_leaked() {
                 (64..66, _) => rig.wipe(fragile[node % 2]),
                 (66..68, _) => {
                     rig.fail_over_without_grace_period();
-                    took_pieces =
-                        rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].takes_pieces()).collect();
+                    witnesses = rig.cell.nodes.ids().filter(|&id| rig.cell.nodes[id].is_witness()).collect();
                 }
                 (68..74, _) => rig.hold_builds = rng.random(),
-                (74, _) => match take_over(&mut rig, session, owned, &took_pieces) {
+                (74, _) => match take_over(&mut rig, session, owned, &witnesses) {
                     Some(anew) => (owned, granted) = (anew, granted + 1),
                     None => put_off += 1,
                 },

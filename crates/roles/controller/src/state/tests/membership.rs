@@ -112,10 +112,12 @@ fn an_inventory_does_not_judge_pieces_sealed_after_it_was_asked_for() {
     let mut rig = Rig::new(&[64; 3]);
     let (_, owned) = rig.attach(copies(2));
     rig.fail_over();
-    rig.cell.heartbeat(rig.nodes[0].beat.clone()).unwrap();
-    let [(_, NodeCommand::Inventory { serial })] = rig.cell.cx.take_commands()[..] else {
-        panic!("no inventory")
+    rig.hear_nodes();
+    let inventory_of_first = |command| match command {
+        (NodeId(0), NodeCommand::Inventory { serial }) => Some(serial),
+        _ => None,
     };
+    let serial = rig.cell.cx.take_commands().into_iter().find_map(inventory_of_first).expect("an inventory");
     let piece_list = rig.piece_list(0);
     rig.write(owned, 10);
     rig.cell.inventory_taken(NodeId(0), serial, Some(piece_list));

@@ -131,17 +131,68 @@ fn after_the_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_called_
 }
 
 #[test]
-fn nodes_that_were_lost_before_the_term_began_hold_up_no_grant_but_one_must_have_spoken() {
+fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken() {
+    let mut rig = Rig::new(&[64; 6]);
+    let (session, owned) = rig.attach(copies(2));
+    (0..3).for_each(|node| rig.kill(node));
+    rig.run(60.0);
+    (3..6).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.run(60.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+    (3..5).for_each(|node| rig.restart(node));
+    rig.hear_nodes();
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+/// They may have come back and taken writes, in a history that the store has lost.
+#[test]
+fn nodes_whose_loss_no_quorum_has_saved_are_waited_for() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
     (0..4).for_each(|node| rig.kill(node));
     rig.run(60.0);
     rig.fail_over();
-    rig.run(60.0);
-    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    rig.restart(0);
+    for node in 0..3 {
+        rig.run(60.0);
+        assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+        rig.restart(node);
+    }
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn a_node_that_came_back_empty_stays_unheard_through_failovers_until_it_is_forgotten() {
+    let mut rig = Rig::new(&[64; 6]);
+    let (session, owned) = rig.attach(copies(2));
+    rig.kill(0);
+    rig.wipe(1);
+    for _ in 0..2 {
+        rig.fail_over();
+        rig.run(60.0);
+        assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
+        assert!(rig.warns("Start n0,") && rig.warns("the former disks of n1"));
+    }
+    assert!(rig.cell.forget_node("n2", false).unwrap_err().contains("is running"));
+    rig.cell.forget_node("n1", false).unwrap();
+    rig.run(1.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
+fn no_extent_is_opened_until_a_quorum_has_saved_that_a_new_node_has_joined() {
+    let mut rig = Rig::new(&[64; 4]);
+    rig.attach(copies(2));
+    (0..2).for_each(|node| rig.kill(node));
+    rig.run(2.0);
+    assert!(rig.cell.may_open_extents());
+    rig.add_node(64);
+    rig.run(60.0);
+    assert!(!rig.cell.may_open_extents() && rig.warns("writes wait. Bring back some of n0, n1"));
+    rig.cell.forget_node("n0", false).unwrap();
+    rig.run(1.0);
+    assert!(rig.cell.may_open_extents());
 }
 
 #[test]
@@ -161,7 +212,10 @@ fn no_volume_is_granted_while_the_silent_nodes_could_hold_every_copy_of_its_last
         placement[0].min(placement[1]),
         placement[0].max(placement[1])
     )));
-    assert!(rig.warns("the wait ends within 242 s"));
+    // By now they have been given up, which a later term must not take for their word.
+    rig.fail_over();
+    rig.run(600.0);
+    assert!(matches!(rig.claim(session, narrow.volume, None), Claimed::Wait));
 
     rig.restart(placement[0]);
     rig.hear_nodes();
@@ -181,14 +235,14 @@ fn once_the_silent_nodes_are_suspect_a_grant_needs_no_majority() {
 }
 
 #[test]
-fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_for_five_minutes_and_no_longer() {
+fn nodes_that_do_not_return_from_a_power_cut_hold_up_grants_until_one_is_forgotten() {
     let mut rig = Rig::new(&[64; 8]);
     let (session, owned) = rig.attach(copies(3));
     (0..3).for_each(|node| rig.kill(node));
     rig.fail_over();
-    rig.run(295.0);
+    rig.run(900.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    rig.run(10.0);
+    rig.cell.forget_node("n0", false).unwrap();
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
 
@@ -229,6 +283,7 @@ fn once_a_newer_connection_has_written_older_ones_never_write_again() {
     let [oldest, older, middle, newer] = [(); 4].map(|()| connect(&mut rig));
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
     rig.fail_over_without_grace_period();
+    rig.hear_nodes();
     assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Refused(_)));
 
     release(&mut rig, owned);

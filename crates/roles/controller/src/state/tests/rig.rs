@@ -131,6 +131,7 @@ impl Rig {
             incarnation: Incarnation(index << 32),
             seen: None,
             relayed: Vec::new(),
+            echo: Default::default(),
             answered_for: Duration::ZERO,
             counters: Counters::default(),
             load: NodeLoad::default(),
@@ -252,6 +253,7 @@ impl Rig {
                 self.cell.note_recorded(id, self.store.metadata_version.revision)
             }
             NodeCommand::RecordMetadataVersion => {}
+            NodeCommand::SaveMetadataVersion(ticket) => self.cell.note_save(id, ticket, is_alive),
             NodeCommand::Inventory { serial } => {
                 let piece_list = self.piece_list(id.0 as usize);
                 self.cell.inventory_taken(id, serial, is_alive.then_some(piece_list));

@@ -1,0 +1,216 @@
+//! The witnesses, which are the nodes that a new term waits for before it believes its store.
+//!
+//! A command is confirmed only once a quorum of witnesses has saved a metadata version from after it. A new term hears
+//! so many witnesses that the rest could not be a quorum, so one of those that it hears exposes a store that lacks the
+//! command.
+//!
+//! A term knows only the witnesses that its store names. So a change of witnesses is itself saved by a quorum of the old
+//! ones first. Until then a node that is new, or back after it was lost, counts for nothing, and no extent is
+//! opened that it might get.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
+use weir_core::{DiskId, NodeId};
+use weir_host::Instant;
+
+use super::{Membership, Node};
+use crate::cell_info::CellInfo;
+use crate::context::{Context, NodeCommand};
+use crate::records::NodeRecord;
+
+/// With a quorum of three, a new term need not wait for the two machines that a policy may lose.
+const LARGEST_QUORUM: usize = 3;
+/// This many nodes are asked at once beyond a quorum, in case some have just died. The others are asked a tick later.
+const SPARE_WITNESSES: usize = 3;
+
+/// What the store says of whether a new term waits for a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Standing {
+    Witness,
+    /// It was lost or drained, and has witnessed nothing since.
+    Excused,
+    /// It came back without these disks before it had been heard, so what they knew of the store is unknown.
+    Emptied(DiskId),
+}
+
+/// Stands for all that had been decided when it was taken. Tickets rise within a term.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct SaveTicket(u64);
+
+/// One node's part in witnessing.
+pub struct Seat {
+    pub(super) standing: Standing,
+    /// It has just become a witness, or ceased to be one. That takes effect when this ticket has been saved.
+    changes_with: Option<SaveTicket>,
+    saved: SaveTicket,
+    /// The ticket of the call that is under way, or else of the last one that succeeded.
+    asked: SaveTicket,
+}
+
+impl Seat {
+    /// Version 8 recorded no standing, and waited for no node that was lost.
+    pub fn of(record: &NodeRecord) -> Self {
+        let unrecorded = if record.lost { Standing::Excused } else { Standing::Witness };
+        Self::new(record.standing.get().copied().unwrap_or(unrecorded))
+    }
+
+    pub fn new(standing: Standing) -> Self {
+        Self { standing, changes_with: None, saved: SaveTicket(0), asked: SaveTicket(0) }
+    }
+}
+
+impl Node {
+    pub fn is_witness(&self) -> bool {
+        let is_named = self.seat.standing != Standing::Excused;
+        is_named == self.seat.changes_with.is_none() && !self.record.forgotten
+    }
+
+    /// Whether every term that might follow would wait for it, so that it may hold the last writes.
+    fn is_seated(&self) -> bool {
+        self.is_witness() && self.seat.changes_with.is_none()
+    }
+
+    pub fn is_waiting_for_seat(&self) -> bool {
+        self.is_up() && !self.record.draining && !self.is_seated()
+    }
+}
+
+pub(super) fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize {
+    nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
+}
+
+impl Membership {
+    fn witnesses(&self) -> impl Iterator<Item = &Node> {
+        self.all.iter().filter(|node| node.is_witness())
+    }
+
+    /// Returns how many failure domains must save a change. It is none in a cell that has no nodes.
+    pub(super) fn witness_quorum(&self) -> usize {
+        let domains = count_domains(self.witnesses());
+        (domains / 2 + 1).min(domains).min(LARGEST_QUORUM)
+    }
+
+    pub fn has_witnesses_at_hand(&self, now: Instant) -> bool {
+        count_domains(self.witnesses().filter(|node| node.answers(now))) >= self.witness_quorum()
+    }
+
+    /// Returns the witnesses that are away or can store nothing, if the others are too few to be a quorum.
+    pub fn missing_witnesses(&self, now: Instant) -> impl Iterator<Item = &Node> {
+        let is_missing = move |node: &Node| !node.is_up() && (!node.answers(now) || node.trouble.is_some());
+        let lacks_quorum =
+            count_domains(self.witnesses().filter(|node| !is_missing(node))) < self.witness_quorum();
+        self.witnesses().filter(move |node| lacks_quorum && is_missing(node))
+    }
+
+    /// Whether a store that lacked what the ticket stands for would be exposed, even after a blackout.
+    pub fn is_saved(&self, ticket: SaveTicket) -> bool {
+        ticket <= self.saved_by_quorum
+    }
+
+    /// Has witnesses save a metadata version from after all that has been decided so far.
+    pub fn ask_to_save(&mut self, cx: &mut Context, cell: &CellInfo) -> SaveTicket {
+        self.last_ticket.0 += 1;
+        self.call_witnesses(cx, cell, self.witness_quorum() + SPARE_WITNESSES);
+        self.last_ticket
+    }
+
+    fn call_witnesses(&mut self, cx: &mut Context, cell: &CellInfo, most: usize) {
+        if self.is_saved(self.last_ticket) || !self.is_store_validated(cx.now, cell) {
+            return;
+        }
+        self.count_saves(cx);
+        let (ticket, mut domains) = (self.last_ticket, BTreeSet::new());
+        let at_hand = self.iter().filter(|(_, node)| {
+            node.is_witness()
+                && node.answers(cx.now)
+                && node.seat.asked < ticket
+                && domains.insert(&node.domain)
+        });
+        for id in at_hand.map(|(id, _)| id).take(most).collect::<Vec<_>>() {
+            self.node_mut(id).seat.asked = ticket;
+            cx.send(id, NodeCommand::SaveMetadataVersion(ticket));
+        }
+    }
+
+    /// Notes how a call ended. A node that has failed is asked again at the next tick.
+    pub fn note_save(&mut self, cx: &mut Context, id: NodeId, ticket: SaveTicket, has_saved: bool) {
+        let seat = &mut self.node_mut(id).seat;
+        if has_saved {
+            seat.saved = seat.saved.max(ticket);
+            self.count_saves(cx);
+        } else if seat.asked == ticket {
+            seat.asked = seat.saved;
+        }
+    }
+
+    fn count_saves(&mut self, cx: &mut Context) {
+        let (mut savers, mut domains) = (self.witnesses().collect::<Vec<_>>(), BTreeSet::new());
+        savers.sort_by_key(|node| std::cmp::Reverse(node.seat.saved));
+        let mut best = savers.into_iter().filter(|node| domains.insert(&node.domain));
+        let saved = match self.witness_quorum().checked_sub(1) {
+            Some(last) => best.nth(last).map(|node| node.seat.saved).unwrap_or_default(),
+            None => self.last_ticket,
+        };
+        cx.wake_if(saved > self.saved_by_quorum);
+        self.saved_by_quorum = self.saved_by_quorum.max(saved);
+        self.finish_changes_of_seats();
+    }
+
+    /// Asks again for what is not saved, and lets nodes become witnesses.
+    pub fn watch_witnesses(&mut self, cx: &mut Context, cell: &CellInfo) {
+        self.call_witnesses(cx, cell, usize::MAX);
+        self.ids().for_each(|id| self.seat_if_back(cx, cell, id));
+        self.ids().for_each(|id| self.record_standing(cx, cell, id));
+    }
+
+    fn finish_changes_of_seats(&mut self) {
+        for node in &mut self.all {
+            node.seat.changes_with.take_if(|ticket| *ticket <= self.saved_by_quorum);
+        }
+    }
+
+    pub fn seat_if_back(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+        if self[id].seat.standing == Standing::Excused && self[id].is_waiting_for_seat() {
+            self.seat_node(cx, cell, id);
+        }
+    }
+
+    /// Begins to make a node a witness. A cell that has never had a volume has no writes that a rollback could hide.
+    pub fn seat_node(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+        let seat = &mut self.node_mut(id).seat;
+        // One that was still leaving has to wait as well, since its leave may be in the store.
+        (seat.standing, seat.changes_with) = (Standing::Witness, Some(SaveTicket(u64::MAX)));
+        self.record_standing(cx, cell, id);
+        let ticket = if cell.has_never_had_volumes() { SaveTicket(0) } else { self.ask_to_save(cx, cell) };
+        self.node_mut(id).seat.changes_with = Some(ticket);
+        self.finish_changes_of_seats();
+    }
+
+    /// Nodes leave one at a time, and only while a quorum is at hand. If most are cut off they all stay witnesses, so
+    /// that whichever return can go on.
+    pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo) {
+        let has_left = |node: &Node| {
+            node.record.lost && !node.answers(cx.now) || node.record.draining && node.pieces.is_empty()
+        };
+        let is_due = |node: &Node| has_left(node) && node.is_witness() && !node.is_awaited;
+        let Some((id, _)) = self.iter().find(|(_, node)| is_due(node)) else { return };
+        let is_one_leaving = self.witnesses().any(|node| !node.is_seated());
+        if !is_one_leaving && self.is_store_validated(cx.now, cell) && self.has_witnesses_at_hand(cx.now) {
+            let ticket = self.ask_to_save(cx, cell);
+            let seat = &mut self.node_mut(id).seat;
+            (seat.standing, seat.changes_with) = (Standing::Excused, Some(ticket));
+            self.record_standing(cx, cell, id);
+        }
+    }
+
+    pub fn record_standing(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+        let node = self.node_mut(id);
+        let standing = Added::if_switched_on(cell.cluster_version(), node.seat.standing);
+        if node.record.standing != standing {
+            node.record.standing = standing;
+            self.save_node(cx, id);
+        }
+    }
+}

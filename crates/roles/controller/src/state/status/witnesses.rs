@@ -1,0 +1,50 @@
+//! What waits for the nodes' word on the metadata store, and what would end the wait.
+
+use super::warnings::{either, list};
+use crate::membership::Node;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub(super) fn witness_warnings(&self) -> Vec<String> {
+        let mut warnings: Vec<String> = self.validation_warning().into_iter().collect();
+        let missing = list(self.nodes.missing_witnesses(self.cx.now).map(Node::name));
+        if !missing.is_empty() && self.is_validated() {
+            let unused = if self.may_open_extents() { "" } else { ", and writes wait" };
+            warnings.push(format!(
+                "Too few nodes can save a change to the metadata, so no command is confirmed{unused}. \
+                 Bring back some of {missing}, or forget those that are gone for good."
+            ));
+        }
+        warnings
+    }
+
+    fn validation_warning(&self) -> Option<String> {
+        let waiting =
+            self.volumes.copies_in_use().filter(|&copies| !self.nodes.has_heard_enough_nodes(copies));
+        let what = match self.is_validated() {
+            true => format!(
+                "No volume with {} copies can be attached, or served again after a lapsed lease,",
+                either(waiting)?
+            ),
+            false if self.nodes.unheard_nodes().next().is_none() => return None,
+            false => "No volume is served and no command is taken".into(),
+        };
+        let mut warning =
+            format!("{what} until more nodes have confirmed that the metadata store is current.");
+        let (emptied, silent): (Vec<_>, Vec<_>) =
+            self.nodes.unheard_nodes().partition(|node| node.has_returned_empty());
+        if !silent.is_empty() {
+            warning += &format!(
+                " Start {}, or let them reach the controller. Forget those that are gone for good.",
+                list(silent.into_iter().map(Node::name))
+            );
+        }
+        if !emptied.is_empty() {
+            warning += &format!(
+                " Only the former disks of {} could tell. If those are gone, forget such a node, erase it and start it again.",
+                list(emptied.into_iter().map(Node::name))
+            );
+        }
+        Some(warning)
+    }
+}

@@ -1,0 +1,79 @@
+//! What a term may give out before its store has been validated, and before witnesses have saved a change.
+
+use weir_core::{Epoch, NodeId, VolumeId};
+use weir_wire::control::Lookup;
+
+use super::ControllerState;
+use crate::membership::SaveTicket;
+
+impl ControllerState {
+    pub fn is_validated(&self) -> bool {
+        self.nodes.is_store_validated(self.cx.now, &self.cell)
+    }
+
+    pub fn may_spread_versions(&self) -> bool {
+        self.nodes.may_spread_versions(self.cx.now, &self.cell)
+    }
+
+    /// Fails with the reason if the store is known to be the wrong one.
+    pub fn check_store(&self) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)
+    }
+
+    /// Whether a command that was carried out now could probably be confirmed.
+    pub fn takes_commands(&self) -> bool {
+        self.is_validated() && self.nodes.has_witnesses_at_hand(self.cx.now)
+    }
+
+    /// An owner's calls do not say what it has seen, so they wait until a renewal has. A caller that is not the owner
+    /// is refused.
+    pub fn answers_owner(&self, volume: VolumeId, epoch: Epoch) -> bool {
+        let owner = self.check_owner(volume, epoch).ok();
+        self.is_validated() && owner.is_none_or(|owner| self.sessions[&owner].has_shown_version)
+    }
+
+    /// Whichever nodes take a new extent, every store that the witnesses would accept must wait for them.
+    pub fn may_open_extents(&self) -> bool {
+        self.nodes.is_term_saved() && !self.nodes.iter().any(|(_, node)| node.is_waiting_for_seat())
+    }
+
+    /// A store that names no node may be an empty one in place of the right one, and must not deny a volume.
+    pub fn answers_lookup(&self, call: &Lookup) -> bool {
+        let volume = self.volumes.named(&call.name).map(|volume| volume.record.info.id);
+        self.is_validated()
+            && self.nodes.has_heard_any_node()
+            && volume.is_none_or(|volume| self.is_volume_saved(volume))
+    }
+
+    /// Clients must not act on a change to the volume before it is saved, since their writes would be lost with it.
+    pub(super) fn hide_until_saved(&mut self, volume: VolumeId) {
+        let ticket = self.ask_to_save();
+        self.unsaved_volumes.insert(volume, ticket);
+    }
+
+    pub fn is_volume_saved(&self, volume: VolumeId) -> bool {
+        self.unsaved_volumes.get(&volume).is_none_or(|&ticket| self.nodes.is_saved(ticket))
+    }
+
+    pub fn ask_to_save(&mut self) -> SaveTicket {
+        self.nodes.ask_to_save(&mut self.cx, &self.cell)
+    }
+
+    pub fn note_save(&mut self, id: NodeId, ticket: SaveTicket, has_saved: bool) {
+        self.nodes.note_save(&mut self.cx, id, ticket, has_saved);
+    }
+
+    pub(super) fn review_validation(&mut self) {
+        let was_validated = self.is_validated();
+        self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
+        if !was_validated && self.is_validated() {
+            self.nodes.start_inventories(&mut self.cx, &self.cell);
+        }
+    }
+
+    pub(super) fn watch_witnesses(&mut self) {
+        self.review_validation();
+        self.nodes.watch_witnesses(&mut self.cx, &self.cell);
+        self.unsaved_volumes.retain(|_, ticket| !self.nodes.is_saved(*ticket));
+    }
+}

@@ -1,0 +1,108 @@
+//! All power fails, the metadata store comes back without its last moment, and the nodes that know better are late.
+//! Requests may wait, but old data must not be served.
+
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_metastore::store::Image;
+use weir_sim::Machine::{Controller, Node};
+use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::admin::{MaintainNode, ResumeNode};
+
+use crate::{SECOND, is_read_within};
+
+const NODES: usize = 7;
+
+fn cluster_with_a_volume(seed: u64) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
+    let volume = cluster.create_volume("disk", 8, Policy::new(2, None).unwrap(), false);
+    (cluster, volume)
+}
+
+/// No node gets an answer to a heartbeat from now on. That stands for the time between two heartbeats.
+fn hold_up_heartbeats(cluster: &Cluster) {
+    (0..NODES).for_each(|node| cluster.partition(Controller(0), Node(node)));
+}
+
+fn black_out_and_roll_back(cluster: &Cluster, old: Image) {
+    cluster.black_out();
+    cluster.stores[0].replace(old);
+    cluster.world.heal();
+}
+
+fn power_on_all_but(cluster: &Cluster, away: &[usize]) {
+    let machines = cluster.shape.machines().into_iter();
+    let others = machines.filter(|&machine| away.iter().all(|&node| machine != Node(node)));
+    others.for_each(|machine| cluster.ensure_running(machine));
+    cluster.world.run_for(SECOND / 100);
+}
+
+/// Overwrites the volume in a new extent that the store then forgets, and returns the nodes that have it.
+fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: impl FnOnce()) -> Vec<usize> {
+    let guest = cluster.attach(volume, 0);
+    guest.write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    hold_up_heartbeats(cluster);
+    let (old, known) = (cluster.stores[0].image(), cluster.extents());
+    just_before();
+    guest.write(0..8);
+    let new = cluster.extents().into_iter().filter(|extent| known.iter().all(|old| old.id != extent.id));
+    let mut holders: Vec<usize> =
+        new.flat_map(|extent| extent.nodes).map(|name| name[1..].parse().unwrap()).collect();
+    holders.sort_unstable();
+    holders.dedup();
+    black_out_and_roll_back(cluster, old);
+    holders
+}
+
+#[test]
+fn nodes_that_take_over_five_minutes_to_boot_do_not_let_old_data_be_served() {
+    for seed in 0..8 {
+        let (cluster, volume) = cluster_with_a_volume(seed);
+        let holders = lose_the_last_extent(&cluster, &volume, || ());
+        power_on_all_but(&cluster, &holders);
+        is_read_within(&cluster, &volume, 1, 400 * SECOND);
+    }
+}
+
+/// One failure is within the policy's tolerance, and the other node is not waited for at all.
+#[test]
+fn one_wiped_node_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served() {
+    for seed in 0..8 {
+        let (cluster, volume) = cluster_with_a_volume(seed);
+        let holders = lose_the_last_extent(&cluster, &volume, || ());
+        cluster.destroy(holders[0]);
+        power_on_all_but(&cluster, &holders[1..2]);
+        is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    }
+}
+
+#[test]
+fn a_node_whose_maintenance_had_just_ended_is_waited_for() {
+    for seed in 0..24 {
+        let (cluster, volume) = cluster_with_a_volume(seed);
+        let name = || Node(0).to_string();
+        cluster.ask(&MaintainNode { name: name(), period: 3600 * SECOND }).unwrap();
+        // No node hears of it, so it takes effect without being confirmed.
+        let resume = || assert_eq!(cluster.try_ask(&ResumeNode { name: name() }), None);
+        let holders = lose_the_last_extent(&cluster, &volume, resume);
+        power_on_all_but(&cluster, &holders);
+        is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    }
+}
+
+#[test]
+fn forgetting_a_node_that_never_returns_ends_the_wait() {
+    let (cluster, volume) = cluster_with_a_volume(1);
+    cluster.attach(&volume, 0).write(0..8);
+    let gone: Vec<_> =
+        (0..NODES).filter(|node| !cluster.first_extent_nodes().contains(node)).take(4).collect();
+    cluster.black_out();
+    power_on_all_but(&cluster, &gone);
+    for &node in &gone[1..] {
+        assert!(!is_read_within(&cluster, &volume, 1, 400 * SECOND));
+        assert!(cluster.status().warnings[0].contains("Forget those that are gone for good"));
+        cluster.forget(node);
+    }
+    assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
+}

@@ -1,0 +1,111 @@
+//! An old or empty store is put in by mistake. It gives out nothing, so putting the right one back is all that it takes.
+
+use weir_metastore::store::Image;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::DrainNode;
+
+use crate::{MILLISECOND, SECOND, is_read_within, replicated};
+
+const NODES: usize = 5;
+
+/// Returns the store that was there.
+fn put_in(cluster: &Cluster, store: Image) -> Image {
+    cluster.process(Controller(0)).lose_power();
+    let former = cluster.stores[0].image();
+    cluster.stores[0].replace(store);
+    cluster.ensure_running(Controller(0));
+    former
+}
+
+#[track_caller]
+fn assert_accepted(cluster: &Cluster) {
+    cluster.world.run_for(5 * SECOND);
+    let warnings = cluster.status().warnings;
+    assert!(!warnings.iter().any(|warning| warning.contains("metadata store")), "{warnings:?}");
+}
+
+#[test]
+fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(NODES));
+        let volume = replicated(&cluster, 3, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        let (old, extents) = (cluster.stores[0].image(), cluster.extents().len());
+        cluster.create_volume("later", 8, volume.policy, false);
+        cluster.world.run_for(2 * SECOND);
+
+        cluster.process(Controller(0)).lose_power();
+        let mut write = Box::pin(guest.begin_write(0..8));
+        assert_eq!(cluster.world.try_block_on(SECOND + seed as u32 * 7 * MILLISECOND, &mut write), None);
+        let right = put_in(&cluster, old);
+        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut write), None, "seed {seed}");
+        assert_eq!(cluster.extents().len(), extents, "seed {seed}");
+
+        put_in(&cluster, right);
+        assert_accepted(&cluster);
+        cluster.wait("the write", write);
+        cluster.attach(&volume, 0).verify(0..8);
+    }
+}
+
+#[test]
+fn a_store_that_no_node_has_validated_finds_no_volume_and_takes_no_command() {
+    let cluster = Cluster::new(1, Shape::roomy(NODES));
+    let volume = replicated(&cluster, 2, 8);
+    let old = cluster.stores[0].image();
+    cluster.delete_volume(&volume);
+    cluster.black_out();
+    put_in(&cluster, old);
+    cluster.ensure_running(Gateway(0));
+    cluster.world.run_for(10 * SECOND);
+
+    assert!(cluster.try_attach(&volume, 0, 20 * SECOND).is_none());
+    assert_eq!(cluster.try_ask(&DrainNode { name: Node(0).to_string() }), None);
+    assert!(cluster.status().nodes.iter().all(|node| !node.draining));
+}
+
+#[test]
+fn a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one() {
+    for (is_empty, is_refused_by_then) in [(false, false), (false, true), (true, false), (true, true)] {
+        let cluster = Cluster::new(1, Shape::roomy(NODES));
+        let volume = replicated(&cluster, 2, 8);
+        let wrong = if is_empty { Image::default() } else { cluster.stores[0].image() };
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.world.run_for(5 * SECOND);
+        cluster.black_out();
+        let right = put_in(&cluster, wrong);
+        (0..NODES).filter(|_| is_refused_by_then).for_each(|node| cluster.ensure_running(Node(node)));
+        cluster.world.run_for(10 * SECOND);
+        cluster.ensure_running(Gateway(0));
+        assert!(!is_read_within(&cluster, &volume, 0, 10 * SECOND));
+
+        put_in(&cluster, right);
+        cluster.heal();
+        assert_accepted(&cluster);
+        cluster.attach(&volume, 0).verify(0..8);
+    }
+}
+
+#[test]
+fn nodes_that_knew_no_better_than_an_old_store_accept_the_right_one() {
+    for are_alone_with_it in [false, true] {
+        let cluster = Cluster::new(1, Shape::roomy(NODES));
+        let volume = replicated(&cluster, 2, 8);
+        (0..2).for_each(|node| cluster.process(Node(node)).lose_power());
+        cluster.world.run_for(2 * SECOND);
+        let old = cluster.stores[0].image();
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.black_out();
+        let right = put_in(&cluster, old);
+        (0..if are_alone_with_it { 2 } else { NODES }).for_each(|node| cluster.ensure_running(Node(node)));
+        cluster.world.run_for(30 * SECOND);
+
+        put_in(&cluster, right);
+        cluster.heal();
+        assert_accepted(&cluster);
+        cluster.attach(&volume, 0).verify(0..8);
+    }
+}

@@ -1,0 +1,19 @@
+# An old store gave out extents before it was exposed (M1)
+
+**How it showed.** An independent review put back a store that was a few seconds old while a gateway was waiting for an extent. The gateway got one, and acknowledged writes into it. The nodes then refused
+both stores, and the documented remedy, a backup and a restore of the right one, lost those writes.
+
+**Cause.** Only a grant waited for the nodes' word. Every other call was answered unless somebody had already exposed the store, and `Open` does not say what its caller has seen.
+
+**Fix.** A term has one notion of being validated (`controller/membership/validation`), and until then it answers no lookup, claim, open, seal, commit or command, and calls no node. An owner's calls also wait for its
+first renewal of the term. A gateway now remembers the version of each extent that it is given, so that its renewal exposes a store that lacks the extent.
+
+**Tests.** `an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` and `a_store_that_no_node_has_validated_finds_no_volume_and_takes_no_command`.
+
+**Cost.** After a failover, writes that need an extent and new connections wait for two heartbeats from nearly every node, and for one sync on three. A failover while as many failure domains are away as a volume has
+copies now stops attached volumes too. See [late witnesses](bug-late-witnesses.md).
+
+**What was not enough.** Waiting only for the owner's renewal passes the review's script, but a gateway that knows no better than the store would still be served from it.
+
+**What is left.** If the store goes back by less than a heartbeat, one gateway may hold an extent that no node has heard of. The nodes validate the store, and that gateway exposes it only afterwards.
+Closing that would put a sync on three nodes before every extent, or make each failover wait for every gateway.

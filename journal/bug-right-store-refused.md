@@ -1,0 +1,14 @@
+# After a wrong store, the right one was refused (M9)
+
+**How it showed.** An independent review restarted a gateway while an old store was being refused. With the right store back, the cell refused that one for good.
+
+**Cause.** Any store handed out its metadata version, and whoever had seen nothing newer kept it. The right store does not have that term in its history, so it took itself for a rollback. Nodes that knew no better did the same as the gateway.
+
+**Fix.** A store gives no lasting version before it has been validated. A renewal returns the version that the gateway sent, and a gateway takes its first from a grant. A reply to a heartbeat is marked as provisional, and the
+node only echoes its version, which the leader needs in order to know that a heartbeat is fresh. No node is called meanwhile.
+
+**Tests.** `a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one` and `nodes_that_knew_no_better_than_an_old_store_accept_the_right_one`.
+
+**Cost.** The heartbeat and its reply each have a new field, so the nodes' part takes effect at `weir upgrade finish`. A new leader renews no lease and takes no inventory before its store is validated.
+
+**What failed.** Withholding versions again after each outage of the store made leases lapse when it kept going away. Nodes hold that term's versions already, so a term that has once been validated goes on giving them.
