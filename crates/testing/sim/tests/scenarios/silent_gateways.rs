@@ -8,6 +8,7 @@ use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
 use weir_wire::admin::{DeleteVolumes, EvictClients, ListClients};
 use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
+use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
 
 use crate::{SECOND, plain_client, replicated};
@@ -186,15 +187,18 @@ fn a_gateway_whose_lease_has_run_out_is_named_as_silent_and_its_evicted_client_s
 #[test]
 fn an_owner_whose_news_of_a_forced_deletion_was_lost_in_a_failover_stops_serving() {
     let cluster = Cluster::new(1, Shape::roomy(5));
-    let volume = replicated(&cluster, 3, BLOCKS);
-    let guest = cluster.attach(&volume, 0);
-    guest.verify(0..1);
+    replicated(&cluster, 3, BLOCKS);
+    let client = plain_client(&cluster, 0, "disk");
+    cluster.wait("a read", client.read(0, 4096)).unwrap();
+    cluster.world.run_for(30 * SECOND);
     cluster.partition(Gateway(0), Controller(0));
+    // By then its last renewal has been answered, so the news has none to travel with.
+    cluster.world.run_for(SECOND);
     cluster.ask(&deletion(true)).unwrap();
     cluster.restart(Controller(0));
     cluster.heal();
     cluster.world.run_for(20 * SECOND);
-    assert_ne!(cluster.wait("a read", guest.begin_read(0..1)), Outcome::Done);
+    assert!(cluster.wait("a read", client.read(0, 4096)).is_err());
 }
 
 #[test]
@@ -222,7 +226,6 @@ fn an_evicted_client_s_write_that_the_network_holds_up_never_lands() {
     assert!(cluster.world.try_block_on(SECOND / 100, goes.write(0, vec![3; 4096].into())).is_none());
     let left = cluster.ask(&EvictClients { volumes, whom: Whom::Connections(tokens.collect()) });
     assert!(left.clients.len() == 1 && left.silent_gateways.is_empty());
-    cluster.process(Gateway(1)).pause();
     cluster.heal();
     cluster.world.run_for(3 * SECOND);
     assert!(cluster.wait("a read", stays.read(0, 4096)).unwrap() == vec![2; 4096], "the write has landed");
@@ -242,4 +245,57 @@ fn no_reader_outlasts_the_forced_deletion_of_a_snapshot_that_clones_still_need()
     cluster.ask(&DeleteSnapshots { snapshots, force: true }).unwrap();
     cluster.world.run_for(10 * SECOND);
     assert_eq!(readers.map(|reader| cluster.wait("a read", reader.read(0, 4096)).is_ok()), [false; 2]);
+}
+
+fn gift() -> SetTenant {
+    SetTenant { name: "disk".into(), tenant: Some("blue".into()), seen: Default::default() }
+}
+
+#[test]
+fn a_write_that_was_forwarded_before_a_change_of_tenant_does_not_land_after_it_in_one_cell_or_several() {
+    for cells in [1, 2] {
+        let cluster = Cluster::new(1, Shape { cells, ..Shape::roomy(5 * cells) });
+        cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+        let owners = plain_client(&cluster, 0, "disk");
+        cluster.wait("a write", owners.write(4096, vec![1; 4096].into())).unwrap();
+        let old = plain_client(&cluster, 1, "disk");
+        cluster.wait("a write", old.write(0, vec![2; 4096].into())).unwrap();
+
+        cluster.partition(Gateway(0), Gateway(1));
+        assert!(cluster.world.try_block_on(SECOND / 100, old.write(0, vec![3; 4096].into())).is_none());
+        // The simulator's clients have no tenants, so this one leaves where a tenant's would be disconnected.
+        drop(old);
+        assert_eq!(cluster.ask_front(&gift()), Ok(()));
+        cluster.heal();
+        cluster.world.run_for(3 * SECOND);
+        assert!(cluster.wait("a read", owners.read(0, 4096)).unwrap() == vec![2; 4096], "{cells} cells");
+    }
+}
+
+#[test]
+fn a_change_of_tenant_through_the_directory_waits_out_a_dead_gateway() {
+    let cluster = Cluster::new(1, Shape { cells: 2, ..Shape::roomy(10) });
+    let volume = replicated(&cluster, 3, BLOCKS);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    cluster.process(Gateway(0)).pause();
+    assert_eq!(cluster.ask_front(&gift()), Ok(()));
+    assert_eq!(cluster.report_on(&volume).info.tenant, gift().tenant);
+    cluster.process(Gateway(0)).resume();
+    assert_ne!(guest.try_write(0..8), Outcome::Done);
+}
+
+#[test]
+fn a_store_that_takes_a_second_for_each_commit_makes_no_gateway_seem_silent() {
+    for (seed, controllers) in (0..5).flat_map(|seed| [(seed, 1), (seed, 3)]) {
+        let cluster = Cluster::new(seed, Shape { controllers, ..Shape::roomy(5) });
+        let volume = replicated(&cluster, 3, BLOCKS);
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.stores[0].set_faults(|faults| faults.delay = SECOND);
+        cluster.world.run_for(10 * SECOND + seed as u32 * SECOND / 5);
+        assert_eq!(cluster.ask(&gift()), Ok(()), "seed {seed}");
+        // A repeat finds it gone, so only the list tells whether it worked.
+        let outcome = cluster.ask(&deletion(false));
+        assert!(cluster.volumes().is_empty(), "seed {seed}: {outcome:?}");
+    }
 }
