@@ -1,10 +1,11 @@
 # The bugs that are still open
 
-An independent review found these at 6ad5a2e, and no fix for them has landed. The README says [what a user would see](../README.md#known-issues).
+An independent review found these at 6ad5a2e, and they are not fixed, or only in part. The README says [what a user would see](../README.md#known-issues).
 Each test asserts the right behaviour, and is marked `should_panic` under a comment with its label. A fix takes off the mark, the README's row and the row here.
 
 | | Cause | Tests |
 |---|---|---|
+| L7 | A node cannot tell a slot that has rotted in its very last commit from a write that a power cut has torn. | [`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`](../crates/testing/sim/tests/scenarios/lost_log_tail.rs) |
 | M4 | No cell learns which store its directory has, or how new it is, and a pending deletion names its volume only by name. | [`a_directory_that_has_gone_back_in_time_deletes_no_volume`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
 | M7 | A name that two cells have is only logged, and the directory takes a name in a cell's list for proof of its own creation. | [`a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | M14 | A drain waits until its node uses nothing, and pieces of which the store has no record never go. | [`a_drain_ends_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
@@ -13,7 +14,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
 | S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
 | S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
-| S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 1 more there |
+| S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 2 more there |
 | S8 | A term's count of fencing tokens has no bound, and runs into the next term's range. | [`tokens_rise_through_a_failover_however_many_were_issued`](../crates/roles/controller/src/state/tests/fencing_tokens.rs) |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |
 | H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
@@ -27,7 +28,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | H11 | A zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid. | [`a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | H12 | A signal keeps the waker of each request that has waited for it, and a snapshot's route is removed only at its owner. | [`requests_that_have_waited_for_a_cap_leave_nothing_behind`](../crates/testing/sim/tests/scenarios/memory.rs), and 1 more there |
 | H13 | The last checkpoint's summary looks like garbage, and cleaning it writes another. | [`a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle`](../crates/testing/sim/tests/scenarios/idleness.rs) |
-| H14 | It has not been traced. | None. Seeds 42010705 and 42011816 of `weir-sim --snapshots` show it, but only at 6ad5a2e |
+| H14 | A pass gets 2% of a busy spindle and seeks for each small piece, and one that is begun again competes with the last step of the one before. | [`a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy`](../crates/testing/sim/tests/scenarios/repair_pace.rs) |
 | H15 | A role writes its log on the thread that serves. | [`a_gateway_serves_while_nobody_reads_its_log`](../crates/weir/tests/real/surroundings.rs) |
 | R1 | The headroom proves that all lost pieces fit if they are planned together, and the controller plans them in batches. | [`a_rack_is_rebuilt_although_its_nodes_are_missed_a_tenth_of_a_second_apart`](../crates/roles/controller/src/state/tests/piecemeal_plans.rs), and 1 more there |
 | R2 | Headroom and free space count the room of every member, but pieces go only to nodes that accept them. | [`writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another_node`](../crates/testing/sim/tests/scenarios/unusable_room.rs), and 3 more there |
@@ -38,8 +39,10 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | R12 | A dead cell's series are gone, and `absent` is false while any other cell has one. | [`an_alert_pages_when_all_the_controllers_of_one_cell_are_down`](../crates/platform/observe/tests/observe/prometheus.rs) |
 | R13 | `/etc/weir` is created under the caller's umask. | [`a_machine_that_joins_under_a_strict_umask_can_start_its_roles`](../crates/weir/tests/real/package.rs) |
 
-**What the tests do not show.** No test has the rack or the many snapshots of H1, the queue of writes of S4, the second list at etcd of S7, or the trims of H5 on a full cell that has lost two nodes.
+**What the tests do not show.** No test has the rack or the many snapshots of H1, the queue of writes of S4, or the trims of H5 on a full cell that has lost two nodes.
 Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes reallocations for a measure of work.
 That of S8 sets the count forward, and that of H7 makes its small extents by a setting. The missed 10 ms has no test, since tests never assert speed.
+
+**H14** was found by seeds 42010705 and 42011816 of `weir-sim --snapshots`, which replay only at 6ad5a2e. With a longer limit their passes ended there, after 258 s and 136 s, so they were slow and not stuck.
 
 **Seeds.** The tests of H2, H4, H9 and H13 that depend on the seed try one after another until the bug shows, so that a change of timing does not make them pass. They will take longer once it is fixed.

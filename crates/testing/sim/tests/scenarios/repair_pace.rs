@@ -1,6 +1,11 @@
-//! Repair keeps its bound however busy clients are, and leaves them most of the disks.
+//! Repair keeps its bound however busy clients are, and leaves them most of the disks. A scrub ends too.
 
+use futures::future::join_all;
 use std::time::Duration;
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::StartScrub;
+
+use crate::{SECOND, plain_client, replicated};
 
 use weir_core::Policy;
 use weir_sim::RebuildTrial;
@@ -17,4 +22,31 @@ fn saturated_spindles_leave_repair_its_bound_and_clients_nearly_half() {
         let [before, during] = figures.reads_per_second;
         assert!(figures.took + SLACK <= figures.bound && during > 0.45 * before, "{policy}: {figures:?}");
     }
+}
+
+// H14: a pass gets 2% of a busy spindle, and seeks for each small piece.
+#[test]
+#[should_panic(expected = "the scrub has not ended")]
+fn a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy() {
+    const BLOCKS: u32 = 12_288;
+    let cluster = Cluster::new(
+        1,
+        Shape { max_extent_slots: 4, flash_bytes: 1 << 20, ..Shape::of_mebibytes(&[128; 4]) },
+    );
+    cluster.attach(&replicated(&cluster, 2, BLOCKS), 0).write(0..BLOCKS);
+    cluster.world.run_for(60 * SECOND);
+    cluster.scrub();
+
+    let (host, client) = (cluster.world.host(), plain_client(&cluster, 0, "disk"));
+    let read = async |_| loop {
+        client.read(host.random() % u64::from(BLOCKS) * 4096, 4096).await.unwrap();
+        host.sleep(SECOND / 20).await;
+    };
+    let pass = cluster.ask(&StartScrub);
+    cluster.world.try_block_on(120 * SECOND, join_all((0..64).map(read)));
+    assert!(
+        cluster.status().scrub.finished_pass >= pass,
+        "the scrub has not ended: {:?}",
+        cluster.status().scrub
+    );
 }

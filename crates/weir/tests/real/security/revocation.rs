@@ -135,3 +135,18 @@ fn an_older_list_lets_no_revoked_key_back_in() {
     offer_to_gateway(&cluster, &older);
     assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
 }
+
+// S7: etcd reads only the first list in a file.
+#[test]
+#[should_panic(expected = "the revoked operator gets into etcd")]
+fn etcd_heeds_a_list_that_comes_second_in_its_file() {
+    let cluster = secured("metadata = \"etcd\"");
+    let eve = cluster.issue("operator", "eve");
+    let foreign = fs::read_to_string(cluster.forge("operator", "ada").join("ca-crl.pem")).unwrap();
+    succeed(&mut revoke(&cluster, "operator eve --yes"));
+    let (revoking, file) = (list_of(&cluster, "ca"), cluster.path("cluster/tls/e0/ca-crl.pem"));
+    fs::write(&file, format!("{revoking}{foreign}")).unwrap();
+    assert!(!etcd_lets_in(&cluster, Some(&eve)));
+    fs::write(&file, format!("{foreign}{revoking}")).unwrap();
+    assert!(!etcd_lets_in(&cluster, Some(&eve)), "the revoked operator gets into etcd");
+}
