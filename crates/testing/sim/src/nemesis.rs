@@ -11,7 +11,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
-use rand::seq::{IndexedRandom, IteratorRandom};
+use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::disk::DiskAction;
@@ -53,6 +53,10 @@ pub enum Fault {
     Maintenance,
     /// Half the nodes or more vanish at once, so that repair is held off.
     MassFailure,
+    /// Some nodes come back at each other's addresses, and keep them.
+    MovedAddresses,
+    /// Some nodes come back for a while under each other's names, or under new ones.
+    WrongNames,
     SlowNode,
     StoreDown,
     StoreCutOff,
@@ -75,7 +79,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 30] = {
+    pub const ALL: [Fault; 32] = {
         use Fault::*;
         [
             Crash,
@@ -108,12 +112,15 @@ impl Fault {
             Wipe,
             Rollback,
             Blackout,
+            MovedAddresses,
+            WrongNames,
         ]
     };
 }
 
 enum Heal {
     EnsureRunning(Machine),
+    RestoreName(usize),
     Resume(usize),
     Network,
     Store,
@@ -373,6 +380,8 @@ impl<'a> Nemesis<'a> {
                 }
                 Heal::Network
             }
+            Fault::MovedAddresses => return self.move_addresses(),
+            Fault::WrongNames => return self.misname_nodes(),
             Fault::SlowNode => {
                 let (node, added_latency) =
                     (self.any_node(), self.rng.duration_up_to(Duration::from_millis(500)));
@@ -434,6 +443,41 @@ impl<'a> Nemesis<'a> {
             Fault::Blackout => return self.black_out(),
         };
         self.schedule_heal(heal);
+    }
+
+    /// Picks two nodes or more, in random order.
+    fn some_nodes(&mut self) -> Vec<usize> {
+        let mut nodes = Vec::from_iter(0..self.cluster.shape.nodes());
+        nodes.shuffle(&mut self.rng);
+        nodes.truncate(self.rng.one_of([2, 3, nodes.len()]));
+        nodes
+    }
+
+    fn move_addresses(&mut self) {
+        let nodes = self.some_nodes();
+        self.cluster.rotate_addresses(&nodes);
+        for node in nodes.into_iter().map(Machine::Node) {
+            match self.rng.random() {
+                true => self.cluster.ensure_running(node),
+                false => self.schedule_heal(Heal::EnsureRunning(node)),
+            }
+        }
+    }
+
+    /// A harmed node keeps its name. With blank disks it would rightly be taken for a replacement of the other node.
+    fn misname_nodes(&mut self) {
+        let mut nodes = self.some_nodes();
+        nodes.retain(|node| !self.harmed.contains(node));
+        let are_new = nodes.len() < 2 || self.rng.random();
+        if !are_new && self.rng.random() {
+            self.cluster.rotate_addresses(&nodes);
+        }
+        for (&node, &next) in nodes.iter().zip(nodes.iter().cycle().skip(1)) {
+            let name = if are_new { format!("n{node}.new") } else { Machine::Node(next).to_string() };
+            self.cluster.misname(node, &name);
+            self.cluster.ensure_running(Machine::Node(node));
+            self.schedule_heal(Heal::RestoreName(node));
+        }
     }
 
     fn any_drive(&mut self, node: usize) -> (String, Drive) {
@@ -557,6 +601,7 @@ impl<'a> Nemesis<'a> {
             world.run_for(due.saturating_sub(world.elapsed()));
             match heal {
                 Heal::EnsureRunning(machine) => self.cluster.ensure_running(machine),
+                Heal::RestoreName(node) => self.cluster.restore_name(node),
                 Heal::Resume(node) => self.cluster.try_resume(node),
                 Heal::Network => {
                     world.heal();
@@ -591,6 +636,7 @@ impl<'a> Nemesis<'a> {
             .choose(&mut self.rng)
             .expect("every policy tolerates a loss");
         self.harmed.insert(node);
+        self.cluster.restore_name(node);
         node
     }
 

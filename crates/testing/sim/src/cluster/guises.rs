@@ -37,9 +37,10 @@ impl Cluster {
         self.guises.borrow_mut().names.insert(node, name.into());
     }
 
-    /// Restarts the node under its own name, if it has another.
+    /// Gives the node its own name back. If it is running under another, it is restarted.
     pub fn restore_name(&self, node: usize) {
-        if self.guises.borrow_mut().names.remove(&node).is_some() {
+        let had_another = self.guises.borrow_mut().names.remove(&node).is_some();
+        if had_another && self.process(Machine::Node(node)).is_alive() {
             self.restart(Machine::Node(node));
         }
     }
