@@ -9,7 +9,7 @@ for the node that it meant.
 **Fix.** A connection begins with its addressee: the cell's store and the node's name. Any other server rejects it before it takes a call, and
 the caller sees a failed connection. That holds for the links of gateways, controllers and jobs, and end to end through a relay.
 
-The addressee is the message of a ping, which version 8 answers without reading. So it protects each pair of upgraded processes at once.
+The addressee is the message of a ping, which version 8 answers without reading. So it protects each pair of upgraded processes at once. A process that still runs version 8 takes any call, and names nobody.
 Only jobs must wait for version 9 to be told their nodes' names. Until then they name the store, and the controller gives a node another's
 address only once that one is suspect, which has ended the jobs that write to it.
 

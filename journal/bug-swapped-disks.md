@@ -19,7 +19,7 @@ Two records that version 8 left with the same disks are both still accepted, so 
 **Tests.** `nodes_that_start_under_each_others_names_are_turned_away_and_lose_nothing` and its neighbours in `scenarios/identities.rs`,
 and `controller/state/tests/identity.rs`.
 
-**Cost.** A node that has started serves no read before a controller has accepted it, and one that is refused serves none at all. A node's
+**Cost.** A node that restarts while no controller answers serves no reads until one does, and one that is refused serves none at all. A node's
 record has a new field from version 9. Before that, old disks that turn up under a new name are accepted, and only the rule for orphans protects
 them. An inventory with orphans costs one lookup for each orphan and node.
 

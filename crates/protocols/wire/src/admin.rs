@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_name};
@@ -69,6 +69,7 @@ crate::service! {
         457: ListQuotas by Operator => Answer<Quotas>,
         458: ListAllocations by Controller | Operator => Answer<Allocations>,
         470: EvictClients by Operator => Answer<ClientList>,
+        460: DismissObjection by Operator => Outcome<bool>,
         475: FindBearers by Operator => Outcome<Vec<Bearer>>,
         471: AcceptLoss by Operator => Outcome<()>,
     }
@@ -329,6 +330,14 @@ pub struct ForgetNode {
     pub name: String,
     /// Without this, a node is not forgotten while some data cannot be read without it.
     pub even_with_last_copies: Added<9, bool>,
+}
+
+/// Stops believing a process that says it has seen a later state of the store. The reply is false if no process of that
+/// name has said so in this cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DismissObjection {
+    pub gate: Gate<9>,
+    pub name: String,
 }
 
 /// Starts a full scrub at full speed. The reply is the number of the pass, as status will show it.

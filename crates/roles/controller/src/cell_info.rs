@@ -2,10 +2,11 @@
 //!
 //! An empty, foreign or rolled-back store would take live pieces for garbage. Nodes and gateways remember how far the real
 //! store had come. If one of them has seen more than this store holds, all grants, repairs and deletions stop.
+//! Their word has no proof, so an operator can dismiss it.
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion, Software};
+use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{CellId, MetadataVersion, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
@@ -15,8 +16,10 @@ use crate::context::Context;
 use crate::records::{CellRecord, Key};
 
 /// A caller that knows another store may just be in the wrong cell, so it counts only while it keeps calling.
-const FOREIGN_CALLER_COUNTS_FOR: Duration = Duration::from_secs(10);
+const CALLER_COUNTS_FOR: Duration = Duration::from_secs(10);
 const MAX_NAME_CHARS: usize = 64;
+/// The record lists no more objectors than this, and no more that were dismissed.
+const MAX_NAMES: usize = 256;
 const MAX_RELEASE_BYTES: usize = 64;
 
 /// Says whether the store holds all that a metadata version stands for.
@@ -29,6 +32,10 @@ pub struct CellInfo {
     history: History,
     /// The last caller that knew another store, and when it called.
     foreign_caller: Option<(Instant, String)>,
+    /// The last dismissed caller that has objected again, and when it did.
+    dismissed_caller: Option<(Instant, String)>,
+    /// Whether a node has shown in this term that the store is the one that it knows, and is in use.
+    is_known_to_a_member: bool,
 }
 
 impl CellInfo {
@@ -43,7 +50,13 @@ impl CellInfo {
         // A history that the store has lost may have given the next numbers to gateways that still use them. The
         // term's nonce is random, so this skips over them.
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
-        let mut cell = Self { record, history, foreign_caller: None };
+        let mut cell = Self {
+            record,
+            history,
+            foreign_caller: None,
+            dismissed_caller: None,
+            is_known_to_a_member: false,
+        };
         if is_new {
             cell.save(cx);
         }
@@ -100,25 +113,92 @@ impl CellInfo {
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
         if seen.store != cx.metadata_version.store {
             self.foreign_caller = Some((cx.now, caller));
-        } else if self.record.rolled_back.is_none() {
-            // This is recorded, because the caller may not live to tell the next controller.
-            self.record.rolled_back = Some(caller);
-            self.save(cx);
+        } else if listed(&self.record.dismissed).contains(&caller) {
+            self.dismissed_caller = Some((cx.now, caller));
+        } else {
+            self.record_objection(cx, caller);
         }
         Err(Refusal::StaleStore)
+    }
+
+    /// Every objector is recorded, because it may not live to tell the next controller, or to speak again once another
+    /// has been dismissed.
+    fn record_objection(&mut self, cx: &mut Context, caller: String) {
+        let others = listed(&self.record.other_objectors);
+        match (&self.record.rolled_back, Gate::open(self.cluster_version())) {
+            (None, _) => self.record.rolled_back = Some(caller),
+            (Some(first), Ok(gate))
+                if *first != caller && !others.contains(&caller) && others.len() < MAX_NAMES =>
+            {
+                self.record.other_objectors = Added::new(gate, [others, &[caller]].concat());
+            }
+            _ => return,
+        }
+        self.save(cx);
+    }
+
+    fn objectors(&self) -> impl Iterator<Item = &String> {
+        self.record.rolled_back.iter().chain(listed(&self.record.other_objectors))
+    }
+
+    pub fn is_dismissed(&self, name: &str) -> bool {
+        listed(&self.record.dismissed).iter().any(|dismissed| dismissed == name)
+    }
+
+    /// From now on the objector is only turned away, and so counts as silent. Returns false if it is not one.
+    pub fn dismiss(&mut self, cx: &mut Context, name: &str) -> bool {
+        let is_objector = self.objectors().any(|objector| objector == name);
+        let Some(gate) = Gate::open(self.cluster_version()).ok().filter(|_| is_objector) else {
+            return false;
+        };
+        tracing::warn!(name, "an objection to the metadata store has been dismissed");
+        let mut left =
+            Vec::from_iter(self.objectors().filter(|&objector| objector != name).cloned()).into_iter();
+        (self.record.rolled_back, self.record.other_objectors) =
+            (left.next(), Added::new(gate, left.collect()));
+        let dismissed = [name.into()].into_iter().chain(listed(&self.record.dismissed).iter().cloned());
+        self.record.dismissed = Added::new(gate, dismissed.take(MAX_NAMES).collect());
+        self.save(cx);
+        true
+    }
+
+    /// A node that this store has on record knows it too. If it has ever had volumes, it is then no empty or wrong
+    /// store, and whoever knows another is a stray.
+    pub fn note_known_to_a_member(&mut self) {
+        self.is_known_to_a_member = !self.has_never_had_volumes();
+    }
+
+    /// Returns warnings of callers that are refused for what they have seen, and do not stop the cell.
+    pub fn turned_away(&self, now: Instant) -> impl Iterator<Item = String> {
+        let stray = recent(&self.foreign_caller, now).filter(|_| self.is_known_to_a_member).map(|caller| {
+            format!(
+                "{caller} is turned away: it knows another metadata store, and so belongs to another cell or cluster. \
+                 Give it that cell's controllers. To join this cell, a node needs erased disks and a gateway a restart."
+            )
+        });
+        let dismissed = recent(&self.dismissed_caller, now).map(|caller| {
+            format!(
+                "{caller} is turned away: it says that it has seen a newer metadata store, which has been dismissed. \
+                 To join again, a node needs erased disks and a gateway a restart."
+            )
+        });
+        stray.into_iter().chain(dismissed)
     }
 
     /// Returns why the store is not trusted and what would help, or None if it is trusted.
     pub fn stale_store(&self, now: Instant) -> Option<String> {
         const STOPPED: &str = "Nothing is granted, repaired or deleted.";
         if let Some(caller) = &self.record.rolled_back {
+            let doubt = match self.objectors().count() {
+                1 => format!("If {caller} is not to be believed, see `weir metadata dismiss`."),
+                count => format!("{count} processes say so."),
+            };
             return Some(format!(
                 "The metadata store is older than one that {caller} has seen. {STOPPED} \
-                 Bring back the newer store, or accept the loss by restoring a backup."
+                 Bring back the newer store, or accept the loss by restoring a backup. {doubt}"
             ));
         }
-        let (at, caller) = self.foreign_caller.as_ref()?;
-        (now - *at < FOREIGN_CALLER_COUNTS_FOR).then(|| {
+        recent(&self.foreign_caller, now).filter(|_| !self.is_known_to_a_member).map(|caller| {
             format!(
                 "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
                  Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere."
@@ -174,4 +254,12 @@ impl CellInfo {
     pub fn check_store(&self, now: Instant) -> Result<(), String> {
         self.stale_store(now).map_or(Ok(()), Err)
     }
+}
+
+fn listed(names: &Added<9, Vec<String>>) -> &[String] {
+    names.get().map_or(&[], Vec::as_slice)
+}
+
+fn recent(caller: &Option<(Instant, String)>, now: Instant) -> Option<&String> {
+    caller.as_ref().filter(|(at, _)| now - *at < CALLER_COUNTS_FOR).map(|(_, name)| name)
 }

@@ -20,6 +20,15 @@ impl ControllerState {
         self.cell.check_store(self.cx.now)
     }
 
+    /// Returns whether the process has been dismissed, now or before. Others may know what it said that it knew, so the
+    /// store must be validated afresh without it.
+    pub fn dismiss_objection(&mut self, name: &str) -> bool {
+        if self.cell.dismiss(&mut self.cx, name) {
+            self.restart_grace_period();
+        }
+        self.cell.is_dismissed(name)
+    }
+
     /// Whether a command that was carried out now could probably be confirmed.
     pub fn takes_commands(&self) -> bool {
         self.is_validated() && self.nodes.has_witnesses_at_hand(self.cx.now)

@@ -16,7 +16,12 @@ const MAX_GATEWAY_WAITS: usize = 32;
 
 impl ControllerState {
     pub(super) fn warnings(&self) -> Vec<String> {
-        let mut warnings: Vec<String> = self.cell.stale_store(self.cx.now).into_iter().collect();
+        let mut warnings: Vec<String> = self
+            .cell
+            .stale_store(self.cx.now)
+            .into_iter()
+            .chain(self.cell.turned_away(self.cx.now))
+            .collect();
         warnings.extend(self.witness_warnings());
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());

@@ -1,7 +1,7 @@
 use std::mem::take;
 
-use weir_core::DiskId;
 use weir_core::compat::ClusterVersion;
+use weir_core::{DiskId, MetadataVersion, StoreId, TermNonce};
 use weir_wire::control::Refusal;
 
 use super::rig::*;
@@ -84,4 +84,52 @@ fn at_version_8_a_node_gets_the_address_of_another_only_once_no_job_writes_to_th
     assert!(matches!(rig.cell.heartbeat(rig.nodes[1].beat.clone()), Err(Refusal::Invalid(_))));
     rig.run(2.0);
     assert!(rig.cell.heartbeat(rig.nodes[1].beat.clone()).is_ok());
+}
+
+/// Has the node say once that it has seen a revision which the store has never had.
+fn object(rig: &mut Rig, node: usize) {
+    let mut beat = rig.nodes[node].beat.clone();
+    beat.seen =
+        Some(MetadataVersion { revision: 1 << 40, term_nonce: TermNonce(99), ..rig.store.metadata_version });
+    assert_eq!(rig.cell.heartbeat(beat).unwrap_err(), Refusal::StaleStore);
+    rig.flush();
+}
+
+#[test]
+fn a_node_whose_word_has_been_dismissed_cannot_stop_the_cell_again() {
+    let mut rig = filled();
+    rig.kill(0);
+    object(&mut rig, 0);
+    assert!(rig.cell.check_store().is_err() && !rig.cell.dismiss_objection("n1"));
+    assert!(rig.cell.dismiss_objection("n0"));
+    assert!(!rig.cell.is_validated(), "the other nodes must be heard again");
+    rig.run(1.0);
+    rig.fail_over();
+    object(&mut rig, 0);
+    rig.run(5.0);
+    assert!(rig.cell.is_validated() && rig.warns("n0 is turned away"));
+}
+
+#[test]
+fn dismissing_one_objector_leaves_the_word_of_another_that_has_died_since() {
+    let mut rig = filled();
+    for node in [0, 1] {
+        rig.kill(node);
+        object(&mut rig, node);
+    }
+    rig.fail_over();
+    assert!(rig.cell.dismiss_objection("n0"));
+    assert!(rig.warns("older than one that n1 has seen"));
+}
+
+#[test]
+fn a_stray_node_of_another_cell_is_turned_away_and_stops_nothing() {
+    let mut rig = filled();
+    rig.add_node(64);
+    rig.nodes[4].beat.seen = Some(MetadataVersion { store: StoreId(2), ..rig.store.metadata_version });
+    rig.fail_over();
+    rig.hear(4);
+    rig.run(1.0);
+    assert!(rig.cell.is_validated() && rig.warns("n4 is turned away: it knows another metadata store"));
+    rig.create("w", copies(2)).unwrap();
 }
