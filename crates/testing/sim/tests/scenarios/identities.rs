@@ -3,9 +3,12 @@
 
 use std::time::Duration;
 
+use weir_core::StoreId;
 use weir_metastore::MemoryStore;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::Controllers;
+use weir_wire::control::ListNames;
 use weir_wire::status::NodeState;
 
 use crate::{SECOND, replicated};
@@ -165,4 +168,14 @@ fn a_controller_of_another_cluster_at_the_address_of_a_dead_one_is_passed_over()
         }
         guest.verify(0..BLOCKS);
     }
+}
+
+#[test]
+fn a_controller_takes_no_call_that_is_meant_for_another_clusters() {
+    let cluster = Cluster::new(1, patient(4));
+    let controllers = Controllers::new(&cluster.world.host(), &cluster.shape.front_addresses());
+    let ask = || cluster.wait("an answer", controllers.try_each(&ListNames, SECOND));
+    cluster.wait_until("a controller to answer", || ask().is_ok());
+    controllers.keep_to_cell_of(StoreId(1));
+    assert!(ask().is_err());
 }
