@@ -11,7 +11,7 @@ That covers the log, extents opened ahead, the room for a cut's checkpoint, and 
 up, as after a change of attachments, and a silent one is waited out. The call succeeds only when no such extent can grow any more, and nodes know of the
 change. All of that follows from the records, so a repeat or a new controller waits for the same thing. A pending snapshot is taken again.
 
-**Tests.** `scenarios::new_policy`.
+**Tests.** `scenarios::new_policy`, and `state::tests::new_policy` in the controller for the cleaner.
 
 **Cost.** The command takes a round trip to the gateway, or its lease if it is silent. A volume that is in a long round of cleaning pauses for a hand-over,
 and the round's work is lost. No format changes, and gateways of version 8 comply. A controller of version 8 still has the bug while it leads.
