@@ -69,6 +69,17 @@ identifier! {
     ExtentNumber(u64)
 }
 
+impl ExtentNumber {
+    /// Restoring a backup of the metadata skips this many of each volume's numbers, which is more than any log uses
+    /// between two checkpoints.
+    pub const SKIPPED_BY_RESTORE: u64 = 1 << 32;
+
+    /// Whether an extent of the log comes from a backup, given a number that was `next` after it was opened.
+    pub fn precedes_restore(self, next: Self) -> bool {
+        next.0.saturating_sub(self.0) >= Self::SKIPPED_BY_RESTORE
+    }
+}
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct VolumeId {
     pub cell: CellId,

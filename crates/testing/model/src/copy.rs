@@ -53,6 +53,7 @@ impl Copy {
                 acknowledged_slots: 0,
                 is_authoritative,
                 intact,
+                recalls_deletion: Default::default(),
             }),
             _ if self.written_off => Answer::MarkedLost,
             _ => Answer::Silent,

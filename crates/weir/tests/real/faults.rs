@@ -1,6 +1,8 @@
 //! Real processes are killed and frozen under load. It may cost time, but never a right answer.
 
-use crate::support::{Cluster, Load, eventually, node, refuse, spec};
+use std::collections::BTreeSet;
+
+use crate::support::{Cluster, Load, eventually, items, node, refuse, spec};
 
 const NODES: [u64; 6] = [256, 192, 128, 128, 96, 96];
 
@@ -46,6 +48,39 @@ fn a_node_that_returns_empty_is_filled_again() {
 
     assert_eq!(load.finish().reconnections, 0);
     cluster.verify("g0", "resting");
+}
+
+#[test]
+fn giving_up_every_copy_of_the_last_writes_takes_a_flag_and_serving_without_them_takes_a_command() {
+    let cluster = Cluster::start(&spec("", &[96; 9]));
+    cluster.run("volume create disk --size 8MiB --copies 2");
+    assert!(refuse(&mut cluster.command("volume accept-loss disk --yes")).contains("is not waiting"));
+    let written = cluster.attach("g0", "disk", async |client| {
+        client.write(0, vec![1; 4096].into()).await.map(|()| cluster.kill(&["g0"]))
+    });
+    written.unwrap();
+    let extents = cluster.json("extents");
+    // A slow node may have made the log move on, so there can be more than two.
+    let homes = items(&extents).iter().flat_map(|extent| items(&extent["nodes"]));
+    let homes = BTreeSet::from_iter(homes.map(|name| name.as_str().unwrap()));
+    cluster.kill(&Vec::from_iter(homes.clone()));
+    cluster.await_status("they are missed", |status| {
+        homes.iter().all(|name| node(status, name)["state"] != "up")
+    });
+    for name in homes {
+        assert!(refuse(&mut cluster.command(&format!("node forget {name} --yes"))).contains("--lose-data"));
+        cluster.run(&format!("node forget {name} --yes --lose-data"));
+    }
+
+    cluster.run("up --detach g0");
+    cluster
+        .await_status("status advises", |status| status["warnings"].to_string().contains("accept-loss disk"));
+    assert!(refuse(&mut cluster.command("volume accept-loss disk")).contains("--yes"));
+    cluster.run("volume accept-loss disk --yes");
+    assert_eq!(
+        cluster.attach("g0", "disk", async |client| client.read(0, 4096).await).unwrap(),
+        vec![0; 4096]
+    );
 }
 
 #[test]

@@ -14,7 +14,7 @@ use super::Volumes;
 use crate::context::Context;
 use crate::records::AcceptedLoss;
 
-/// An owner that waits reports about once a second. This also bridges a change of owner.
+/// An owner that waits reports twice a second. This also bridges a change of owner.
 const REPORT_COUNTS_FOR: Duration = Duration::from_secs(15);
 
 impl Volumes {

@@ -27,6 +27,17 @@ impl Answer {
     pub fn fenced(&self) -> Option<Fenced> {
         if let Answer::Fenced(fenced) = self { Some(*fenced) } else { None }
     }
+
+    /// Returns what the answer is worth if the extent is open only in a backup. It may have been sealed and encoded
+    /// since, and a copy that has been deleted looks like one that was never written.
+    pub fn after_restore(self) -> Self {
+        match self {
+            Answer::Fenced(copy) if copy.slots == 0 && copy.recalls_deletion.get() != Some(&true) => {
+                Answer::Fenced(Fenced { is_authoritative: false, intact: false, ..copy })
+            }
+            other => other,
+        }
+    }
 }
 
 /// Finds the end from one answer for each copy. Returns `None` if the answers do not decide it yet.
@@ -75,11 +86,23 @@ mod tests {
     use super::*;
 
     fn copy(slots: u32, is_authoritative: bool) -> Answer {
-        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, is_authoritative, intact: true })
+        Answer::Fenced(Fenced {
+            slots,
+            acknowledged_slots: 0,
+            is_authoritative,
+            intact: true,
+            recalls_deletion: Default::default(),
+        })
     }
 
     fn harmed(slots: u32) -> Answer {
-        Answer::Fenced(Fenced { slots, acknowledged_slots: 0, is_authoritative: false, intact: false })
+        Answer::Fenced(Fenced {
+            slots,
+            acknowledged_slots: 0,
+            is_authoritative: false,
+            intact: false,
+            recalls_deletion: Default::default(),
+        })
     }
 
     #[test]

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_core::ExtentNumber;
 use weir_core::compat::Gate;
+use weir_host::Instant;
 use weir_wire::loss::ReportLoss;
 
 use crate::ownership::Ownership;
@@ -13,19 +14,41 @@ use crate::ownership::Ownership;
 const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
 /// What one recovery has learnt of the operator's will.
-#[derive(Default)]
 pub struct Loss {
+    /// The volume's next extent number when it was granted.
+    next_extent: ExtentNumber,
     accepted_below: Cell<ExtentNumber>,
+    /// Many slices may be waiting at once, and one question does for all.
+    next_asking: Cell<Instant>,
     has_occurred: Cell<bool>,
 }
 
 impl Loss {
+    pub const ASK_EVERY: Duration = Duration::from_millis(500);
+
+    pub fn new(next_extent: ExtentNumber) -> Self {
+        Self {
+            next_extent,
+            accepted_below: Cell::default(),
+            next_asking: Cell::default(),
+            has_occurred: Cell::new(false),
+        }
+    }
+
+    /// Whether a restore has brought the extent's record back. Its pieces may then have been deleted, so that there are
+    /// no disks to wait for.
+    pub fn is_from_backup(&self, extent: ExtentNumber) -> bool {
+        extent.precedes_restore(self.next_extent)
+    }
+
     /// Returns whether the recovery may go on without what `extent` has lost. If not, status shows `why` it waits.
     pub async fn is_accepted(&self, ownership: &Ownership, extent: ExtentNumber, why: &str) -> bool {
         let gate = Gate::open(ownership.cell.settings().cluster_version);
         if let Ok(gate) = gate
             && extent >= self.accepted_below.get()
+            && ownership.host.now() >= self.next_asking.get()
         {
+            self.next_asking.set(ownership.host.now() + Self::ASK_EVERY);
             let report = ReportLoss { gate, volume: ownership.info.id, epoch: ownership.epoch, extent };
             if let Ok(Ok(below)) = ownership.host.timeout(ANSWERED_WITHIN, ownership.change(&report)).await {
                 self.accepted_below.set(below);
@@ -37,11 +60,13 @@ impl Loss {
             self.has_occurred.set(true);
         } else {
             let first = if gate.is_ok() { "" } else { "finish the upgrade and " };
-            ownership.report_wait(format!(
-                "{why}. It goes on if the disks that had them return. If they never will, {first}run \
-                 `weir volume accept-loss {volume}`"
-            ));
+            let hope = match self.is_from_backup(extent) {
+                true => "The restored backup names pieces that have gone since. To go on without them",
+                false => "It goes on if the disks that had them return. If they never will",
+            };
+            ownership.report_wait(format!("{why}. {hope}, {first}run `weir volume accept-loss {volume}`"));
         }
+        ownership.fail_early_requests(!is_accepted && self.is_from_backup(extent));
         is_accepted
     }
 

@@ -61,6 +61,7 @@ pub struct Ownership {
     session: SessionId,
     phase: Cell<Phase>,
     phase_changed: Signal,
+    fails_early_requests: Cell<bool>,
     progressed_at: Cell<Instant>,
     tasks: RefCell<Vec<Task>>,
     /// What the volume is waiting for rather than risk a wrong answer, and when that was last reported.
@@ -88,6 +89,7 @@ impl Ownership {
             session,
             phase: Phase::Recovering.into(),
             phase_changed: Signal::default(),
+            fails_early_requests: Cell::new(false),
             progressed_at: host.now().into(),
             tasks: RefCell::default(),
             waits: RefCell::default(),
@@ -139,6 +141,18 @@ impl Ownership {
     /// Returns once the recovery is over, whether or not it has succeeded.
     pub async fn recovery_ended(&self) {
         self.phase_changed.until(|| !self.is_recovering()).await;
+    }
+
+    /// Says whether the recovery is held up by a loss that no wait can mend, so that requests should not wait for it.
+    pub fn fail_early_requests(&self, fails: bool) {
+        self.fails_early_requests.set(fails);
+        self.phase_changed.raise();
+    }
+
+    /// Is like [`Self::recovery_ended`], for a client's request.
+    pub async fn wait_for_recovery(&self) -> Result<(), IoError> {
+        self.phase_changed.until(|| !self.is_recovering() || self.fails_early_requests.get()).await;
+        if self.is_recovering() { Err(IoError::Unreadable) } else { Ok(()) }
     }
 
     /// Returns once the volume is leaving or has closed.

@@ -90,7 +90,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
-    let loss = Loss::default();
+    let loss = Loss::new(grant.next_extent);
     let mut ended = end_open_extents(ownership, &loss, &grant).await;
     let fencing = lap();
     ownership.note_progress();
@@ -104,7 +104,13 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         end.under_replicated_from = end.under_replicated_from.max(checkpointed).min(end.slots);
     }
 
-    let stored = if summary.is_empty() { Summary::default() } else { read_summary(volume, &summary).await? };
+    let stored = match summary.last() {
+        None => Summary::default(),
+        Some(last) => read_summary(volume, &summary).await.inspect_err(|error| {
+            let is_lost = matches!(error, RecoveryError::Lost);
+            ownership.fail_early_requests(is_lost && loss.is_from_backup(last.extent()));
+        })?,
+    };
     let snapshot_map = ownership
         .info
         .is_snapshot

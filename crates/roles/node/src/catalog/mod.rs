@@ -109,6 +109,11 @@ impl Catalog {
         !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
     }
 
+    /// Whether this incarnation would know if it had deleted the piece.
+    pub fn recalls_deletion(&self, id: PieceId) -> bool {
+        !self.deleted.may_have_forgotten(id)
+    }
+
     /// Whether a piece has been lost of which no record is left, and which a takeover may still ask about.
     pub fn has_lost_open_pieces(&self) -> bool {
         !self.lost_while_open.is_empty()

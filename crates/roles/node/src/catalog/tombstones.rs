@@ -12,6 +12,7 @@ const KEPT: usize = 28_000;
 pub struct Tombstones {
     order: VecDeque<PieceId>,
     pieces: FxHashSet<PieceId>,
+    highest_forgotten: Option<PieceId>,
 }
 
 impl Tombstones {
@@ -23,7 +24,12 @@ impl Tombstones {
             && let Some(oldest) = self.order.pop_front()
         {
             self.pieces.remove(&oldest);
+            self.highest_forgotten = self.highest_forgotten.max(Some(oldest));
         }
+    }
+
+    pub fn may_have_forgotten(&self, piece: PieceId) -> bool {
+        Some(piece) <= self.highest_forgotten
     }
 
     pub fn has(&self, piece: PieceId) -> bool {

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_core::compat::ClusterVersion;
 use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, slot};
 use weir_wire::node::*;
 
@@ -37,7 +38,13 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
     let fenced = rig.fence(1, rig.incarnation());
     assert_eq!(
         fenced,
-        Ok(Fenced { slots: 256, acknowledged_slots: 200, is_authoritative: true, intact: true })
+        Ok(Fenced {
+            slots: 256,
+            acknowledged_slots: 200,
+            is_authoritative: true,
+            intact: true,
+            recalls_deletion: Default::default()
+        })
     );
     assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
     assert_eq!(rig.append(1, 300, 256..257), Err(NodeError::Closed));
@@ -48,7 +55,13 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
     let rig = Rig::small(1);
     assert_eq!(
         rig.fence(1, rig.incarnation()),
-        Ok(Fenced { slots: 0, acknowledged_slots: 0, is_authoritative: true, intact: true })
+        Ok(Fenced {
+            slots: 0,
+            acknowledged_slots: 0,
+            is_authoritative: true,
+            intact: true,
+            recalls_deletion: Default::default()
+        })
     );
     rig.seal_and_delete(&[], &[2]);
     assert_eq!([1, 2].map(|piece| rig.append(piece, 4, 0..1)), [Err(NodeError::Closed); 2]);
@@ -72,7 +85,13 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
     assert_eq!(rig.append(2, 4, 0..1), Err(NodeError::Closed));
     assert_eq!(
         rig.fence(1, before),
-        Ok(Fenced { slots: 4, acknowledged_slots: 0, is_authoritative: false, intact: true })
+        Ok(Fenced {
+            slots: 4,
+            acknowledged_slots: 0,
+            is_authoritative: false,
+            intact: true,
+            recalls_deletion: Default::default()
+        })
     );
 }
 
@@ -212,4 +231,15 @@ fn numbers_out_of_range_get_errors() {
     rig.call(&Invalidate { ranges: vec![(piece, max - 1..max), (piece, max..max), (piece, 0..max)] });
     assert_eq!(rig.seal_and_delete(&[(1, max)], &[]), [1]);
     assert!(!rig.fence(1, Incarnation(0)).unwrap().is_authoritative);
+}
+
+#[test]
+fn a_node_does_not_claim_to_recall_a_deletion_that_later_ones_have_pushed_out() {
+    let rig = Rig::small(1);
+    rig.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
+    rig.world.run_for(SECOND);
+    rig.seal_and_delete(&[], &Vec::from_iter(1..30_000));
+    let recalls_deletion =
+        |piece| rig.fence(piece, rig.incarnation()).unwrap().recalls_deletion.get().copied();
+    assert_eq!([1, 30_000].map(recalls_deletion), [Some(false), Some(true)]);
 }

@@ -63,6 +63,7 @@ pub fn slots(piece: u64, indices: Range<u32>) -> Bytes {
 pub struct Controller {
     pub last_heartbeat: RefCell<Option<Heartbeat>>,
     pub holds_back: Cell<bool>,
+    pub cluster_version: Cell<ClusterVersion>,
 }
 
 pub struct Rig {
@@ -86,7 +87,7 @@ impl Rig {
             let ControlCall::Heartbeat(heartbeat, responder) = call else { return };
             heard.last_heartbeat.replace(Some(heartbeat));
             let settings = Settings {
-                cluster_version: ClusterVersion::default(),
+                cluster_version: heard.cluster_version.get(),
                 encode_after: SECOND,
                 heat_half_life: HALF_LIFE,
                 max_extent_slots: 256,

@@ -27,7 +27,7 @@ impl Accept {
         ))?;
         cell.order(&AcceptLoss { gate, request: client.host().random(), volume: volume.info.id }).await?;
         output.show(&json!({ "name": name, "loss_accepted": true }), || {
-            format!("{name} goes on without those writes. Restart its guest, and check its file systems.")
+            format!("{name} goes on in a moment, without those writes. Restart its guest, and check its file systems.")
         })
     }
 }

@@ -1,0 +1,145 @@
+//! A backup of the metadata is restored after the pieces that it names have given way to stripes.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_core::Policy;
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::slot::BLOCK_BYTES;
+use weir_nbd::Client;
+use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::{Cluster, Shape};
+use weir_wire::loss::AcceptLoss;
+
+use crate::SECOND;
+
+const OLD: u8 = 0xa1;
+const NEW: u8 = 0xb2;
+const ENCODE_AFTER: Duration = Duration::from_secs(20);
+
+fn connect(cluster: &Cluster) -> Client {
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    cluster.wait("a handshake", Client::connect(&host, &address, "disk")).unwrap()
+}
+
+fn write(cluster: &Cluster, blocks: Range<u64>, byte: u8) {
+    let (client, data) = (connect(cluster), vec![byte; blocks.clone().count() * BLOCK_BYTES]);
+    cluster.wait("a write", client.write(blocks.start * BLOCK_BYTES as u64, Bytes::from(data))).unwrap();
+}
+
+/// Returns the block's first byte, or None for an error. The read must not wait for ever.
+fn read(cluster: &Cluster, block: u64) -> Option<u8> {
+    let client = connect(cluster);
+    Some(cluster.wait("a read", client.read(block * BLOCK_BYTES as u64, BLOCK_BYTES as u32)).ok()?[0])
+}
+
+/// The first 56 blocks are old. They and the checkpoint are in one extent, which nothing moves any more.
+fn settled_volume(seed: u64) -> Cluster {
+    let cluster = Cluster::new(seed, Shape { encode_after: ENCODE_AFTER, ..Shape::roomy(8) });
+    cluster.create_volume("disk", 256, Policy::new(3, Some("4+2".parse().unwrap())).unwrap(), false);
+    write(&cluster, 0..56, OLD);
+    cluster.stop_gateway(0);
+    cluster.world.run_for(3 * SECOND);
+    cluster.ensure_running(Gateway(0));
+    cluster.world.run_for(10 * ENCODE_AFTER);
+    cluster
+}
+
+/// Takes a backup, lets the cell go on for a while, and restores it.
+fn restore_after(cluster: &Cluster, time: Duration, restarts_nodes: bool) {
+    let backup = cluster.stores[0].image();
+    cluster.world.run_for(time);
+    if restarts_nodes {
+        cluster.black_out();
+    }
+    let gateways = (0..cluster.shape.gateways).map(Gateway);
+    gateways.chain((0..cluster.shape.controllers).map(Controller)).for_each(|it| cluster.process(it).crash());
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    cluster.heal();
+    cluster.world.run_for(SECOND);
+}
+
+fn accept_loss(cluster: &Cluster) {
+    let advises = |warning: &String| warning.contains("`weir volume accept-loss disk`");
+    cluster.wait_until("status to advise", || cluster.status().warnings.iter().any(advises));
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id }).unwrap();
+    // The owner learns of it when it next asks.
+    cluster.world.run_for(SECOND);
+}
+
+#[test]
+fn writes_whose_open_extent_has_been_encoded_since_the_backup_do_not_read_as_older_bytes() {
+    for seed in 0..4 {
+        let cluster = settled_volume(seed);
+        write(&cluster, 48..104, NEW);
+        restore_after(&cluster, 5 * ENCODE_AFTER, seed % 2 == 0);
+        assert_eq!(read(&cluster, 48), None, "seed {seed}");
+        accept_loss(&cluster);
+        assert_eq!(read(&cluster, 48), Some(OLD), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_volume_whose_sealed_log_has_been_encoded_since_the_backup_gives_errors_until_that_is_accepted() {
+    for seed in 0..4 {
+        let cluster = settled_volume(seed);
+        write(&cluster, 32..160, NEW);
+        // The log is sealed by then.
+        cluster.world.run_for(ENCODE_AFTER * 3 / 4);
+        restore_after(&cluster, 5 * ENCODE_AFTER, true);
+        assert_eq!(read(&cluster, 0), None, "seed {seed}");
+        accept_loss(&cluster);
+        assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");
+
+        write(&cluster, 1..2, NEW);
+        cluster.black_out();
+        cluster.heal();
+        cluster.world.run_for(SECOND);
+        assert_eq!([0, 1].map(|block| read(&cluster, block)), [Some(OLD), Some(NEW)], "seed {seed}");
+    }
+}
+
+/// The longer write makes the log open an extent in advance, which nodes that have stayed up know to be empty.
+#[test]
+fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
+    for (blocks, restarts_nodes) in [(8, true), (8, false), (48, false)] {
+        let cluster = settled_volume(1);
+        (0..blocks).for_each(|block| write(&cluster, block..block + 1, NEW));
+        restore_after(&cluster, Duration::ZERO, restarts_nodes);
+        assert_eq!(read(&cluster, 0), Some(NEW));
+    }
+}
+
+/// The old blocks stay where they were.
+fn restored_without_its_checkpoint() -> Cluster {
+    let cluster = settled_volume(1);
+    write(&cluster, 64..120, NEW);
+    cluster.stop_gateway(0);
+    cluster.world.run_for(3 * SECOND);
+    cluster.ensure_running(Gateway(0));
+    restore_after(&cluster, 5 * ENCODE_AFTER, true);
+    cluster
+}
+
+#[test]
+fn a_volume_whose_checkpoint_has_been_encoded_since_the_backup_gives_errors_and_says_so() {
+    let cluster = restored_without_its_checkpoint();
+    assert_eq!(read(&cluster, 0), None);
+    let says_so = |warning: &String| warning.contains("checkpoint is on no node");
+    cluster.wait_until("status to say so", || cluster.status().warnings.iter().any(says_so));
+}
+
+// M12: only one checkpoint is kept, and nothing rebuilds a map from the tags of the extents that are left.
+#[test]
+#[should_panic(expected = "the pieces that are left cannot be read")]
+fn the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted() {
+    let cluster = restored_without_its_checkpoint();
+    assert_eq!(read(&cluster, 0), None);
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let _refused = cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id });
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(read(&cluster, 0), Some(OLD), "the pieces that are left cannot be read");
+}
