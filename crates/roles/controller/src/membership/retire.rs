@@ -4,6 +4,7 @@ use std::collections::BTreeSet;
 
 use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece};
+use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::status::NodeState;
 
@@ -61,6 +62,7 @@ impl Membership {
     /// nobody knows that they will return.
     pub fn check_has_no_last_copy(
         &self,
+        now: Instant,
         cell: &CellInfo,
         extents: &Extents,
         name: &str,
@@ -75,7 +77,8 @@ impl Membership {
         }
         let needs_node = |extent: &&ExtentId| {
             let extent = &extents[*extent];
-            let others = extent.layout.pieces().iter().filter(|&&piece| self.may_stand_in(extent, piece));
+            let others =
+                extent.layout.pieces().iter().filter(|&&piece| self.may_stand_in(now, extent, piece));
             others.count() < extent.layout.scheme().data_pieces()
         };
         let or_else = match can_insist {
@@ -91,12 +94,13 @@ impl Membership {
         }
     }
 
-    /// Whether a piece is good, as far as the controller can tell. It cannot check an open piece, but knows if its node
-    /// has returned empty.
-    fn may_stand_in(&self, extent: &Extent, piece: Piece) -> bool {
-        let inventory = &self[piece.node].inventory;
-        let is_emptied = is_open(extent) && Some(piece.id) <= inventory.emptied_up_to;
-        self.is_good(piece) && inventory.is_current() && !is_emptied
+    /// Whether a piece is there, as far as the controller can tell. No inventory checks an open piece, and none is taken
+    /// while the store is in doubt, but the controller knows if a node has returned empty.
+    fn may_stand_in(&self, now: Instant, extent: &Extent, piece: Piece) -> bool {
+        let node = &self[piece.node];
+        let is_checked = node.inventory.is_current() && !is_open(extent);
+        let is_emptied = !is_checked && Some(piece.id) <= node.inventory.emptied_up_to;
+        node.answers(now) && node.trouble.is_none() && !node.faults.contains_key(&piece.id) && !is_emptied
     }
 
     /// Removes a node, so that gateways stop waiting for what it may have held.

@@ -72,8 +72,17 @@ impl Stage {
         (offset..offset + count).for_each(|offset| drive.flip_bit(offset));
     }
 
-    fn destroy_all_copies(&self) {
+    /// Empties the nodes of all copies, and returns what their disks held. They first confirm the metadata store, or
+    /// that would be waited for, and no takeover would begin.
+    fn destroy_all_copies(&self) -> Vec<DrivesImage> {
+        let machines = self.cluster.shape.machines().into_iter();
+        machines
+            .filter(|machine| !matches!(machine, Gateway(_)))
+            .for_each(|it| self.cluster.ensure_running(it));
+        self.cluster.world.run_for(10 * SECOND);
+        let own = self.homes.iter().map(|&node| self.cluster.image_of(node)).collect();
         self.homes.iter().for_each(|&node| self.cluster.destroy(node));
+        own
     }
 
     fn await_advice(&self) {
@@ -100,7 +109,7 @@ impl Stage {
     fn read_block(&self, block: u64) -> Option<u8> {
         let (host, address) = (self.cluster.world.host(), Gateway(1).nbd_address());
         let read = async {
-            let client = Client::connect(&host, &address, "disk").await.unwrap();
+            let client = Client::connect(&host, &address, "disk").await?;
             client.read(block * BLOCK_BYTES as u64, BLOCK_BYTES as u32).await
         };
         Some(self.cluster.world.try_block_on(60 * SECOND, read)?.ok()?[0])
@@ -141,6 +150,10 @@ fn one_copy_wiped_and_a_bit_flipped_in_the_other_after_its_restart_do_not_bring_
 
 #[test]
 fn copies_that_are_all_wiped_do_not_bring_back_old_bytes() {
+    check(2, |stage| {
+        stage.homes.iter().for_each(|&node| stage.cluster.destroy(node));
+        stage.power_on_all_but(&[]);
+    });
     check(2, |stage| {
         stage.destroy_all_copies();
         stage.power_on_all_but(&[]);
@@ -188,8 +201,7 @@ fn a_volume_whose_nodes_start_on_empty_disks_says_so_and_goes_on_when_their_own_
     for (seed, copies) in (0..6).zip([2, 3].into_iter().cycle()) {
         let stage = black_out_after_a_write(seed, copies);
         let Stage { cluster, homes, .. } = &stage;
-        let own: Vec<_> = homes.iter().map(|&node| cluster.image_of(node)).collect();
-        stage.destroy_all_copies();
+        let own = stage.destroy_all_copies();
         stage.power_on_all_but(&[]);
         assert_eq!(stage.read(), None, "seed {seed}");
         stage.await_advice();
