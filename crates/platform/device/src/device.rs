@@ -181,6 +181,11 @@ impl Device {
         self.0.dispatcher.health.failure()
     }
 
+    /// Returns where the write went that has made a spindle fail, if one has.
+    pub fn failed_write(&self) -> Option<Range<u64>> {
+        self.0.dispatcher.health.failed_write.borrow().clone()
+    }
+
     /// Returns the reason once the device has failed.
     pub async fn failed(&self) -> String {
         self.0.dispatcher.health.changed.until_some(|| self.failure()).await
@@ -200,6 +205,12 @@ impl Device {
     /// Fails the device for good, and releases its path even though handles to it remain.
     pub fn close(&self) {
         self.0.dispatcher.close();
+    }
+
+    /// Whether the device's path has come to lead to another, which only opening it again can reach.
+    pub async fn is_superseded(&self) -> bool {
+        let Some(target) = self.0.dispatcher.target() else { return false };
+        target.is_superseded_at(&self.config().path).await.unwrap_or(false)
     }
 
     pub fn is_closed(&self) -> bool {

@@ -2,6 +2,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::io;
+use std::ops::Range;
 
 use weir_host::Signal;
 
@@ -13,6 +14,8 @@ pub struct Health {
     /// How often the device has been tried again after a failure.
     pub retries: Cell<u64>,
     failure: RefCell<Option<String>>,
+    /// The bytes of the queued write that has made the device fail, if one has.
+    pub failed_write: RefCell<Option<Range<u64>>>,
     /// This is raised when the device fails or is tried again, and when a read fails.
     pub changed: Signal,
 }
@@ -39,6 +42,7 @@ impl Health {
 
     pub fn clear_failure(&self) {
         self.failure.take();
+        self.failed_write.take();
         self.retries.update(|count| count + 1);
         self.changed.raise();
     }

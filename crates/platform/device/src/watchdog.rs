@@ -8,13 +8,13 @@ use weir_host::Instant;
 use weir_host::device::PAGE_BYTES;
 use weir_wire::node::Class;
 
-use crate::dispatch::Dispatcher;
+use crate::dispatch::{Dispatcher, Progress};
 use crate::job::Outcome;
 use crate::scheduler::Op;
 
 const PERIOD: Duration = Duration::from_secs(5);
-/// A device has hung if it completes nothing for this many periods. Periods are counted, and not time, so that a
-/// pause of the process is not held against the device.
+/// A device has hung if it completes no read, or no write, for this many periods in which one is waiting.
+/// Periods are counted, and not time, so that a pause of the process is not held against the device.
 const HUNG_AFTER_PERIODS: u32 = 6;
 /// One bad sector does not fail a device. This many in a row, spread over all of it, do.
 const PROBES: u64 = 8;
@@ -24,17 +24,22 @@ pub async fn watch(device: Rc<Dispatcher>) {
 }
 
 async fn check_each_period(device: &Rc<Dispatcher>) {
-    let (mut last_requests, mut silent_periods) = (0, 0);
+    let (mut last_completed, mut silent_periods) = ([0; 2], [0; 2]);
     loop {
         // All devices are checked at the same moments, so an idle node wakes once for all.
         let next = (device.host.now().0 + 1).next_multiple_of(PERIOD.as_nanos() as u64);
         device.host.sleep_until(Instant(next)).await;
-        let requests = device.stats.get().requests;
-        let is_silent = std::mem::replace(&mut last_requests, requests) == requests;
-        silent_periods = if is_silent && device.in_flight.get() > 0 { silent_periods + 1 } else { 0 };
-        if silent_periods > HUNG_AFTER_PERIODS {
-            device.fail(&format!("it has answered no request for {:?}", PERIOD * HUNG_AFTER_PERIODS));
-        } else if is_silent && device.in_flight.get() == 0 {
+        let mut is_silent = true;
+        for (kind, name) in ["read", "write"].into_iter().enumerate() {
+            let Progress { issued, completed } = device.progress[kind].get();
+            let has_stood = std::mem::replace(&mut last_completed[kind], completed) == completed;
+            is_silent &= has_stood;
+            silent_periods[kind] = if has_stood && issued > completed { silent_periods[kind] + 1 } else { 0 };
+            if silent_periods[kind] > HUNG_AFTER_PERIODS {
+                device.fail(&format!("it has answered no {name} for {:?}", PERIOD * HUNG_AFTER_PERIODS));
+            }
+        }
+        if is_silent && device.in_flight.get() == 0 {
             // An idle device is read, so that it is not found dead only when it is needed.
             let idle = device.clone();
             device.host.spawn(async move { _ = probe(&idle, Class::Scrub, 0).await });

@@ -116,6 +116,19 @@ fn a_device_that_hangs_fails_its_requests_and_is_not_used_again_while_one_could_
 }
 
 #[test]
+fn flash_whose_writes_hang_fails_although_it_answers_reads() {
+    let world = World::new(1);
+    let (device, drive) = open(&world, Tier::Flash, None);
+    drive.hang_writes();
+    assert!(world.block_on(poll_immediate(device.write_durably(Class::Client, 0, page()))).is_none());
+    let answered_reads = (0..60).take_while(|_| {
+        world.run_for(Duration::from_secs(1));
+        world.block_on(device.read(Class::Client, 0, 1)).is_ok()
+    });
+    assert!((30..=40).contains(&answered_reads.count()));
+}
+
+#[test]
 fn reads_that_were_issued_at_once_fail_with_their_device_and_are_waited_for_even_if_dropped() {
     let world = World::new(1);
     let (device, drive) = open(&world, Tier::Flash, None);

@@ -33,6 +33,12 @@ pub trait BlockDevice {
     /// Returns the unit of reads, which is a power of two and at most [`PAGE_BYTES`].
     fn sector_bytes(&self) -> usize;
 
+    /// Whether `path` leads to another device than this one. A disk that has dropped off its bus comes back as
+    /// another, and so does a file that a mount has covered.
+    fn is_superseded_at(&self, _path: &str) -> Completion<bool> {
+        Box::pin(std::future::ready(Ok(false)))
+    }
+
     /// Reads any range, into whatever buffer suits the device best.
     ///
     /// What was never written, or was discarded, may read as anything.

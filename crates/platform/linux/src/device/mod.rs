@@ -141,6 +141,11 @@ impl BlockDevice for RealDevice {
         self.device.sector_bytes
     }
 
+    fn is_superseded_at(&self, path: &str) -> Completion<bool> {
+        let (device, path) = (self.device.clone(), path.to_owned());
+        Box::pin(in_pool(move || device.is_superseded_at(path.as_ref())))
+    }
+
     fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
         if self.device.backing == Backing::Memory {
             return self.read_into(offset, bytes, BytesMut::with_capacity(bytes));

@@ -114,3 +114,14 @@ fn a_device_that_is_in_use_or_missing_is_refused() {
     };
     crate::run(test).unwrap();
 }
+
+#[test]
+fn a_device_knows_when_its_path_leads_to_another() {
+    with_each_engine(async |devices, scratch| {
+        let (device, path) = (create(&*devices, scratch).await.unwrap(), scratch.join("made/on/demand"));
+        assert!(!device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
+        std::fs::remove_file(&path).unwrap();
+        std::fs::write(&path, "").unwrap();
+        assert!(device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
+    });
+}

@@ -231,6 +231,42 @@ fn a_spindle_that_is_draining_or_cannot_be_written_gets_no_pieces_and_asks_for_i
 }
 
 #[test]
+fn a_spindle_with_a_part_that_takes_no_writes_stays_out_of_service_until_that_part_does() {
+    let rig = with_nine_pieces(Rig::small(1));
+    let spindle = rig.drives(SPINDLE).remove(0);
+    let last_used = (0..9).flat_map(|piece| spindle.find(needle(piece, 9).as_bytes())).max().unwrap();
+    spindle.refuse_writes_to(last_used + (16 << 10)..last_used + (20 << 10));
+    assert_eq!((9..12).filter(|&piece| rig.put(piece, 10).is_err()).count(), 1);
+    for _ in 0..30 {
+        rig.world.run_for(SECOND);
+        assert!(state_of(&rig, SPINDLE).is_lost());
+    }
+    assert!(rig.next_heartbeat().disks.evacuating.len() >= 3);
+    (12..18).for_each(|piece| rig.put(piece, 10).unwrap());
+
+    spindle.refuse_writes_to(0..0);
+    rig.world.run_for(2 * SECOND);
+    assert_eq!((state_of(&rig, SPINDLE), whole_pieces(&rig).len()), (DiskState::Active, 17));
+}
+
+/// Linux gives it a new device, and the one that is open stays dead.
+#[test]
+fn a_disk_that_drops_off_its_bus_and_returns_is_used_again_but_a_blank_one_is_not() {
+    for path in [SPINDLE, FLASH] {
+        let rig = Rig::small(1);
+        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        let old = rig.drives(path).remove(0);
+        let blank = rig.drives.insert(path, old.size_bytes());
+        rig.world.run_for(30 * SECOND);
+        assert!(state_of(&rig, path).is_lost() && blank.used_bytes() == 0);
+
+        rig.drives.insert(path, old.size_bytes()).restore(&old.image());
+        rig.world.run_for(6 * SECOND);
+        assert_eq!((state_of(&rig, path), whole_pieces(&rig)), (DiskState::Active, vec![0, 1, 2]));
+    }
+}
+
+#[test]
 fn spindles_of_unequal_size_fill_together() {
     let rig = Rig::small(1);
     add(&rig, "slow/large", Tier::Slow, 16 << 20);

@@ -1,6 +1,6 @@
 //! A disk that is late, or not mounted yet, is waited for. Nothing takes its place unasked.
 
-use weir_device::{DeviceConfig, Tier};
+use weir_device::{DeviceConfig, LocalDisks, Tier};
 use weir_node::DiskError;
 use weir_wire::disk::{DiskAction, DiskState};
 use weir_wire::node::NodeError;
@@ -145,4 +145,19 @@ fn flash_that_is_added_beside_a_late_or_failed_journal_does_not_cost_its_slots()
         rig.world.run_for(6 * SECOND);
         assert_eq!(whole_pieces(&rig), [0, 1, 2]);
     }
+}
+
+#[test]
+fn a_node_vouches_for_its_pieces_although_its_spindles_came_one_by_one() {
+    let disks = LocalDisks { capacity_bytes: 48 << 20, spindles: 24, flash_bytes: 2 << 20 };
+    let mut rig = Rig::new(1, config_of(disks, false));
+    let opened = rig.incarnation();
+    append_three_and_lose_power(&rig);
+    rig.drives("slow").iter().for_each(Drive::unplug);
+    rig.restart();
+    for spindle in rig.drives("slow") {
+        spindle.revive();
+        rig.world.run_for(6 * SECOND);
+    }
+    assert_eq!(rig.fence(0, opened).map(|it| (it.slots, it.intact)), Ok((10, true)));
 }

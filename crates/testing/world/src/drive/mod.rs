@@ -5,6 +5,7 @@ mod open;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::rc::Rc;
 
 use weir_host::device::Devices;
@@ -31,6 +32,7 @@ struct State {
     faults: Cell<DiskFaults>,
     presence: Cell<Presence>,
     reads: Cell<Reads>,
+    unwritable: RefCell<Range<u64>>,
 }
 
 /// What has been read from a drive so far.
@@ -46,6 +48,8 @@ enum Presence {
     Failed,
     Missing,
     Hung,
+    WritesHung,
+    Unmounted,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -86,14 +90,7 @@ impl Drives {
     /// Puts a new, empty drive at `path`, in the place of any that was there. Opening a path with a size does the
     /// same if nothing is there.
     pub fn insert(&self, path: &str, size_bytes: u64) -> Drive {
-        let drive = Drive(Rc::new(State {
-            kernel: self.kernel.clone(),
-            size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
-            contents: RefCell::default(),
-            faults: Cell::default(),
-            reads: Cell::default(),
-            presence: Cell::new(Presence::Working),
-        }));
+        let drive = Drive::blank(self.kernel.clone(), size_bytes);
         if let Some(old) = self.by_path.borrow_mut().insert(path.into(), drive.clone()) {
             old.unplug();
         }
@@ -131,6 +128,18 @@ impl Drives {
 }
 
 impl Drive {
+    fn blank(kernel: Rc<Kernel>, size_bytes: u64) -> Self {
+        Self(Rc::new(State {
+            kernel,
+            size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
+            contents: RefCell::default(),
+            faults: Cell::default(),
+            reads: Cell::default(),
+            unwritable: RefCell::default(),
+            presence: Cell::new(Presence::Working),
+        }))
+    }
+
     fn contents(&self) -> Rc<RefCell<Contents>> {
         self.0.contents.borrow().clone()
     }
@@ -164,6 +173,21 @@ impl Drive {
     /// From now on no request completes. Those that wait go ahead if the drive is revived.
     pub fn hang(&self) {
         self.0.presence.set(Presence::Hung);
+    }
+
+    /// From now on no write or sync completes, as on a frozen file system, but reads do.
+    pub fn hang_writes(&self) {
+        self.0.presence.set(Presence::WritesHung);
+    }
+
+    /// From now on whoever opens the drive's path gets a blank file instead, which does not last.
+    pub fn unmount(&self) {
+        self.0.presence.set(Presence::Unmounted);
+    }
+
+    /// Every write that touches these bytes fails, in the place of any earlier such range.
+    pub fn refuse_writes_to(&self, bytes: Range<u64>) {
+        self.0.unwritable.replace(bytes);
     }
 
     /// The drive works again, and holds what it held.

@@ -25,8 +25,16 @@ impl Devices for Grant {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
         let outcome = match drive.filter(|drive| !drive.is_unplugged()) {
-            Some(drive) => {
-                Ok(Rc::new(Handle { contents: drive.contents(), drive, user: self.user.clone() }) as _)
+            Some(mut drive) => {
+                if drive.0.presence.get() == Presence::Unmounted {
+                    drive = Drive::blank(drive.0.kernel.clone(), drive.size_bytes());
+                }
+                Ok(Rc::new(Handle {
+                    contents: drive.contents(),
+                    drive,
+                    drives: self.drives.clone(),
+                    user: self.user.clone(),
+                }) as _)
             }
             None => Err(io::Error::new(io::ErrorKind::NotFound, "no such device")),
         };
@@ -37,6 +45,7 @@ impl Devices for Grant {
 #[derive(Clone)]
 struct Handle {
     drive: Drive,
+    drives: Drives,
     contents: Rc<RefCell<Contents>>,
     user: Rc<Group>,
 }
@@ -47,28 +56,35 @@ fn device_error() -> io::Error {
 
 impl Handle {
     /// A request goes ahead even if its future is dropped, unless the process dies.
-    fn request<T: 'static>(&self, act: impl FnOnce(&Self) -> io::Result<T> + 'static) -> Completion<T> {
+    fn request<T: 'static>(
+        &self,
+        is_read: bool,
+        act: impl FnOnce(&Self) -> io::Result<T> + 'static,
+    ) -> Completion<T> {
         let (done, outcome) = oneshot::channel();
         let kernel = &self.drive.0.kernel;
         let latency = kernel.delay(kernel.conditions.borrow().disk_latency);
         self.clone().act_after(
             latency,
+            is_read,
             Box::new(move |handle| _ = done.send(handle.check().and_then(|()| act(handle)))),
         );
         Box::pin(async { outcome.await.unwrap_or_else(|_| Err(io::Error::other("the process is dead"))) })
     }
 
-    fn act_after(self, delay: Duration, act: Box<dyn FnOnce(&Self)>) {
+    fn act_after(self, delay: Duration, is_read: bool, act: Box<dyn FnOnce(&Self)>) {
         let kernel = self.drive.0.kernel.clone();
         kernel.schedule(kernel.now() + delay, move || match self.drive.0.presence.get() {
             _ if !self.user.is_alive() => {}
-            Presence::Hung => self.act_after(HUNG_POLL, act),
+            Presence::Hung => self.act_after(HUNG_POLL, is_read, act),
+            Presence::WritesHung if !is_read => self.act_after(HUNG_POLL, is_read, act),
             _ => act(&self),
         });
     }
 
     fn check(&self) -> io::Result<()> {
-        if self.drive.0.presence.get() == Presence::Working { Ok(()) } else { Err(device_error()) }
+        let answers = matches!(self.drive.0.presence.get(), Presence::Working | Presence::WritesHung);
+        if answers { Ok(()) } else { Err(device_error()) }
     }
 
     /// A real device would refuse the request, so the caller has a bug.
@@ -81,6 +97,10 @@ impl Handle {
     /// Puts the data into the drive's volatile cache.
     fn store(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let (kernel, faults) = (&self.drive.0.kernel, self.drive.0.faults.get());
+        let unwritable = self.drive.0.unwritable.borrow().clone();
+        if unwritable.start < offset + data.len() as u64 && offset < unwritable.end {
+            return Err(device_error());
+        }
         let used_bytes = self.drive.used_bytes();
         let spare_bytes = faults.capacity_bytes.map_or(u64::MAX, |all| all.saturating_sub(used_bytes));
         let fails = kernel.chance(faults.write_failure_rate);
@@ -105,6 +125,11 @@ impl BlockDevice for Handle {
         SECTOR_BYTES
     }
 
+    fn is_superseded_at(&self, path: &str) -> Completion<bool> {
+        let is_other = self.drives.get(path).is_some_and(|drive| !Rc::ptr_eq(&drive.0, &self.drive.0));
+        Box::pin(std::future::ready(Ok(is_other)))
+    }
+
     fn read_into(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {
         self.assert_fits(offset, bytes as u64, SECTOR_BYTES);
         assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
@@ -113,7 +138,7 @@ impl BlockDevice for Handle {
             .0
             .reads
             .update(|reads| Reads { count: reads.count + 1, bytes: reads.bytes + bytes as u64 });
-        self.request(move |handle| {
+        self.request(true, move |handle| {
             if handle.drive.0.kernel.chance(handle.drive.0.faults.get().read_failure_rate) {
                 return Err(device_error());
             }
@@ -126,9 +151,11 @@ impl BlockDevice for Handle {
         let data = parts.concat();
         self.assert_fits(offset, data.len() as u64, PAGE_BYTES);
         // Half of all writes reach the drive at once, so that a crash also finds writes that have not completed.
-        let is_early = self.user.is_alive() && self.check().is_ok() && self.drive.0.kernel.chance(0.5);
+        let is_early = self.user.is_alive()
+            && self.drive.0.presence.get() == Presence::Working
+            && self.drive.0.kernel.chance(0.5);
         let early = is_early.then(|| self.store(offset, &data));
-        self.request(move |handle| {
+        self.request(false, move |handle| {
             early.unwrap_or_else(|| handle.store(offset, &data))?;
             if durability == Durability::OnCompletion {
                 if handle.sync_fails() {
@@ -142,7 +169,7 @@ impl BlockDevice for Handle {
 
     fn sync(&self) -> Completion<()> {
         let mark = self.contents.borrow().mark();
-        self.request(move |handle| {
+        self.request(false, move |handle| {
             let fails = handle.sync_fails();
             handle.contents.borrow_mut().sync(mark, || !fails || handle.drive.0.kernel.chance(0.5));
             if fails { Err(device_error()) } else { Ok(()) }
@@ -151,7 +178,7 @@ impl BlockDevice for Handle {
 
     fn discard(&self, offset: u64, bytes: u64) -> Completion<()> {
         self.assert_fits(offset, bytes, PAGE_BYTES);
-        self.request(move |handle| {
+        self.request(false, move |handle| {
             handle.contents.borrow_mut().discard(offset, bytes);
             Ok(())
         })
