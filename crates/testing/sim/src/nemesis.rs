@@ -68,6 +68,10 @@ pub enum Fault {
     DeadDisk,
     /// One disk completes nothing for a while.
     HungDisk,
+    /// Nodes lose power, and start before some of their disks have been plugged in or mounted. No disk is harmed.
+    LateDisks,
+    /// All disks of some nodes fail, hang or fill up, and later work again with all that they held.
+    DiskOutage,
     /// A disk's drain is no fault. It is cancelled, perhaps halfway.
     DiskDrain,
     FlippedBits,
@@ -79,7 +83,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 32] = {
+    pub const ALL: [Fault; 34] = {
         use Fault::*;
         [
             Crash,
@@ -107,6 +111,8 @@ impl Fault {
             FailingDisk,
             DeadDisk,
             HungDisk,
+            LateDisks,
+            DiskOutage,
             DiskDrain,
             FlippedBits,
             Wipe,
@@ -125,6 +131,8 @@ enum Heal {
     Network,
     Store,
     Disks(usize),
+    /// The disks appear, and a node that has refused to start without them is started again.
+    LateDisks(usize),
     ReplaceDisk(usize, String),
     ResumeDisk(usize, String),
 }
@@ -407,12 +415,7 @@ impl<'a> Nemesis<'a> {
             }
             Fault::DiskFull => {
                 let node = self.any_node();
-                for disk in self.some_drives(node) {
-                    disk.set_faults(DiskFaults {
-                        capacity_bytes: Some(disk.used_bytes()),
-                        ..DiskFaults::default()
-                    });
-                }
+                self.some_drives(node).iter().for_each(fill_up);
                 Heal::Disks(node)
             }
             Fault::DeadDisk => {
@@ -430,6 +433,8 @@ impl<'a> Nemesis<'a> {
                 self.any_drive(node).1.hang();
                 Heal::Disks(node)
             }
+            Fault::LateDisks => return self.start_without_disks(),
+            Fault::DiskOutage => return self.interrupt_disks(),
             Fault::DiskDrain => {
                 let node = self.any_node();
                 let (path, _) = self.any_drive(node);
@@ -477,6 +482,39 @@ impl<'a> Nemesis<'a> {
             self.cluster.misname(node, &name);
             self.cluster.ensure_running(Machine::Node(node));
             self.schedule_heal(Heal::RestoreName(node));
+        }
+    }
+
+    fn one_or_more_nodes(&mut self) -> Vec<usize> {
+        let nodes = self.cluster.shape.nodes();
+        let count = if self.rng.random() { 1 } else { self.rng.random_range(1..=nodes) };
+        (0..nodes).choose_multiple(&mut self.rng, count)
+    }
+
+    fn start_without_disks(&mut self) {
+        for node in self.one_or_more_nodes() {
+            self.cluster.process(Machine::Node(node)).lose_power();
+            for (path, drive) in self.cluster.disks[node].all() {
+                match self.rng.random_range(0..3) {
+                    0 => continue,
+                    // A node that sees only blank disks starts as a new one, and a mount would hide what it stores.
+                    1 if path != "slow/spindle-0" => drive.unmount(),
+                    _ => drive.unplug(),
+                }
+                tracing::info!("{path} of n{node} is late");
+            }
+            self.cluster.ensure_running(Machine::Node(node));
+            self.schedule_heal(Heal::LateDisks(node));
+        }
+    }
+
+    fn interrupt_disks(&mut self) {
+        let harm: fn(&Drive) = self.rng.one_of([Drive::fail, Drive::hang, Drive::hang_writes, fill_up]);
+        for node in self.one_or_more_nodes() {
+            tracing::info!("interrupting the disks of n{node}");
+            // An unmounted disk stays so, since no node has it open.
+            self.cluster.drives_of(node, "").iter().filter(|drive| drive.is_present()).for_each(harm);
+            self.schedule_heal(Heal::Disks(node));
         }
     }
 
@@ -613,6 +651,10 @@ impl<'a> Nemesis<'a> {
                     self.cluster.try_command_disk(node, &path, DiskAction::Resume)
                 }
                 Heal::Disks(node) => self.cluster.heal_disks(node),
+                Heal::LateDisks(node) => {
+                    self.cluster.heal_disks(node);
+                    self.cluster.ensure_running(Machine::Node(node));
+                }
             }
         }
         world.run_for(end.saturating_sub(world.elapsed()));
@@ -653,4 +695,8 @@ impl<'a> Nemesis<'a> {
             _ => Machine::Controller(self.rng.random_range(0..shape.controllers)),
         }
     }
+}
+
+fn fill_up(drive: &Drive) {
+    drive.set_faults(DiskFaults { capacity_bytes: Some(drive.used_bytes()), ..DiskFaults::default() });
 }

@@ -1,5 +1,6 @@
 //! What an operator does to single disks while their node runs.
 
+use weir_core::checksum;
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_world::Drive;
@@ -17,6 +18,13 @@ fn tier_of(path: &str) -> Tier {
 
 fn addition_of(path: &str) -> DiskAction {
     DiskAction::Add { tier: tier_of(path), file_bytes: None, overwrite: false }
+}
+
+/// Returns the node's identity from the first intact copy of a drive's label.
+fn node_in_label(drive: &Drive) -> Option<Vec<u8>> {
+    let is_intact =
+        |copy: &&[u8]| copy.starts_with(b"WEIRNODE") && checksum(&copy[..508]).to_le_bytes() == copy[508..];
+    drive.read(0, 8192).chunks(512).find(is_intact).map(|copy| copy[12..20].to_vec())
 }
 
 impl Cluster {
@@ -48,21 +56,29 @@ impl Cluster {
         self.try_command_disk(node, path, addition_of(path));
     }
 
-    /// Tells the nodes of the blank drives that have taken the places of their own, which they never use unasked.
+    /// Tells the nodes of the drives that have taken the places of their own, which they never use unasked. Such a
+    /// drive is blank, or has been set back to a time at which the node had another identity.
     pub fn adopt_blank_disks(&self) {
-        let is_blank = |drive: &Drive| !drive.read(0, 8192).chunks(512).any(|it| it.starts_with(b"WEIRNODE"));
         self.wait_until("the blank disks to be added", || {
-            let mut are_all_added = true;
-            for (node, drives) in self.disks.iter().enumerate() {
-                for (path, _) in drives.all().into_iter().filter(|(_, drive)| is_blank(drive)) {
-                    // A power cut may have left half a label.
-                    let addition =
-                        DiskAction::Add { tier: tier_of(&path), file_bytes: None, overwrite: true };
-                    self.try_command_disk(node, &path, addition);
-                    are_all_added = false;
+            let has_stranger = |&node: &usize| {
+                let labels: Vec<_> = self.drives_of(node, "").iter().map(node_in_label).collect();
+                labels.iter().any(|label| label.is_none() || *label != labels[0])
+            };
+            let nodes: Vec<_> = (0..self.disks.len()).filter(has_stranger).collect();
+            for &node in &nodes {
+                for (path, _) in self.disks[node].all() {
+                    // This changes nothing for a disk in service.
+                    if self
+                        .command_disk(node, &path, addition_of(&path))
+                        .is_err_and(|why| why.contains("erase it"))
+                    {
+                        let addition =
+                            DiskAction::Add { tier: tier_of(&path), file_bytes: None, overwrite: true };
+                        self.try_command_disk(node, &path, addition);
+                    }
                 }
             }
-            are_all_added
+            nodes.is_empty()
         });
     }
 

@@ -1,6 +1,7 @@
 //! The machines of a cluster, and how each starts its role.
 
 use std::fmt;
+use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
@@ -8,7 +9,7 @@ use weir_controller::FailureDomain;
 use weir_core::{CellId, Labels};
 use weir_node::{DiskError, StartError};
 use weir_wire::control::{RunId, Succession};
-use weir_world::{Drive, Process};
+use weir_world::Process;
 
 use super::{Cluster, Shape};
 
@@ -112,17 +113,24 @@ impl Cluster {
             disks: shape.disks_of(number),
             format_foreign: true,
         };
-        let running = weir_node::run(process.host(), config, process.attach(&self.disks[number]));
-        let (drives, exiting) = (self.drives_of(number, ""), process.clone());
-        let lacks_a_disk = drives.iter().any(Drive::is_unplugged);
-        let has_no_disk = lacks_a_disk && drives.iter().all(Drive::is_unplugged);
+        let (disks, running) = (self.disks[number].clone(), process.clone());
         process.spawn(async move {
-            let Err(error) = running.await;
-            // A node that finds none of its disks, or only blank ones while another is away, is right to say so and
-            // exit. Nothing else may make it.
-            let is_incomplete = matches!(error, StartError::Disk(DiskError::Incomplete { .. }));
-            assert!(has_no_disk || lacks_a_disk && is_incomplete, "{machine} gave up: {error}");
-            exiting.crash();
+            loop {
+                let unplugged: Vec<_> = disks.all().iter().map(|(_, drive)| drive.is_unplugged()).collect();
+                let Err(error) = weir_node::run(running.host(), config.clone(), running.attach(&disks)).await;
+                // A node that finds none of its disks, or only blank ones while another is away, is right to say so
+                // and exit. Nothing else may make it.
+                let is_incomplete = matches!(error, StartError::Disk(DiskError::Incomplete { .. }));
+                assert!(
+                    unplugged.contains(&true) && (is_incomplete || !unplugged.contains(&false)),
+                    "{machine} gave up: {error}"
+                );
+                if !is_incomplete {
+                    return running.crash();
+                }
+                // That takes a while to find out, and the disk may have come meanwhile. Its unit would try again.
+                running.host().sleep(Duration::from_secs(1)).await;
+            }
         });
     }
 

@@ -21,6 +21,8 @@ pub struct Shape {
     /// With more than one, the machine is the failure domain.
     pub nodes_per_machine: usize,
     pub flash_bytes: u64,
+    /// Whether each node has a second flash device, to which its journal can move.
+    pub has_spare_flash: bool,
     pub spindles: u32,
     pub throttle: bool,
     pub gateways: usize,
@@ -49,6 +51,7 @@ impl Shape {
             capacities: sizes.iter().map(|size| size * MIB).collect(),
             nodes_per_machine: 1,
             flash_bytes: 4 * MIB,
+            has_spare_flash: false,
             spindles: 1,
             throttle: true,
             gateways: 2,
@@ -69,10 +72,13 @@ impl Shape {
             spindles: self.spindles,
             flash_bytes: self.flash_bytes,
         };
-        disks.files_in(
+        let mut files = disks.files_in(
             "",
             self.throttle.then_some(StandInModel::Flash { iops: 80_000, bytes_per_second: 500_000_000 }),
-        )
+        );
+        let spare = files.last().filter(|_| self.has_spare_flash).cloned();
+        files.extend(spare.map(|flash| DeviceConfig { path: "flash/spare".into(), ..flash }));
+        files
     }
 
     pub fn roomy(nodes: usize) -> Self {
@@ -90,6 +96,7 @@ impl Shape {
             capacities: (0..nodes).map(|_| capacity()).collect(),
             nodes_per_machine,
             flash_bytes: rng.one_of([1, 2, 4]) * MIB,
+            has_spare_flash: rng.random_bool(0.3),
             spindles: rng.one_of([1, 1, 2]),
             throttle: rng.random_bool(0.7),
             gateways: rng.random_range(1..=3),

@@ -166,6 +166,11 @@ impl Drive {
         self.0.presence.set(Presence::Missing);
     }
 
+    /// Whether the drive's path leads to it.
+    pub fn is_present(&self) -> bool {
+        !matches!(self.0.presence.get(), Presence::Missing | Presence::Unmounted)
+    }
+
     pub fn is_unplugged(&self) -> bool {
         self.0.presence.get() == Presence::Missing
     }
