@@ -36,7 +36,7 @@ pub struct ErrorCounts {
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 pub struct DiskReport {
     pub path: String,
-    /// The identifier in the disk's label. A new disk at the same path has another.
+    /// The identifier in the disk's label. A new disk at the same path has another. It is a secret, so status has 0.
     pub identity: u64,
     pub tier: Tier,
     pub state: DiskState,
