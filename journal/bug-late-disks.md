@@ -23,7 +23,7 @@ Three more victims of the same cause were found on the way.
   A move of the journal now raises the revision by 2^24, and a node that has read none of its spindles answers no fence about an unsealed piece.
 - `weir disk add --flash` at another path gave up a journal that was only late.
 
-A node whose disks are *all* blank cannot tell that it had others, and starts under a new identity. That changes nothing on the real disks, which count again
+No file is created beneath a mount point that `/etc/fstab` lists and that is not mounted. Failing that, a node whose disks are *all* blank cannot tell that it had others, and starts under a new identity. That changes nothing on the real disks, which count again
 when it starts on them. The takeover does not end a log on such a node's word, which is the other half of the fix (L7).
 
 **The tests.** Those in `crates/roles/node/tests/node/late_disks.rs`. `a_node_whose_spindles_are_emptied_is_empty_and_works` asserted the bug, and now adds its blank spindles by command.

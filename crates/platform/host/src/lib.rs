@@ -11,6 +11,7 @@ mod handshake_limiter;
 mod inbox;
 pub mod net;
 mod outbox;
+pub mod private_file;
 mod signal;
 mod thread;
 mod time;

@@ -149,6 +149,7 @@ fn open(path: &Path) -> Result<Database, redb::Error> {
     let path = std::path::absolute(path)?;
     let directory = path.parent().unwrap_or(&path);
     fs::create_dir_all(directory)?;
+    weir_host::private_file::open(&path)?;
     let database = builder().set_check_integrity_on_open(true).create(&path)?;
     // This creates the table, and makes sure that all we can now read is on disk, as are the names that lead to it.
     commit(&database, &Transaction::default())?;

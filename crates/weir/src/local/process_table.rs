@@ -56,7 +56,7 @@ impl ProcessTable {
     /// Locks and loads the table. It waits for any other command that is at work on the cluster.
     pub fn lock(root: &Path) -> Result<Self> {
         files::create_directory(&root.join("run"))?;
-        let lock = File::create(root.join("run/lock"))
+        let lock = weir_host::private_file::open(&root.join("run/lock"))
             .and_then(|file| file.lock().map(|()| file))
             .with_context(|| format!("cannot lock {}", root.display()))?;
         let path = root.join(FILE);

@@ -5,6 +5,7 @@
 //! its reads and small writes are done on the spot.
 
 mod huge_pages;
+mod mounts;
 mod open;
 mod polling_threads;
 mod request;
