@@ -7,7 +7,7 @@ client that held up its handshake, and with the command killed halfway. Each tim
 still forwarded, could be revived without the news, and kept the clients that were in their handshakes.
 
 **The fix.** The order is reversed, and the controller does it all (`ownership/evictions.rs`). It stops tenants' lookups of the volume and its snapshots, and
-asks every session until it has confirmed the eviction or has ended. A shared volume's owner must then release it, since a forwarded write may still be on its way and
+asks every session until it has confirmed the eviction or has ended. The owner must then release the volume, since a forwarded write may still be on its way and
 names that epoch. Only then does the record change. A failover finds the volume unchanged, and begins again from its *next tenant*. A gateway
 [serves a client only under the session that admitted it](bug-in-use-at-a-silent-gateway.md), which covers forwarding, handshakes, and a lookup before a join.
 
@@ -16,6 +16,9 @@ names that epoch. Only then does the record change. A failover finds the volume 
 `a_new_tenant_is_admitted_only_once_a_silent_gateway_s_session_has_ended_and_then_by_the_next_leader`. The handshake is tested
 [with a deletion](bug-clients-outlast-deletion.md), since the simulator has no tenants.
 
+**What failed.** At first only shared volumes changed epoch. On any other, the new tenant wrote into an extent that an older backup knew as open, and a restore gave those
+writes to the old tenant. `a_backup_from_before_a_change_of_tenant_brings_back_nothing_that_the_new_tenant_wrote` shows that.
+
 **The cost.** A silent gateway anywhere in the cell holds the change up for 7 s, in which neither tenant can open the volume, and it then loses all its connections
-in the cell. A shared volume changes epoch. The volume's record has a new field in version 9. Before that is switched on, a failover calls the change off if the command is
+in the cell. The volume changes epoch, so an operator's client that is writing may have to connect again. The volume's record has a new field in version 9. Before that is switched on, a failover calls the change off if the command is
 gone too, and the volume stays the old tenant's. A gateway that still runs version 8 keeps its faults.

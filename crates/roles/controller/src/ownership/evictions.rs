@@ -32,7 +32,8 @@ pub struct Eviction {
     /// The sessions that have not confirmed it, each with the end of its notifications when it was last asked.
     unconfirmed: BTreeMap<SessionId, u64>,
     /// A write that a gateway forwarded before it confirmed, or lost its lease, may arrive at any time. It names the
-    /// owner's epoch, so that has to end once the last gateway is done.
+    /// owner's epoch, so that has to end once the last gateway is done. That also keeps the new tenant's writes out of
+    /// the open extents of an older backup, whose restore would give them to the old tenant.
     must_end_epoch: bool,
     began: Instant,
     ask_again: Instant,
@@ -78,7 +79,7 @@ impl Volumes {
             versions: snapshots.chain([id]).map(|id| self[id].record.info.clone()).collect(),
             unconfirmed: sessions.keys().map(|&session| (session, 0)).collect(),
             // A deletion has ended the epoch already.
-            must_end_epoch: info.shared && next_tenant.is_some(),
+            must_end_epoch: next_tenant.is_some(),
             next_tenant,
             began: cx.now,
             ask_again: cx.now,

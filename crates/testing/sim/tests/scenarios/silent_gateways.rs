@@ -299,3 +299,26 @@ fn a_store_that_takes_a_second_for_each_commit_makes_no_gateway_seem_silent() {
         assert!(cluster.volumes().is_empty(), "seed {seed}: {outcome:?}");
     }
 }
+
+/// A restore gives the volume back to the old tenant, and replays the extents that were open in the backup.
+#[test]
+fn a_backup_from_before_a_change_of_tenant_brings_back_nothing_that_the_new_tenant_wrote() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    replicated(&cluster, 3, BLOCKS);
+    let write = |byte| {
+        let client = plain_client(&cluster, 0, "disk");
+        cluster.wait("a write", client.write(0, vec![byte; 4096].into())).unwrap();
+    };
+    write(1);
+    let backup = cluster.stores[0].image();
+    assert_eq!(cluster.ask(&gift()), Ok(()));
+    write(2);
+
+    [Gateway(0), Controller(0)].into_iter().for_each(|machine| cluster.process(machine).lose_power());
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    cluster.heal();
+    let read = cluster.wait("a read", plain_client(&cluster, 0, "disk").read(0, 4096));
+    assert_eq!(cluster.volumes()[0].info.tenant, None);
+    assert!(!read.is_ok_and(|bytes| bytes == vec![2; 4096]), "the old tenant can read the new one's write");
+}

@@ -4,14 +4,20 @@ use std::time::Duration;
 
 use weir_core::size::GIB;
 use weir_wire::admin::{CreateVolumes, GrowVolume};
-use weir_wire::control::Lookup;
+use weir_wire::control::{Lookup, Release};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
 
 use super::rig::{Rig, copies};
 
+/// The gateways confirm the change, and the owner releases the volume.
 fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
-    begin_to_give(rig, name, tenant).inspect(|()| rig.run(0.1))
+    begin_to_give(rig, name, tenant)?;
+    rig.run(0.1);
+    let record = &rig.cell.volumes.named(name).unwrap().record;
+    rig.cell.release(Release { volume: record.info.id, epoch: record.epoch });
+    rig.run(0.1);
+    Ok(())
 }
 
 fn begin_to_give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
@@ -49,8 +55,9 @@ fn a_rename_takes_the_snapshots_along_and_leaves_the_owner_alone() {
 #[test]
 fn a_volume_s_snapshots_change_tenant_with_it_and_its_clones_do_not() {
     let mut rig = Rig::new(&[64; 5]);
-    let (_, head) = rig.attach(copies(3));
+    let (session, head) = rig.attach(copies(3));
     give(&mut rig, "v", "red").unwrap();
+    let head = rig.take_over(session, head.volume, None);
     rig.snapshot(head, "v@a", &[]);
     rig.clone_of("v@a", &["c"]).unwrap();
     give(&mut rig, "v", "blue").unwrap();
@@ -65,9 +72,10 @@ fn a_volume_s_snapshots_change_tenant_with_it_and_its_clones_do_not() {
 fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
     let mut rig = Rig::new(&[64; 5]);
     rig.cell.cx.config.keep_deleted = Duration::from_secs(60);
-    let (_, head) = rig.attach(copies(3));
+    let (session, head) = rig.attach(copies(3));
     let [deleted, _] = ["d", "w"].map(|name| rig.create(name, copies(3)).unwrap());
     ["v", "d"].into_iter().for_each(|name| give(&mut rig, name, "red").unwrap());
+    let head = rig.take_over(session, head.volume, None);
     rig.snapshot(head, "v@a", &[]);
     rig.cell.delete_remaining(&[deleted]).unwrap();
     let set = |rig: &mut Rig, volumes, size_bytes| {
@@ -122,9 +130,10 @@ fn a_new_tenant_is_admitted_only_once_a_silent_gateway_s_session_has_ended_and_t
     let mut rig = Rig::new(&[64; 5]);
     let (silent, head) = rig.attach(copies(3));
     give(&mut rig, "v", "red").unwrap();
+    let head = rig.take_over(silent, head.volume, None);
     rig.snapshot(head, "v@a", &[]);
     rig.gateways.remove(&silent);
-    give(&mut rig, "v", "blue").unwrap();
+    begin_to_give(&mut rig, "v", "blue").unwrap();
     for _ in 0..2 {
         rig.run(2.0);
         assert_eq!([finds(&mut rig, "red"), finds(&mut rig, "blue")], [[false; 2]; 2]);
