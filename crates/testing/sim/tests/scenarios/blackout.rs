@@ -189,3 +189,18 @@ fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
         assert_eq!(cluster.wait("the read", read), Outcome::Done);
     }
 }
+
+/// No node is up while the store is in doubt, and the one that is left must still count as having its copies.
+#[test]
+fn nodes_that_a_blackout_has_destroyed_are_forgotten_without_insistence_while_a_third_copy_answers() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let (volume, homes) = black_out_under_load(&cluster, 3);
+    let spare = (0..4).find(|node| !homes.contains(node)).unwrap();
+    let gone = [homes[0], homes[1], spare].map(Node);
+    let others = cluster.shape.machines().into_iter().filter(|machine| !gone.contains(machine));
+    others.for_each(|machine| cluster.ensure_running(machine));
+    homes[..2].iter().for_each(|&node| cluster.forget(node));
+    homes[..2].iter().for_each(|&node| cluster.destroy(node));
+    cluster.heal();
+    cluster.read_back(&volume, 0);
+}
