@@ -12,7 +12,8 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
-use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
+use weir_metastore::store::Image;
+use weir_wire::admin::{CapVolume, ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::disk::DiskAction;
 use weir_world::{DiskFaults, Drive, DrivesImage};
@@ -62,6 +63,8 @@ pub enum Fault {
     StoreCutOff,
     StoreFlaky,
     StoreSlow,
+    /// An old copy of the metadata store is put in for a while, and then the right store is put back.
+    OldStore,
     DiskFull,
     FailingDisk,
     /// One disk dies or drops off its bus, and a new one is put in its place while the node runs.
@@ -83,7 +86,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 34] = {
+    pub const ALL: [Fault; 35] = {
         use Fault::*;
         [
             Crash,
@@ -107,6 +110,7 @@ impl Fault {
             StoreCutOff,
             StoreFlaky,
             StoreSlow,
+            OldStore,
             DiskFull,
             FailingDisk,
             DeadDisk,
@@ -153,6 +157,8 @@ pub struct Nemesis<'a> {
     /// The nodes for which the order to slow down got no answer, so that it may still be on its way.
     may_slow_later: BTreeSet<usize>,
     old_images: BTreeMap<usize, DrivesImage>,
+    /// The metadata store as it was before each fault so far.
+    old_stores: Vec<Image>,
     dead_links: Vec<DeadLink>,
     /// What will undo the faults, each with the time at which it is due.
     heals: Vec<(Duration, Heal)>,
@@ -183,6 +189,7 @@ impl<'a> Nemesis<'a> {
             slowed,
             may_slow_later,
             old_images,
+            old_stores: Vec::new(),
             dead_links: Vec::new(),
             heals,
         }
@@ -192,6 +199,7 @@ impl<'a> Nemesis<'a> {
         for _ in 0..count {
             let node = self.any_node();
             self.old_images.insert(node, self.cluster.image_of(node));
+            self.old_stores.push(self.cluster.stores[0].image());
             self.check_placement_if_answered();
             let victim = self.any_machine();
             self.start_requests();
@@ -413,6 +421,7 @@ impl<'a> Nemesis<'a> {
                 });
                 Heal::Store
             }
+            Fault::OldStore => return self.put_in_an_old_store(),
             Fault::DiskFull => {
                 let node = self.any_node();
                 self.some_drives(node).iter().for_each(fill_up);
@@ -516,6 +525,39 @@ impl<'a> Nemesis<'a> {
             self.cluster.drives_of(node, "").iter().filter(|drive| drive.is_present()).for_each(harm);
             self.schedule_heal(Heal::Disks(node));
         }
+    }
+
+    /// The old store lacks a confirmed command, so it must give out nothing, whoever is away or restarts meanwhile.
+    fn put_in_an_old_store(&mut self) {
+        let cluster = self.cluster;
+        let name = self.volumes[0].name.clone();
+        let command = CapVolume { name, caps: Default::default(), seen: Default::default() };
+        if !(0..20).any(|_| cluster.try_ask(&command) == Some(Ok(()))) {
+            return;
+        }
+        let controllers = || cluster.shape.controllers_of(0);
+        let put_in = |store: Image| {
+            controllers().for_each(|controller| cluster.process(controller).lose_power());
+            let former = cluster.stores[0].image();
+            cluster.stores[0].replace(store);
+            controllers().for_each(|controller| cluster.ensure_running(controller));
+            former
+        };
+        let age = self.rng.random_range(0..self.old_stores.len()) * usize::from(self.rng.random::<bool>());
+        tracing::info!("putting in the store from {age} faults ago");
+        if self.rng.random_bool(0.3) {
+            cluster.black_out();
+            cluster.shape.machines().into_iter().for_each(|it| self.schedule_heal(Heal::EnsureRunning(it)));
+        }
+        let right = put_in(self.old_stores[self.old_stores.len() - 1 - age].clone());
+        for _ in 0..self.rng.random_range(1..4) {
+            self.start_requests();
+            let pause = self.rng.duration_up_to(Duration::from_secs(8));
+            self.advance(pause);
+            cluster.restart(self.any_machine());
+        }
+        tracing::info!("putting the right store back");
+        put_in(right);
     }
 
     fn any_drive(&mut self, node: usize) -> (String, Drive) {
