@@ -179,6 +179,25 @@ fn peers_accept_a_restore_even_if_it_is_the_second_from_one_backup() {
 }
 
 #[test]
+fn peers_accept_any_restore_after_that_of_a_backup_of_a_restored_store() {
+    let cell = Cell::new(9, 2);
+    let host = cell.world.host();
+    let store = cell.store.connect(&host, "operator");
+    let mut saved = Vec::new();
+    for (minute, nth) in (0..).zip([0, 1, 1, 0]) {
+        cell.commit("key", "value");
+        saved.push(cell.world.block_on(backup(&host, store.clone())).unwrap().unwrap());
+        let (seen, term) = (cell.leadership().metadata_version(), cell.leadership().term());
+        let now = Duration::from_secs(1_800_000_000 + 60 * minute);
+        let restoring = restore(&host, store.clone(), saved[nth].clone(), Overwrite::Anything, now);
+        // It is not ahead of the clock, so the next restore passes it even if this store is lost.
+        assert_eq!(cell.world.block_on(restoring).unwrap().revision, now.as_micros() as u64);
+        cell.world.run_for(3 * SECOND);
+        assert!(cell.leadership().follows(seen) && cell.leadership().term() > term);
+    }
+}
+
+#[test]
 fn nobody_leads_a_store_whose_restore_was_interrupted() {
     let cell = Cell::new(10, 2);
     let host = cell.world.host();
