@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
-use weir_wire::admin::{Outcome, UNSAVED};
+use weir_wire::admin::{GetStatus, Outcome, UNSAVED};
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::rpc::{Call, Responder};
 
@@ -21,11 +21,34 @@ use crate::state::ControllerState;
 const HOLD_FOR_WITNESSES: Duration = Duration::from_secs(20);
 /// A forced call is answered within this time, and so before its caller asks again.
 const HOLD_FORCED: Duration = Duration::from_secs(1);
+const HOLD_STATUS_IF_ASTRAY: Duration = Duration::from_millis(500);
 
 /// Answers the calls of operators and the directory. A call counts as a change unless it is said to be something else.
 pub struct Commands<'a>(pub(super) &'a Dispatcher);
 
 impl Commands<'_> {
+    /// Whether this controller leads a store that knows no node, while nodes greet it as one of several. It has then
+    /// probably been given the wrong store, and must not answer in place of the leader of the right one.
+    fn is_astray(&self) -> bool {
+        let knows_no_node = |leader: &Rc<Leader>| leader.look(|state| state.nodes().ids().next().is_none());
+        self.0.leader.borrow().as_ref().is_some_and(knows_no_node)
+            && self.0.callers.borrow_mut().reach(self.0.host.now()).direct > 0
+    }
+
+    /// Status is how an operator learns that every controller has the wrong store. So it is answered even then, but
+    /// late enough for any other leader to be first.
+    pub fn answer_status(&self, to: Responder<GetStatus>) {
+        let is_astray = self.is_astray();
+        self.0.answer(to, |leader| match is_astray {
+            false => leader.confirmed(leader.decide(ControllerState::status)).left_future(),
+            true => async move {
+                leader.host.sleep(HOLD_STATUS_IF_ASTRAY).await;
+                leader.confirmed(leader.decide(ControllerState::status)).await
+            }
+            .right_future(),
+        });
+    }
+
     /// Answers a call that changes something. `take` runs at once or never, so no call that its caller has given up on
     /// is carried out much later.
     pub fn answer<C, T: 'static, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
@@ -33,7 +56,7 @@ impl Commands<'_> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
-        self.0.answer(to, |leader| {
+        self.answer_query(to, |leader| {
             if let Err(stale) = leader.decide(|state| state.check_store()) {
                 return leader.confirmed(Err(stale)).boxed_local();
             }
@@ -59,7 +82,7 @@ impl Commands<'_> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
-        self.0.answer(to, |leader| {
+        self.answer_query(to, |leader| {
             if let Err(stale) = leader.decide(|state| state.check_store()) {
                 return leader.confirmed(Err(stale)).boxed_local();
             }
@@ -75,13 +98,13 @@ impl Commands<'_> {
         });
     }
 
-    /// Answers a call that changes nothing in the store.
+    /// Answers a call that changes nothing in the store, or one that the methods above have dealt with.
     pub fn answer_query<C, T, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
     where
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
-        self.0.answer(to, take);
+        if self.is_astray() { to.reply(Err(NotActive)) } else { self.0.answer(to, take) }
     }
 }
 

@@ -1,9 +1,11 @@
 //! An old or empty store is put in by mistake. It gives out nothing, so putting the right one back is all that it takes.
 
+use weir_metastore::MemoryStore;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::DrainNode;
+use weir_wire::admin::{DrainNode, ListVolumes};
+use weir_wire::rpc::Link;
 
 use crate::{MILLISECOND, SECOND, is_read_within, replicated};
 
@@ -107,5 +109,31 @@ fn nodes_that_knew_no_better_than_an_old_store_accept_the_right_one() {
         cluster.heal();
         assert_accepted(&cluster);
         cluster.attach(&volume, 0).verify(0..8);
+    }
+}
+
+#[test]
+fn one_controller_on_an_empty_store_answers_no_command_and_stops_nothing() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(NODES) });
+    let volume = replicated(&cluster, 2, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    let active = cluster.active_controller();
+    let mistaken = cluster.shape.controllers_of(0).find(|&other| other != active).unwrap();
+    cluster.process(mistaken).crash();
+    let astray = cluster.world.start("astray");
+    let store = MemoryStore::default().connect(&astray.host(), "astray");
+    let config = weir_controller::Config::new("astray", &mistaken.address());
+    let running = weir_controller::run(astray.host(), config, store);
+    astray.spawn(async move { drop(running.await) });
+
+    for _ in 0..3 {
+        cluster.world.run_for(10 * SECOND);
+        let link = Link::new(&cluster.world.host(), &mistaken.address());
+        let listed = cluster.wait("an answer", link.call(&ListVolumes));
+        assert!(!matches!(listed, Ok(Ok(_))), "it has listed the volumes of an empty cell");
+        guest.write(0..8);
+        guest.verify(0..8);
+        cluster.restart(active);
     }
 }
