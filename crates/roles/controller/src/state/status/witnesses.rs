@@ -7,6 +7,13 @@ use crate::state::ControllerState;
 impl ControllerState {
     pub(super) fn witness_warnings(&self) -> Vec<String> {
         let mut warnings: Vec<String> = self.validation_warning().into_iter().collect();
+        if self.check_store().is_err() && self.nodes.has_validated_store() && self.volumes.heads() > 0 {
+            warnings.push(
+                "This store had been validated before that, and may hold the only record of newer writes. \
+                 Keep it, and read docs/metadata-store.md before you put in another."
+                    .into(),
+            );
+        }
         let missing = list(self.nodes.missing_witnesses(self.cx.now).map(Node::name));
         if !missing.is_empty() && self.is_validated() {
             let unused = if self.may_open_extents() { "" } else { ", and writes wait" };
@@ -41,7 +48,7 @@ impl ControllerState {
         }
         if !emptied.is_empty() {
             warning += &format!(
-                " Only the former disks of {} could tell. If those are gone, forget such a node, erase it and start it again.",
+                " Only the former disks of {} could tell. Mount them. If they are gone, forget such a node, erase it and start it again.",
                 list(emptied.into_iter().map(Node::name))
             );
         }
