@@ -140,3 +140,43 @@ fn a_damaged_backup_is_refused_before_the_store_is_touched() {
     cluster.ensure_running();
     cluster.verify("g0", "early");
 }
+
+#[test]
+fn a_backup_does_not_replace_one_of_a_store_that_has_been_lost_or_has_gone_back() {
+    let cluster = start("");
+    let (backup, store) = (cluster.path("backup"), cluster.directory("c0"));
+    cluster.run("down");
+    copy_directory(&store, &cluster.path("old"));
+    cluster.ensure_running();
+    cluster.store("late", 8, "--copies 2");
+    (0..2).for_each(|_| _ = succeed(cluster.command("metadata backup").arg(&backup)));
+    let good = fs::read(&backup).unwrap();
+
+    cluster.run("down");
+    fs::remove_dir_all(&store).unwrap();
+    cluster.run("up --detach c0");
+    cluster.await_status("the controller has made a new store", |_| true);
+    assert!(refuse(cluster.command("metadata backup").arg(&backup)).contains("before it was lost"));
+
+    cluster.run("down");
+    fs::remove_dir_all(&store).unwrap();
+    fs::rename(cluster.path("old"), &store).unwrap();
+    assert!(refuse(cluster.command("metadata backup").arg(&backup)).contains("gone back"));
+    assert_eq!(fs::read(&backup).unwrap(), good);
+}
+
+#[test]
+fn a_backup_of_another_cell_or_cluster_is_not_restored_over_a_store() {
+    let (cluster, other) = (start(""), start(""));
+    let backup = other.path("backup");
+    succeed(other.command("metadata backup").arg(&backup));
+    cluster.run("down");
+    let restore = |flags: &str| {
+        let mut command = cluster.command(&format!("metadata restore --overwrite --yes {flags}--dir"));
+        refuse(command.arg(cluster.directory("c0")).arg(&backup))
+    };
+    assert!(restore("--cell 1 ").contains("this is a backup of cell 0"));
+    assert!(restore("").contains("1 volume of another cell or cluster"));
+    cluster.ensure_running();
+    cluster.verify("g0", "early");
+}
