@@ -12,3 +12,6 @@ node only echoes its version, which the leader needs in order to know that a hea
 **Cost.** The heartbeat and its reply each have a new field, so the nodes' part takes effect at `weir upgrade finish`. A new leader renews no lease and takes no inventory before its store is validated.
 
 **What failed.** Withholding versions again after each outage of the store made leases lapse when it kept going away. Nodes hold that term's versions already, so a term that has once been validated goes on giving them.
+
+**What is left.** A store that lacks nothing confirmed is validated while a node or a gateway that has seen a little more is away. It must be, or one dead node would stop the cell. When they return, both stores are refused
+until the one that has served is restored, and status says that it has served. An expected failure shows this. A full fix needs a way to tell a node that what it has seen did not matter.

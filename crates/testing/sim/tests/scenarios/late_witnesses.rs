@@ -106,3 +106,20 @@ fn forgetting_a_node_that_never_returns_ends_the_wait() {
     }
     assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
+
+#[test]
+fn nodes_that_started_on_empty_disks_are_heard_once_their_own_return() {
+    let (cluster, volume) = cluster_with_a_volume(1);
+    cluster.attach(&volume, 0).write(0..8);
+    let homes = cluster.first_extent_nodes();
+    cluster.black_out();
+    let own: Vec<_> = homes.iter().map(|&node| cluster.image_of(node)).collect();
+    homes.iter().for_each(|&node| cluster.destroy(node));
+    cluster.heal();
+    assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
+    assert!(cluster.status().warnings[0].contains("Only the former disks of"));
+
+    homes.iter().zip(&own).for_each(|(&node, image)| cluster.roll_back(node, image));
+    cluster.heal();
+    assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND));
+}

@@ -137,3 +137,25 @@ fn one_controller_on_an_empty_store_answers_no_command_and_stops_nothing() {
         cluster.restart(active);
     }
 }
+
+// M9: the other nodes validate the old store, as they must if that node is dead.
+#[test]
+#[should_panic(expected = "The metadata store is older")]
+fn the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one() {
+    let cluster = Cluster::new(1, Shape::roomy(NODES));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    (1..NODES).for_each(|node| cluster.process(Node(node)).lose_power());
+    let old = cluster.stores[0].image();
+    cluster.stop_gateway(0);
+    cluster.world.run_for(4 * SECOND);
+    cluster.black_out();
+    let right = put_in(&cluster, old);
+    (1..NODES).for_each(|node| cluster.ensure_running(Node(node)));
+    cluster.world.run_for(10 * SECOND);
+
+    put_in(&cluster, right);
+    cluster.heal();
+    assert_accepted(&cluster);
+}
