@@ -17,3 +17,5 @@ copies now stops attached volumes too. See [late witnesses](bug-late-witnesses.m
 
 **What is left.** If the store goes back by less than a heartbeat, one gateway may hold an extent that no node has heard of. The nodes validate the store, and that gateway exposes it only afterwards.
 Closing that would put a sync on three nodes before every extent, or make each failover wait for every gateway.
+
+The random seeds now put in an old store and then the right one. They found that its listings denied snapshots which existed, so those wait for validation too.

@@ -188,7 +188,7 @@ impl Client {
         objection.take().map_or(Ok(()), Err)?;
         if let Some(status) = self.status_of_active_controller().await {
             let why = status.warnings.first().map_or("See `weir status`.", String::as_str);
-            bail!("the command was not confirmed in time, and may or may not have taken effect. {why}");
+            bail!("the controller gave no answer in time, so a change may or may not have been made. {why}");
         }
         let whom = match self.peer {
             Peer::OnlyCell | Peer::Unknown => "controller".into(),

@@ -18,6 +18,7 @@ use weir_host::Instant;
 use super::{Membership, Node};
 use crate::cell_info::CellInfo;
 use crate::context::{Context, NodeCommand};
+use crate::ownership::Volumes;
 use crate::records::NodeRecord;
 
 /// With a quorum of three, a new term need not wait for the two machines that a policy may lose.
@@ -81,6 +82,10 @@ pub(super) fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize 
     nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
 }
 
+fn quorum_of(domains: usize) -> usize {
+    (domains / 2 + 1).min(domains).min(LARGEST_QUORUM)
+}
+
 impl Membership {
     fn witnesses(&self) -> impl Iterator<Item = &Node> {
         self.all.iter().filter(|node| node.is_witness())
@@ -88,8 +93,7 @@ impl Membership {
 
     /// Returns how many failure domains must save a change. It is none in a cell that has no nodes.
     pub(super) fn witness_quorum(&self) -> usize {
-        let domains = count_domains(self.witnesses());
-        (domains / 2 + 1).min(domains).min(LARGEST_QUORUM)
+        quorum_of(count_domains(self.witnesses()))
     }
 
     pub fn has_witnesses_at_hand(&self, now: Instant) -> bool {
@@ -190,14 +194,22 @@ impl Membership {
 
     /// Nodes leave one at a time, and only while a quorum is at hand. If most are cut off they all stay witnesses, so
     /// that whichever return can go on.
-    pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo) {
+    pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo, volumes: &Volumes) {
         let has_left = |node: &Node| {
             node.record.lost && !node.answers(cx.now) || node.record.draining && node.pieces.is_empty()
         };
         let is_due = |node: &Node| has_left(node) && node.is_witness() && !node.is_awaited;
         let Some((id, _)) = self.iter().find(|(_, node)| is_due(node)) else { return };
         let is_one_leaving = self.witnesses().any(|node| !node.is_seated());
-        if !is_one_leaving && self.is_store_validated(cx.now, cell) && self.has_witnesses_at_hand(cx.now) {
+        // A smaller quorum would make a new term wait for nodes whose loss the volumes survive.
+        let staying = self.iter().filter(|&(other, node)| other != id && node.is_witness());
+        let quorum = quorum_of(count_domains(staying.map(|(_, node)| node)));
+        let can_spare = volumes.copies_in_use().all(|copies| quorum >= copies.into());
+        if can_spare
+            && !is_one_leaving
+            && self.is_store_validated(cx.now, cell)
+            && self.has_witnesses_at_hand(cx.now)
+        {
             let ticket = self.ask_to_save(cx, cell);
             let seat = &mut self.node_mut(id).seat;
             (seat.standing, seat.changes_with) = (Standing::Excused, Some(ticket));

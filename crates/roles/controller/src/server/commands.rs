@@ -57,10 +57,8 @@ impl Commands<'_> {
         F: Future<Output = Outcome<T>> + 'static,
     {
         self.answer_query(to, |leader| {
-            if let Err(stale) = leader.decide(|state| state.check_store()) {
-                return leader.confirmed(Err(stale)).boxed_local();
-            }
-            if !leader.look(ControllerState::takes_commands) {
+            // A refusal would be untrue if the right store had carried out an earlier try.
+            if !leader.decide(|state| state.takes_commands()) {
                 return ready(Err(NotActive)).boxed_local();
             }
             let outcome = take(leader.clone());

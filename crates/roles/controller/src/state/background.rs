@@ -18,7 +18,7 @@ impl ControllerState {
     /// Every tick calls it. The steps that usually make more work possible call it too, so that it need not wait.
     pub(super) fn dispatch(&mut self) {
         // This is in the step that empties a drained node, since it may be wiped as soon as it is seen to be empty.
-        self.nodes.excuse_a_node(&mut self.cx, &self.cell);
+        self.nodes.excuse_a_node(&mut self.cx, &self.cell, &self.volumes);
         self.with_repairs(|repairs, env| repairs.plan_repairs(env));
         self.update_admission();
         self.nodes.start_inventories(&mut self.cx, &self.cell);

@@ -181,6 +181,19 @@ fn a_node_that_came_back_empty_stays_unheard_through_failovers_until_it_is_forgo
 }
 
 #[test]
+fn the_loss_of_one_node_in_four_does_not_make_a_volume_with_three_copies_wait_for_two_others() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (session, owned) = rig.attach(copies(3));
+    rig.kill(0);
+    rig.run(60.0);
+    rig.restart(0);
+    (1..3).for_each(|node| rig.wipe(node));
+    rig.fail_over();
+    rig.run(10.0);
+    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+}
+
+#[test]
 fn no_extent_is_opened_until_a_quorum_has_saved_that_a_new_node_has_joined() {
     let mut rig = Rig::new(&[64; 4]);
     rig.attach(copies(2));
