@@ -4,7 +4,7 @@
 
 **The cause.** The check after a failure wrote the table and one random page, but not the place that had failed. So it passed at once, the same destage failed again, and its slots filled the journal.
 
-**The fix.** The device remembers the write that made it fail, and each check reads those pages and writes them again, with the last byte of each changed, which no durable slot owns. Until that succeeds the spindle counts as read-only, so its pieces are moved.
+**The fix.** The device remembers the write that made it fail, and each check reads those pages and writes them again, first with the last byte of each changed, which no durable slot owns, and then as they were. Until that succeeds the spindle counts as read-only, so its pieces are moved.
 Those pages were being written anyway, so whatever protects them from tearing is still in place.
 
 **The test.** `a_spindle_with_a_part_that_takes_no_writes_stays_out_of_service_until_that_part_does`.
