@@ -11,5 +11,5 @@ It also came from a fast generator whose other numbers status shows, and from wh
 
 **The cost.** `identity` in `weir status --json` is always 0. Controllers and the store still know the identities of disks.
 
-**What remains.** A device keeps its identity, so one that a guest has learned from the old release stays of use until the device is formatted again. `docs/security.md` says how.
+**What remains.** A device keeps its identity, so one that a guest has learned from the old release, or works out from its generator, stays of use until the device is formatted again. `docs/security.md` says how.
 Changing it in place would invalidate every frame, and the old release could then not be gone back to.

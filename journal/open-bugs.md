@@ -16,6 +16,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
 | S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
 | S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
+| S5 | What is left of it: a device keeps the identity that marks its frames, and the old release showed it and drew it from a weak generator. See [the rest](bug-forged-frames.md). | [`a_guest_that_knows_a_devices_identity_cannot_forge_its_frames`](../crates/roles/node/tests/node/formats.rs) |
 | S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 2 more there |
 | S8 | A term's count of fencing tokens has no bound, and runs into the next term's range. | [`tokens_rise_through_a_failover_however_many_were_issued`](../crates/roles/controller/src/state/tests/fencing_tokens.rs) |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |

@@ -1,10 +1,12 @@
 //! What a node does with disks that are not what it expects.
 
-use weir_core::checksum;
+use bytes::BytesMut;
 use weir_core::compat::{UnknownFormat, VERSION};
+use weir_core::{Heat, PieceId, checksum, slot};
 use weir_device::LocalDisks;
 use weir_node::{DiskError, StartError};
 use weir_wire::disk::{DiskAction, DiskState, Tier};
+use weir_wire::node::Append;
 use weir_world::Drive;
 
 use crate::disks::{command, state_of};
@@ -188,4 +190,37 @@ fn a_swapped_spindle_has_nothing_erased_even_with_leave_to_overwrite() {
     }
     rig.restart();
     rig.read(1, 0..10).unwrap();
+}
+
+/// Release 0.1.0 showed the identities of devices in status, and a device keeps its own until it is formatted again.
+#[test]
+#[should_panic(expected = "written by a later release")]
+fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
+    let mut rig = Rig::small(1);
+    let (identity, header) = (rig.flash().read(20, 8), [0xff]);
+    let mut prefix = [&identity[..], &1u32.to_le_bytes(), &checksum(&header).to_le_bytes(), &[0; 4]].concat();
+    prefix.extend(checksum(&prefix).to_le_bytes());
+    let frame = [&prefix[..], &prefix, &header, &header, &[0; 14]].concat();
+    let mut forged = BytesMut::new();
+    for _ in 0..6 {
+        slot::push(&mut forged, frame.repeat(64)[..].try_into().unwrap(), [7; slot::TAG_BYTES]);
+    }
+    for piece in 0..100 {
+        let append = Append {
+            flow: Default::default(),
+            piece: PieceId(piece),
+            incarnation: rig.incarnation(),
+            capacity_slots: 6,
+            at: 0,
+            acknowledged_slots: 0,
+            opened: None,
+            heat: vec![Heat::COLD; 6],
+        };
+        rig.wait(rig.link.call_with(&append, forged.clone().freeze())).unwrap();
+    }
+    // Shorter frames leave the guest's older blocks behind them.
+    for piece in 100..110 {
+        rig.append(piece, 1, 0..1).unwrap();
+        rig.restart();
+    }
 }
