@@ -1,7 +1,7 @@
 //! A client that breaks the protocol harms only itself. The numbers are the specification's.
 
 use std::io::{ErrorKind, Read, Write};
-use std::net::TcpStream;
+use std::net::{Shutdown, TcpStream};
 use std::time::Duration;
 
 use rustix::net::sockopt::set_socket_recv_buffer_size;
@@ -205,4 +205,25 @@ fn a_write_sent_just_before_a_polite_disconnect_is_done_and_answered() {
     assert_eq!(leaving.errno(), 0);
     leaving.expect_hang_up();
     Raw::attached(&cluster).expect_to_read(0, b"last");
+}
+
+#[test]
+#[should_panic(expected = "writes before the goodbye were dropped")]
+fn all_writes_before_a_goodbye_are_carried_out_however_many_there_are() {
+    const WRITES: u64 = 300;
+    let cluster = cluster();
+    (0..4).for_each(|node| drop(cluster.run(&format!("node throttle n{node} --add-latency 150ms"))));
+    let mut raw = Raw::attached(&cluster);
+    let writes = (0..WRITES).flat_map(|nth| request(WRITE, nth * 4096, 512, &[b'y'; 512]));
+    raw.send(&Vec::from_iter(writes.chain(request(DISCONNECT, 0, 0, b""))));
+    raw.0.shutdown(Shutdown::Write).unwrap();
+    for _ in 0..WRITES {
+        assert!(matches!(raw.0.peek(&mut [0]), Ok(1)), "writes before the goodbye were dropped");
+        assert_eq!(raw.errno(), 0);
+    }
+    raw.expect_hang_up();
+
+    (0..4).for_each(|node| drop(cluster.run(&format!("node throttle n{node} --add-latency 0ms"))));
+    let mut raw = Raw::attached(&cluster);
+    (0..WRITES).for_each(|nth| raw.expect_to_read(nth * 4096, &[b'y'; 512]));
 }
