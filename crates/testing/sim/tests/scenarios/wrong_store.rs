@@ -36,10 +36,17 @@ fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
         guest.write(0..8);
         cluster.world.run_for(30 * SECOND);
         let (old, extents) = (cluster.stores[0].image(), cluster.extents().len());
+        // In these seeds the gateway knows no better than the old store, and the nodes are late to expose it.
+        let is_ignorant = seed % 2 == 0;
+        if is_ignorant {
+            cluster.partition(Gateway(0), Controller(0));
+        }
         cluster.create_volume("later", 8, volume.policy, false);
         cluster.world.run_for(2 * SECOND);
 
         cluster.process(Controller(0)).lose_power();
+        cluster.world.heal();
+        (0..NODES).filter(|_| is_ignorant).for_each(|node| cluster.partition(Node(node), Controller(0)));
         let mut write = Box::pin(guest.begin_write(0..8));
         assert_eq!(cluster.world.try_block_on(SECOND + seed as u32 * 7 * MILLISECOND, &mut write), None);
         let right = put_in(&cluster, old);
@@ -47,6 +54,7 @@ fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
         assert_eq!(cluster.extents().len(), extents, "seed {seed}");
 
         put_in(&cluster, right);
+        cluster.heal();
         assert_accepted(&cluster);
         cluster.wait("the write", write);
         cluster.attach(&volume, 0).verify(0..8);
