@@ -205,7 +205,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         Command::Metadata(command) => command.run(&host, target(), output).await,
         Command::Plan(args) => args.run(client, output).await,
         Command::Assign(args) => args.run(output),
-        Command::Bench(args) => commands::bench::run(args, &host, client, output),
+        Command::Bench(args) => commands::bench::run(args, &host, client, output).await,
         Command::Completions { shell } => {
             let mut script = Vec::new();
             clap_complete::generate(shell, &mut Cli::command(), "weir", &mut script);

@@ -61,11 +61,6 @@ pub trait Stream {
         self.poll_read(cx, into, missing_bytes)
     }
 
-    /// Whether the last read was pending for some other reason than that nothing had arrived.
-    fn is_behind(&self) -> bool {
-        false
-    }
-
     /// After `Pending`, the next call must begin with the same bytes.
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>>;
 
@@ -78,10 +73,6 @@ pub trait Stream {
 
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
     fn peer_has_closed(&self) -> bool;
-
-    /// Returns an upper bound on the bytes that have been written and not acknowledged. A peer that has closed its end
-    /// acknowledges nothing more. It is zero for transports on which a hang-up is known at once.
-    fn unacknowledged_bytes(&self) -> u64;
 
     /// Ends both directions, and wakes the reader and the writer. What was written is still delivered.
     fn close(&self);

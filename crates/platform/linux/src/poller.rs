@@ -113,10 +113,6 @@ impl Watched {
         Poll::Pending
     }
 
-    pub fn has_input(&self) -> bool {
-        self.poller.sockets.borrow()[self.key].has_input
-    }
-
     pub fn note_input(&self) {
         self.poller.sockets.borrow_mut()[self.key].has_input = true;
     }

@@ -182,16 +182,8 @@ impl Stream for TlsStream {
         Poll::Ready(Ok(std::mem::take(&mut state.encrypted_bytes)))
     }
 
-    fn is_behind(&self) -> bool {
-        self.below.is_behind()
-    }
-
     fn peer_has_closed(&self) -> bool {
         self.peer.is_revoked() || self.below.peer_has_closed()
-    }
-
-    fn unacknowledged_bytes(&self) -> u64 {
-        self.below.unacknowledged_bytes()
     }
 
     fn close(&self) {

@@ -23,7 +23,7 @@ use crate::status::Status;
 use crate::tenants::{Allocations, ListAllocations, ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
 use crate::usage::{Caps, Usage};
-use crate::writers::{Attachment, Attachments, ClientList, Whom};
+use crate::writers::{Attachment, AttachmentId, Attachments, ClientList, Whom};
 
 const MAX_VOLUME_BYTES: u64 = 64 * TIB;
 pub(crate) const MAX_NAME_BYTES: usize = 128;
@@ -234,12 +234,14 @@ pub enum AttachmentChange {
     Detach,
     /// Ends the attachments that were made for migrations and have not written.
     AbortMigration,
+    /// Ends one attachment of a shared volume.
+    DetachOne(Gate<9>, AttachmentId),
 }
 
 /// What becomes of the attachments that the volume has already.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum AttachMode {
-    /// The volume must have no other attachment.
+    /// The volume must have no other attachment, unless it is shared.
     Exclusive,
     /// The other attachments end at the first write of the new one.
     Migrate,

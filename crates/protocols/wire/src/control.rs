@@ -49,6 +49,7 @@ crate::service! {
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
         350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
         371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
+        381: AskForHandOver by Gateway => Answer<()>,
         385: Leave by Gateway => Answer<()>,
     }
 }
@@ -447,6 +448,17 @@ pub struct LookedUp {
     pub fencing_token: FencingToken,
     /// These tell the client early what it may do. What counts is the answer to its [`Claim`].
     pub attachments: Attachments,
+    pub standing: Added<9, Standing>,
+}
+
+/// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its
+/// handshake ends.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub enum Standing {
+    /// It must, because another connection may be writing under this epoch.
+    MayBeWrittenIn(Epoch),
+    /// It need not. Nobody writes without a later claim, and nobody writes to a shared volume before this epoch.
+    NoWriterBefore(Epoch),
 }
 
 /// Lists the names of all volumes.
@@ -480,7 +492,8 @@ pub struct Claim {
     /// The epoch under which the caller believes that it owns the volume already.
     pub held: Option<Epoch>,
     /// The connection that wants to become the writer of a volume that is not shared. A live owner elsewhere is
-    /// then told to hand over. Otherwise it is left alone.
+    /// then told to hand over. It is left alone for a reader, and for an attachment of a shared volume, whose connection
+    /// is the attachment's writer in the epoch that the answer names.
     pub writer: Option<ConnectionId>,
     /// The newest metadata version that the caller has seen, so that a store which has been rolled back cannot hand
     /// out an old checkpoint.
@@ -525,6 +538,14 @@ pub struct Grant {
 /// Says that the caller has stopped serving the volume. It may leave open extents.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Release {
+    pub volume: VolumeId,
+    pub epoch: Epoch,
+}
+
+/// Has the owner under this epoch told to hand over, because the caller cannot reach it on behalf of a new connection.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AskForHandOver {
+    pub gate: Gate<9>,
     pub volume: VolumeId,
     pub epoch: Epoch,
 }

@@ -1,4 +1,4 @@
-//! Which client connection may write to a volume that is not shared, and what is reported about the clients.
+//! Which client connection may write to a volume, and what is reported about the clients.
 //!
 //! `docs/one-writer.md` has the rules. The controller enforces them, when a connection is about to write.
 
@@ -7,10 +7,11 @@ use std::str::FromStr;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::{Added, Gate};
 use weir_core::{FencingToken, VolumeId};
 
 /// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AttachmentId(pub u64);
 
 impl fmt::Display for AttachmentId {
@@ -60,11 +61,17 @@ pub struct Attachments {
     pub holder: Option<Attachment>,
     /// The targets of migrations, oldest first. The first write of one ends the holder and all that are older.
     pub successors: Vec<Attachment>,
+    /// A shared volume has only these. They all write, and so does its plain name.
+    pub sharers: Added<9, Vec<Attachment>>,
 }
 
 impl Attachments {
     pub fn all(&self) -> impl Iterator<Item = &Attachment> {
-        self.holder.iter().chain(&self.successors)
+        self.holder.iter().chain(&self.successors).chain(self.sharers())
+    }
+
+    pub fn sharers(&self) -> &[Attachment] {
+        self.sharers.get().map_or(&[], Vec::as_slice)
     }
 
     pub fn has(&self, id: AttachmentId) -> bool {
@@ -104,13 +111,23 @@ pub enum WriteRefusal {
     Attached(String),
     #[error("its attachment has ended")]
     AttachmentEnded,
+    #[error("another connection has written since this one was opened, so its write may be a stale one")]
+    Outdated(Gate<9>),
+    #[error("{}", Self::OVERWRITES)]
+    Overwrites(Gate<9>),
+}
+
+impl WriteRefusal {
+    /// The reason of [`Self::Overwrites`], which also has to be given before that variant can be sent.
+    pub const OVERWRITES: &str = "another connection may have written the same bytes since this one was opened. If clients \
+        are meant to overwrite each other's blocks, give each a URI of its own with `weir volume attach`";
 }
 
 /// The clients of one volume that a gateway has lately disconnected for trying to write.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ShutOuts {
     pub volume: VolumeId,
-    /// How many of them had been superseded, within [`ShutOuts::REMEMBERED_FOR`].
+    /// How many of them had been superseded or outdated, within [`ShutOuts::REMEMBERED_FOR`].
     pub superseded: u32,
     pub last_client: String,
     pub last_reason: WriteRefusal,
@@ -130,7 +147,7 @@ pub struct OpenClient {
     pub volume: VolumeId,
     /// The name in the client's certificate, or its address, to be shown to operators.
     pub name: String,
-    /// Whether it is the one connection that may write to a volume that is not shared.
+    /// Whether it is the one connection that may write to a volume that is not shared, or for one attachment.
     pub is_writer: bool,
     /// A client that is still connecting has no token.
     pub fencing_token: Option<FencingToken>,

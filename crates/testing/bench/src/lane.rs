@@ -56,9 +56,6 @@ impl Lane {
     pub async fn open(host: &Host, args: &Args, plan: Plan) -> Result<Self, BenchError> {
         let volume = plan.target.label.clone();
         let route = Route::open(host, args, &plan.target).await.map_err(|error| plan.failure(error))?;
-        if args.connections.get() > 1 && !route.export().offers_multi_conn {
-            return Err(BenchError::OneConnectionOnly(volume));
-        }
         let room_bytes = route.export().size_bytes.min(args.span.0) / u64::from(args.connections.get());
         let blocks = room_bytes as usize / BLOCK_BYTES;
         if blocks < args.sizes.most_blocks() {

@@ -43,10 +43,6 @@ pub enum BenchError {
     WrongReads { count: u64, first: String },
     #[error("{count} requests failed; the first: {first}")]
     FailedRequests { count: u64, first: String },
-    #[error(
-        "{0} takes writes on one connection only: use --depth instead of --connections, or a shared volume"
-    )]
-    OneConnectionOnly(String),
     #[error("{0} needs TLS: give --credentials")]
     NoCredentials(String),
     #[error(transparent)]

@@ -45,6 +45,8 @@ pub enum Fault {
     LeaseLapse,
     /// A gateway is cut off from the clients.
     ClientPartition,
+    /// The clients' requests trickle in at a gateway, with their hang-ups behind them.
+    SlowClientLink,
     ConnectionReset,
     /// A scrub is no fault, but it races with everything.
     Scrub,
@@ -86,7 +88,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 35] = {
+    pub const ALL: [Fault; 36] = {
         use Fault::*;
         [
             Crash,
@@ -105,6 +107,7 @@ impl Fault {
             OneWayPartition,
             DeadLink,
             ClientPartition,
+            SlowClientLink,
             ConnectionReset,
             StoreDown,
             StoreCutOff,
@@ -362,8 +365,14 @@ impl<'a> Nemesis<'a> {
             }
             Fault::ClientPartition => {
                 let gateway = self.rng.random_range(0..shape.gateways);
-                self.cluster.timeline.note_cut_off(gateway);
                 world.partition_one_way("test", &Machine::Gateway(gateway).to_string());
+                Heal::Network
+            }
+            Fault::SlowClientLink => {
+                let gateway = Machine::Gateway(self.rng.random_range(0..shape.gateways));
+                let gap = Duration::from_millis(self.rng.one_of([100, 800, 4000]));
+                world.slow_down("test", &gateway.to_string(), gap);
+                self.burst();
                 Heal::Network
             }
             Fault::Scrub => {
@@ -683,10 +692,7 @@ impl<'a> Nemesis<'a> {
                 Heal::EnsureRunning(machine) => self.cluster.ensure_running(machine),
                 Heal::RestoreName(node) => self.cluster.restore_name(node),
                 Heal::Resume(node) => self.cluster.try_resume(node),
-                Heal::Network => {
-                    world.heal();
-                    self.cluster.timeline.note_healing();
-                }
+                Heal::Network => world.heal(),
                 Heal::Store => store.set_faults(|faults| *faults = Default::default()),
                 Heal::ReplaceDisk(node, path) => self.cluster.try_replace_disk(node, &path),
                 Heal::ResumeDisk(node, path) => {

@@ -86,7 +86,7 @@ fn run_seed(seed: u64, has_snapshots: bool) -> Report {
 
     let host = cluster.world.host();
     let start_load = |volume: &Rc<Volume>| {
-        volume.needs_attachment.set(!volume.shared && rng.random_bool(0.35));
+        volume.needs_attachment.set(rng.random_bool(0.35));
         let orchestrator = volume.needs_attachment.get().then(|| cluster.orchestrator_of(volume));
         Workload::start(&host, volume, gateways, WorkloadProfile::random(rng), orchestrator)
     };

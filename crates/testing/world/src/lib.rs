@@ -134,6 +134,12 @@ impl World {
         self.net.cut(Some(from), Some(to));
     }
 
+    /// Has what one machine sends to another trickle in, with up to `gap` between the segments of each connection, until
+    /// [`World::heal`]. A hang-up waits behind the rest.
+    pub fn slow_down(&self, from: &str, to: &str, gap: Duration) {
+        self.net.slow_down(from, to, gap);
+    }
+
     /// Partitions a machine from all others.
     pub fn isolate(&self, name: &str) {
         self.net.cut(Some(name), None);

@@ -46,6 +46,9 @@ pub trait Catalog {
         name: &str,
     ) -> Result<(Self::Export, ExportInfo), Unavailable>;
 
+    /// The client has chosen this export. It is told that it may send requests only once this has returned.
+    async fn choose(&self, _export: &mut Self::Export) {}
+
     /// Returns the names of an export's dirty bitmaps. There may be others, which a client has to know by name.
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String>;
 
@@ -142,13 +145,16 @@ pub async fn negotiate<C: Catalog>(
         }
         let mut answer = Answer { option: header.get_u32(), bytes: BytesMut::new() };
         let length = header.get_u32() as usize;
-        let step = if length > MAX_OPTION_BYTES {
+        let mut step = if length > MAX_OPTION_BYTES {
             let error = HandshakeError::OptionTooLong(length);
             answer.put(option_reply::TOO_BIG, &[error.to_string().as_bytes()]);
             Step::End(error)
         } else {
             negotiation.handle_option(&inbox.take(length).await?, &mut answer).await
         };
+        if let Step::Transmit(export, _) = &mut step {
+            catalog.choose(export).await;
+        }
         let sent = send(&*stream, &answer.bytes).await;
         match step {
             Step::Continue => sent?,

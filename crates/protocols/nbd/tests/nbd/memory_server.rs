@@ -86,8 +86,6 @@ impl Catalog for Disks {
 
 fn answer(disk: &mut [u8], request: Request, replies: &Replies, dialect: Dialect, bitmaps: &[u8]) {
     let Request { cookie, offset, bytes, command } = request;
-    // So that every client in these tests is shown to put up with it.
-    (0..cookie % 6).for_each(|sent| assert_eq!(replies.send_early_byte(), sent < 4));
     let range = &mut disk[offset as usize..][..bytes as usize];
     match command {
         Command::Read => {

@@ -5,6 +5,7 @@
 //! the change is complete.
 
 use weir_core::VolumeId;
+use weir_core::compat::Gate;
 use weir_wire::admin::ChangeAttachments;
 
 use super::{Sessions, Volumes};
@@ -30,18 +31,21 @@ impl Volumes {
         if record.info.is_snapshot {
             return Err(format!("snapshot '{name}' cannot be attached: any client may read it"));
         }
-        if record.info.shared {
-            return Err(format!(
-                "volume '{name}' is shared, so it has no attachments: any client may write to it"
-            ));
-        }
-        let writers = record.writers.changed(&call.change, call.revision, next_fencing_token);
+        let writers = match record.info.shared {
+            true => {
+                let gate = Gate::open(cell.cluster_version()).map_err(|error| {
+                    format!("volume '{name}' is shared, and cannot have attachments yet: {error}")
+                })?;
+                record.writers.changed_while_shared(gate, &call.change, call.revision)
+            }
+            false => record.writers.changed(&call.change, call.revision, next_fencing_token),
+        };
         let writers = writers.map_err(|refusal| format!("volume '{name}' is left as it is: {refusal}"))?;
         if writers == record.writers {
             return Ok(());
         }
         tracing::info!(volume = name, change = ?call.change, "changing the attachments");
-        if writers.attachments.holder != record.writers.attachments.holder {
+        if record.writers.is_narrowed_in(&writers) {
             record.must_release = owner;
             self.fencing.insert(id);
         }

@@ -2,9 +2,12 @@
 
 use std::time::Duration;
 
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
 use weir_host::Instant;
-use weir_wire::control::{Claim, Claimed, LookedUp, Lookup, Notification, Refusal, Release};
+use weir_wire::control::{
+    AskForHandOver, Claim, Claimed, LookedUp, Lookup, Notification, Refusal, Release, Standing,
+};
 
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
@@ -23,20 +26,37 @@ pub enum ClaimDecision {
 impl Volumes {
     /// Finds a volume for a new connection, and issues its fencing token. The term must be confirmed before the token
     /// goes out, because a later term may have issued higher ones.
-    pub fn lookup(&mut self, cx: &Context, call: &Lookup) -> Option<LookedUp> {
+    pub fn lookup(
+        &mut self,
+        cx: &Context,
+        sessions: &Sessions,
+        version: ClusterVersion,
+        call: &Lookup,
+    ) -> Option<LookedUp> {
         if call.tenant.is_some() {
             self.check_keeps_tenant(&call.name).ok()?;
         }
         let record = self.named(&call.name).map(|volume| &volume.record);
         let record = record.filter(|record| call.finds(&record.info) && !record.is_marked_for_deletion)?;
         let (info, attachments) = (record.info.clone(), record.writers.attachments.clone());
+        let has_owner = self.owner_of(sessions, info.id).is_some();
+        let standing = match has_owner && (info.shared || record.writers.may_have_writer()) {
+            true => Standing::MayBeWrittenIn(record.epoch),
+            false => Standing::NoWriterBefore(Epoch(record.epoch.0 + 1)),
+        };
+        let standing = Added::if_switched_on(version, standing);
         self.note_lookup(info.id);
-        Some(LookedUp { info, attachments, fencing_token: self.issue_fencing_token(cx) })
+        Some(LookedUp { info, attachments, standing, fencing_token: self.issue_fencing_token(cx) })
     }
 
     pub(super) fn issue_fencing_token(&mut self, cx: &Context) -> FencingToken {
+        let fencing_token = self.next_fencing_token(cx);
         self.fencing_tokens += 1;
-        FencingToken((cx.term.0 << 32) + self.fencing_tokens)
+        fencing_token
+    }
+
+    fn next_fencing_token(&self, cx: &Context) -> FencingToken {
+        FencingToken((cx.term.0 << 32) + self.fencing_tokens + 1)
     }
 
     #[cfg(test)]
@@ -73,7 +93,13 @@ impl Volumes {
     }
 
     /// The claim's session must exist. This may ask the present owner to hand over, or end its expired session.
-    pub fn decide_claim(&mut self, cx: &mut Context, sessions: &mut Sessions, claim: Claim) -> ClaimDecision {
+    pub fn decide_claim(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        version: ClusterVersion,
+        claim: Claim,
+    ) -> ClaimDecision {
         let Claim { session, volume: id, held, .. } = claim;
 
         let Some(volume) = self.all.get(&id) else { return ClaimDecision::Answer(Claimed::NoSuchVolume) };
@@ -83,8 +109,12 @@ impl Volumes {
             return ClaimDecision::Answer(Claimed::NoSuchVolume);
         }
         let VolumeRecord { epoch, ref writers, ref info, .. } = volume.record;
-        let writer = claim.writer.filter(|_| !info.shared && !info.is_snapshot);
-        let take_over = |writer| writers.taken_over_by(writer, &sessions[&session].record.name);
+        let writer =
+            claim.writer.filter(|writer| !info.is_snapshot && (!info.shared || writer.attachment.is_some()));
+        let needs_ownership = writer.is_some() && !info.shared;
+        let (gateway, next_fencing_token) = (&sessions[&session].record.name, self.next_fencing_token(cx));
+        let take_over =
+            |writer| writers.taken_over_by(writer, gateway, next_fencing_token, Gate::open(version).ok());
         let new_writers = match writer.map(take_over).transpose() {
             Ok(new_writers) => new_writers.filter(|new_writers| new_writers != writers),
             Err(refusal) => return ClaimDecision::Answer(Claimed::Refused(refusal)),
@@ -93,10 +123,7 @@ impl Volumes {
 
         match self.owner_of(sessions, id) {
             Some(owner) if owner == session && held == Some(epoch) => {
-                if let Some(writers) = new_writers {
-                    self.volume_mut(id).record.writers = writers;
-                    self.save_volume(cx, id);
-                }
+                self.save_writers(cx, id, new_writers);
                 return ClaimDecision::Answer(Claimed::Kept);
             }
             Some(owner) if owner == session => {}
@@ -106,7 +133,7 @@ impl Volumes {
             Some(owner) if sessions[&owner].reported_dead_at.is_some() => {
                 return ClaimDecision::Answer(Claimed::Wait);
             }
-            Some(owner) if writer.is_some() => {
+            Some(owner) if needs_ownership => {
                 self.volume_mut(id).wanted = Some((session, cx.now + KEPT_FOR_WRITER));
                 self.ask_for_hand_over(cx, sessions, id, owner);
                 return ClaimDecision::Answer(Claimed::Wait);
@@ -114,6 +141,7 @@ impl Volumes {
             // Only a client would make use of its owner's address.
             Some(_) if info.is_deleted => return ClaimDecision::Answer(Claimed::NoSuchVolume),
             Some(owner) => {
+                self.save_writers(cx, id, new_writers);
                 return ClaimDecision::Answer(Claimed::Elsewhere {
                     address: sessions[&owner].record.address.clone(),
                     epoch,
@@ -123,6 +151,19 @@ impl Volumes {
             None => {}
         }
         ClaimDecision::Grant(new_writers)
+    }
+
+    fn save_writers(&mut self, cx: &mut Context, id: VolumeId, new_writers: Option<Writers>) {
+        if let Some(writers) = new_writers {
+            self.volume_mut(id).record.writers = writers;
+            self.save_volume(cx, id);
+        }
+    }
+
+    pub fn pass_on_hand_over(&mut self, cx: &mut Context, sessions: &mut Sessions, call: AskForHandOver) {
+        if let Ok(owner) = self.check_owner(sessions, call.volume, call.epoch) {
+            self.ask_for_hand_over(cx, sessions, call.volume, owner);
+        }
     }
 
     pub fn release(&mut self, cx: &mut Context, sessions: &mut Sessions, Release { volume, epoch }: Release) {

@@ -1,22 +1,36 @@
-//! The rules for who may write to a volume that is not shared. They are pure, and their state is durable.
+//! The rules for who may write to a volume. They are pure, and their state is durable.
 //!
-//! One connection writes at a time. Among the connections of one attachment, or of none, a newer one takes over
-//! from an older one and never the other way round. An attachment that has ended is in no list, so it never
-//! writes again.
+//! One connection writes at a time, or on a shared volume one for each attachment. Another takes over from it only if
+//! that one was opened after the writer's last claim. A writer claims again before its next write whenever a connection
+//! has been opened, so nobody takes over from a writer that has written since. An attachment that has ended is in no
+//! list, so it never writes again.
 
 use serde::{Deserialize, Serialize};
 use weir_core::FencingToken;
+use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{AttachMode, AttachmentChange};
-use weir_wire::writers::{Attachments, ConnectionId, WriteRefusal};
+use weir_wire::writers::{Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal};
 
 /// Migrations that fail leave their attachments behind until one succeeds.
 const MAX_SUCCESSORS: usize = 8;
+/// Every lookup carries all of a volume's attachments.
+const MAX_SHARERS: usize = 64;
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Writers {
     pub attachments: Attachments,
     /// The holder's connections with a lower fencing token may not write.
     lowest_fencing_token: FencingToken,
+    /// The last claim by each attachment of a shared volume. Any other volume has one, under no attachment.
+    last_claims: Added<9, Vec<LastClaim>>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+struct LastClaim {
+    sharer: Option<AttachmentId>,
+    writer: FencingToken,
+    /// The other connections with a lower fencing token were open before the writer's write.
+    next_fencing_token: FencingToken,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
@@ -34,29 +48,71 @@ pub enum ChangeRefusal {
          End them with `weir volume detach --abort-migration`"
     )]
     TooManyMigrations,
+    #[error("it has {MAX_SHARERS} attachments. End one with `weir volume detach --attachment`")]
+    TooManySharers,
+    #[error(
+        "it is shared, so a new attachment needs no flag and ends no other. \
+         End one with `weir volume detach --attachment`"
+    )]
+    Shared,
+    #[error("it is not shared, so its attachments cannot be ended one by one. Leave out --attachment")]
+    NotShared,
 }
 
 impl Writers {
-    /// Returns the state once `connection`, at `gateway`, has become the writer.
-    pub fn taken_over_by(&self, connection: ConnectionId, gateway: &str) -> Result<Self, WriteRefusal> {
-        self.attachments.check(connection.attachment, gateway)?;
-        let mut attachments = self.attachments.clone();
-        let successors = &mut attachments.successors;
-        match successors.iter().position(|successor| Some(successor.id) == connection.attachment) {
-            // Its fencing token does not matter: the source of a migration may have reconnected after the target connected.
-            Some(place) => attachments.holder = successors.drain(..=place).next_back(),
-            None if connection.fencing_token < self.lowest_fencing_token => {
+    /// Returns the state once `connection`, at `gateway`, has become the writer. The `next_fencing_token` is higher than
+    /// that of any connection so far. Without the `gate` the claim cannot be recorded, so any newer connection takes over.
+    pub fn taken_over_by(
+        &self,
+        connection: ConnectionId,
+        gateway: &str,
+        next_fencing_token: FencingToken,
+        gate: Option<Gate<9>>,
+    ) -> Result<Self, WriteRefusal> {
+        let ConnectionId { fencing_token: writer, attachment } = connection;
+        self.attachments.check(attachment, gateway)?;
+        let mut after = self.clone();
+        let Attachments { holder, successors, .. } = &mut after.attachments;
+        let sharer = attachment.filter(|&id| self.attachments.sharers().iter().any(|sharer| sharer.id == id));
+        let last = self.last_claims().find(|claim| claim.sharer == sharer && claim.writer != writer);
+        let migration = successors.iter().position(|successor| Some(successor.id) == attachment);
+        match (migration, last.zip(gate)) {
+            // The operator has said which is the newer. The source of a migration writes, and may reconnect, after the
+            // target has connected.
+            (Some(place), _) => *holder = successors.drain(..=place).next_back(),
+            _ if sharer.is_none() && writer < self.lowest_fencing_token => {
                 return Err(WriteRefusal::Superseded);
             }
-            None => {}
+            (_, Some((last, _))) if writer < last.writer => return Err(WriteRefusal::Superseded),
+            (_, Some((last, gate))) if writer < last.next_fencing_token => {
+                return Err(WriteRefusal::Outdated(gate));
+            }
+            _ => {}
         }
-        Ok(Self { attachments, lowest_fencing_token: connection.fencing_token })
+        if sharer.is_none() {
+            after.lowest_fencing_token = writer;
+        }
+        if let Some(gate) = gate {
+            let others = self.last_claims().filter(|claim| claim.sharer != sharer);
+            let claims = others.chain([LastClaim { sharer, writer, next_fencing_token }]);
+            after.last_claims = Added::new(gate, claims.collect());
+        }
+        Ok(after)
+    }
+
+    fn last_claims(&self) -> impl Iterator<Item = LastClaim> {
+        self.last_claims.get().into_iter().flatten().copied()
+    }
+
+    /// Whether a connection may be the writer of a volume that is not shared.
+    pub fn may_have_writer(&self) -> bool {
+        self.lowest_fencing_token != FencingToken::default()
     }
 
     /// Returns the state in which no attachment, and no connection below the `next_fencing_token`, may write any more.
     pub fn all_ended(&self, next_fencing_token: FencingToken) -> Self {
         let attachments = Attachments { revision: self.attachments.revision + 1, ..Attachments::default() };
-        Self { attachments, lowest_fencing_token: next_fencing_token }
+        Self { attachments, lowest_fencing_token: next_fencing_token, last_claims: Added::default() }
     }
 
     /// Returns the state after an operator's `change`, which was decided on at `revision`. The `next_fencing_token` is
@@ -74,6 +130,7 @@ impl Writers {
             AttachmentChange::Attach(new, _) => self.attachments.all().any(|attachment| attachment == new),
             AttachmentChange::Detach => holder.is_none() && successors.is_empty(),
             AttachmentChange::AbortMigration => successors.is_empty(),
+            AttachmentChange::DetachOne(..) => return Err(ChangeRefusal::NotShared),
         };
         if is_in_effect {
             return Ok(self.clone());
@@ -92,7 +149,7 @@ impl Writers {
                 (holder.clone(), successors.iter().chain([new]).cloned().collect())
             }
             (AttachmentChange::Attach(new, _), _) => (Some(new.clone()), Vec::new()),
-            (AttachmentChange::Detach, _) => (None, Vec::new()),
+            (AttachmentChange::Detach | AttachmentChange::DetachOne(..), _) => (None, Vec::new()),
             (AttachmentChange::AbortMigration, _) => (holder.clone(), Vec::new()),
         };
         Ok(Self {
@@ -102,14 +159,60 @@ impl Writers {
             } else {
                 next_fencing_token
             },
-            attachments: Attachments { revision: revision + 1, holder: new_holder, successors },
+            attachments: Attachments {
+                revision: revision + 1,
+                holder: new_holder,
+                successors,
+                sharers: Added::default(),
+            },
+            last_claims: self.last_claims.clone(),
         })
+    }
+
+    /// Works like [`Self::changed`], for a shared volume.
+    pub fn changed_while_shared(
+        &self,
+        gate: Gate<9>,
+        change: &AttachmentChange,
+        revision: u64,
+    ) -> Result<Self, ChangeRefusal> {
+        let mut sharers: Vec<Attachment> = self.attachments.sharers().into();
+        match change {
+            AttachmentChange::Attach(new, AttachMode::Exclusive) if sharers.contains(new) => {}
+            AttachmentChange::Attach(_, AttachMode::Exclusive) if sharers.len() >= MAX_SHARERS => {
+                return Err(ChangeRefusal::TooManySharers);
+            }
+            AttachmentChange::Attach(new, AttachMode::Exclusive) => sharers.push(new.clone()),
+            AttachmentChange::Attach(..) => return Err(ChangeRefusal::Shared),
+            AttachmentChange::Detach => sharers.clear(),
+            AttachmentChange::DetachOne(_, id) => sharers.retain(|sharer| sharer.id != *id),
+            AttachmentChange::AbortMigration => {}
+        }
+        if sharers == self.attachments.sharers() {
+            return Ok(self.clone());
+        }
+        if revision != self.attachments.revision {
+            return Err(ChangeRefusal::ChangedMeanwhile);
+        }
+        let attachments = Attachments {
+            revision: revision + 1,
+            sharers: Added::new(gate, sharers),
+            ..Attachments::default()
+        };
+        let remaining = self.last_claims().filter(|claim| claim.sharer.is_some_and(|id| attachments.has(id)));
+        Ok(Self { last_claims: Added::new(gate, remaining.collect()), attachments, ..self.clone() })
+    }
+
+    /// Whether the owner may be writing for somebody who may not write in the `later` state.
+    pub fn is_narrowed_in(&self, later: &Self) -> bool {
+        self.attachments.holder != later.attachments.holder
+            || self.attachments.sharers().iter().any(|sharer| !later.attachments.has(sharer.id))
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use weir_wire::writers::{Attachment, AttachmentId};
+    use weir_core::compat::ClusterVersion;
 
     use super::*;
 
@@ -139,6 +242,8 @@ mod tests {
                 attachment: attachment.map(AttachmentId),
             },
             "g0",
+            FencingToken(fencing_token + 1),
+            Gate::open(ClusterVersion::OF_THIS_RELEASE).ok(),
         )
     }
 
@@ -153,7 +258,35 @@ mod tests {
     fn an_attachment_writes_only_through_its_own_gateway() {
         let connection = ConnectionId { fencing_token: FencingToken(11), attachment: Some(AttachmentId(1)) };
         let writers = after(&[attach(1, AttachMode::Exclusive)]);
-        assert_eq!(writers.taken_over_by(connection, "g1"), Err(WriteRefusal::Attached("g0".into())));
+        let taken_over = writers.taken_over_by(connection, "g1", FencingToken(12), None);
+        assert_eq!(taken_over, Err(WriteRefusal::Attached("g0".into())));
+    }
+
+    #[test]
+    fn a_connection_that_was_open_at_the_writer_s_last_claim_never_takes_over() {
+        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+        let writer = ConnectionId { fencing_token: FencingToken(1), attachment: None };
+        let writers = Writers::default().taken_over_by(writer, "g0", FencingToken(3), Some(gate)).unwrap();
+        assert_eq!(write(&writers, 2, None), Err(WriteRefusal::Outdated(gate)));
+        assert!(write(&writers, 1, None).is_ok() && write(&writers, 3, None).is_ok());
+    }
+
+    #[test]
+    fn each_attachment_of_a_shared_volume_has_a_writer_of_its_own_until_it_is_detached() {
+        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+        let change = |writers: Writers, change| {
+            writers.changed_while_shared(gate, &change, writers.attachments.revision).unwrap()
+        };
+        let attached = [1, 2].map(|id| attach(id, AttachMode::Exclusive));
+        let writers = attached.into_iter().fold(Writers::default(), change);
+        let writers = write(&write(&writers, 20, Some(1)).unwrap(), 15, Some(2)).unwrap();
+        assert_eq!(write(&writers, 19, Some(1)), Err(WriteRefusal::Superseded));
+
+        let later = change(writers.clone(), AttachmentChange::DetachOne(gate, AttachmentId(1)));
+        assert!(writers.is_narrowed_in(&later));
+        assert_eq!(write(&later, 20, Some(1)), Err(WriteRefusal::AttachmentEnded));
+        assert_eq!(write(&later, 14, Some(2)), Err(WriteRefusal::Superseded));
+        assert!(write(&later, 15, Some(2)).is_ok());
     }
 
     #[test]

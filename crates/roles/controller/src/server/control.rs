@@ -98,6 +98,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             leader.decide(|state| state.release(call));
             leader.confirmed(())
         }),
+        ControlCall::AskForHandOver(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.ask_for_hand_over(call));
+            ready(Ok(()))
+        }),
         ControlCall::Open(call, to) => {
             let (volume, epoch) = (call.volume, call.epoch);
             let is_ready =

@@ -7,7 +7,7 @@ use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CapVolume, ChangeAttachments, CommandDisk, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
-    Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
+    AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
 };
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::snapshots::{CreateSnapshots, Creation, SnapshotReport};
@@ -112,7 +112,7 @@ impl ControllerState {
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
-        self.volumes.lookup(&self.cx, call)
+        self.volumes.lookup(&self.cx, &self.sessions, self.cell.cluster_version(), call)
     }
 
     pub fn live_owner_of(&self, volume: VolumeId) -> Option<SessionId> {
@@ -121,6 +121,10 @@ impl ControllerState {
 
     pub fn check_owner(&self, volume: VolumeId, epoch: Epoch) -> Result<SessionId, Refusal> {
         self.volumes.check_owner(&self.sessions, volume, epoch)
+    }
+
+    pub fn ask_for_hand_over(&mut self, call: AskForHandOver) {
+        self.volumes.pass_on_hand_over(&mut self.cx, &mut self.sessions, call)
     }
 
     pub fn release(&mut self, call: Release) {

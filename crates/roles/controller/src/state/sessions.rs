@@ -119,7 +119,12 @@ impl ControllerState {
         if !self.is_validated() {
             return Ok(Claimed::Wait);
         }
-        let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
+        let new_writers = match self.volumes.decide_claim(
+            &mut self.cx,
+            &mut self.sessions,
+            self.cell.cluster_version(),
+            claim,
+        ) {
             ClaimDecision::Answer(answer) => return Ok(answer),
             ClaimDecision::Grant(new_writers) => new_writers,
         };

@@ -34,7 +34,11 @@ impl LatencyRecorder {
         match operation {
             Operation::Read => self.latencies.borrow_mut().reads.record(took),
             Operation::Write => self.latencies.borrow_mut().writes.record(took),
-            Operation::Trim | Operation::Zero | Operation::BlockStatus | Operation::Outline(_) => {}
+            Operation::Trim
+            | Operation::Zero
+            | Operation::BlockStatus
+            | Operation::Outline(_)
+            | Operation::Open(_) => {}
         }
     }
 

@@ -69,8 +69,8 @@ impl BaseReader {
             let (is_paused, under_way, changed) = Default::default();
             let requests = Some(requests).into();
             let reader = Rc::new(Self { id, name, tenant, requests, is_paused, under_way, changed });
-            let (host, opening) = (route.host.clone(), ClientSession::open(route, id, reader.clone()));
-            host.spawn(async move { reader.serve(Rc::new(opening.await)).await });
+            let (host, session) = (route.host.clone(), ClientSession::open(route, id, None, reader.clone()));
+            host.spawn(reader.serve(Rc::new(session)));
         })
     }
 
@@ -78,9 +78,9 @@ impl BaseReader {
         let host = &session.route().host;
         while let Some((request, answer)) = self.next_request().await {
             self.under_way.update(|count| count + 1);
-            let (reader, session, arrived) = (self.clone(), session.clone(), host.now());
+            let (reader, session) = (self.clone(), session.clone());
             host.spawn(async move {
-                let _unless_abandoned = answer.send(session.execute(&request, arrived).await);
+                let _unless_abandoned = answer.send(session.execute(&request).await);
                 reader.under_way.update(|count| count - 1);
                 reader.changed.raise();
             });

@@ -49,7 +49,7 @@ impl Changes {
             let end = (first + 1).next_multiple_of(WINDOW_BLOCKS).min(size_bytes.div_ceil(BLOCK));
             let old =
                 Snapshot { size_bytes: self.base.size_bytes(), ask: async |it| self.base.ask(it).await };
-            let ask = async |request| session.execute(&request, session.route().host.now()).await;
+            let ask = async |request| session.execute(&request).await;
             *last = Comparison::of(&old, &Snapshot { size_bytes, ask }, first..end).await?;
         }
         let spans = last.runs_from(first).scan(range.start, |at, (end, has_changed)| {

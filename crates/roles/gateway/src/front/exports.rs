@@ -6,7 +6,7 @@ use std::rc::Rc;
 
 use weir_core::{Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
-use weir_wire::control::{LookedUp, Lookup, VolumeInfo};
+use weir_wire::control::{LookedUp, Lookup, Standing, VolumeInfo};
 use weir_wire::snapshots::parse_snapshot_name;
 use weir_wire::writers::{AttachmentId, ConnectionId, WriteRefusal, parse_export_name};
 
@@ -15,7 +15,7 @@ use super::quota::{Principal, Quota};
 use crate::changes::Base;
 use crate::discovery::{Found, SessionGuard};
 use crate::dispatch::Connecting;
-use crate::route::Route;
+use crate::route::{Opened, Route};
 
 /// A volume that a client has been allowed to open.
 pub struct Export {
@@ -28,8 +28,10 @@ pub struct Export {
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
-    /// The client is told afterwards, so it has sent no request before this time.
     pub opened_at: Instant,
+    pub standing: Option<Standing>,
+    /// See [`super::opening`].
+    pub opened: Option<Opened>,
 }
 
 impl Export {
@@ -96,7 +98,10 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
-    let (Found { guard, session, volume: LookedUp { info, fencing_token, attachments } }, connecting) = found;
+    let (
+        Found { guard, session, volume: LookedUp { info, fencing_token, attachments, standing } },
+        connecting,
+    ) = found;
     let is_read_only = match attachments.check(attachment, &locator.config.name) {
         Ok(()) => info.is_snapshot,
         Err(_) if attachment.is_none() => true,
@@ -105,6 +110,8 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
             return Err(OpenError::Attachment(reason));
         }
     };
+    // The target of a migration takes over whatever has been written since, so the writer need not hear of it.
+    let is_successor = attachments.successors.iter().any(|successor| Some(successor.id) == attachment);
     Ok(Export {
         guard,
         session,
@@ -114,6 +121,8 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         is_read_only,
         quota,
         opened_at: front.host.now(),
+        standing: standing.get().copied().filter(|_| !is_successor),
+        opened: None,
     })
 }
 

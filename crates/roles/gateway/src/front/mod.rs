@@ -7,6 +7,7 @@
 mod budget;
 mod exports;
 pub mod nbd;
+mod opening;
 mod quota;
 
 use std::rc::Rc;

@@ -5,7 +5,6 @@ use std::rc::Rc;
 use futures::future::LocalBoxFuture;
 use weir_core::FencingToken;
 use weir_host::Instant;
-use weir_wire::forward::WriteSequence;
 
 use super::Route;
 use crate::volume::Caller;
@@ -13,9 +12,7 @@ use crate::volume::Caller;
 /// Serves a client that has been taken off one thread, given its volume's route on another.
 pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;
 
-/// On a volume that is not shared, a right answer depends on none of these methods. On a shared volume, the last three
-/// keep an abandoned write from landing late (`docs/abandoned-writes.md`). A transport that learns of a hang-up at
-/// once, and keeps no requests unread, can leave them as they are.
+/// No write lands late, however late a transport learns of a hang-up (`docs/abandoned-writes.md`).
 pub trait Client: Caller {
     /// Names the client for an operator.
     fn name(&self) -> String;
@@ -45,20 +42,4 @@ pub trait Client: Caller {
 
     /// Takes a drained client off this thread, unless it has gone. Here it counts as disconnected from then on.
     fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>>;
-
-    /// Returns the write sequence for a request that has just arrived, given the latest that this gateway has heard
-    /// of.
-    fn sequence_for_request(&self, _now: Instant, latest: WriteSequence) -> WriteSequence {
-        latest
-    }
-
-    /// Waits until the client has shown that it was still there after `latest` was heard of, or is known to have gone.
-    fn confirm_presence(&self, _latest: WriteSequence) -> LocalBoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
-
-    /// Waits until all that the client has sent so far has been passed to its session, or will never be.
-    fn backlog_submitted(&self) -> LocalBoxFuture<'_, ()> {
-        Box::pin(async {})
-    }
 }

@@ -9,6 +9,7 @@ mod busy_poll;
 mod client;
 mod client_session;
 mod forwarding;
+mod opening;
 mod permit;
 mod routes;
 mod shut_outs;
@@ -21,21 +22,24 @@ use std::time::Duration;
 
 use busy_poll::BusyPoll;
 pub use client::{Client, Resume};
-pub use client_session::{ClientSession, LEAST_CLIENT_TIMEOUT};
-use permit::WritePermit;
+pub use client_session::ClientSession;
+pub use opening::{NotOpened, Opened};
+use permit::{Openings, Permits, WritePermit};
 pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
-use weir_core::{Epoch, FencingToken, SessionId};
-use weir_host::{Host, Instant};
+use weir_core::{Epoch, SessionId};
+use weir_host::{Backoff, Host, Instant, Signal};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::{Operation, WriteSequence};
+use weir_wire::forward::Operation;
 use weir_wire::rpc::Link;
-use weir_wire::writers::{ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
+use weir_wire::writers::{AttachmentId, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
 
 use crate::cell::CellClient;
-use crate::volume::{IoError, Request, Volume, VolumeLimits, WarmPages};
+use crate::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
 
+const BETWEEN_TRIES: Backoff =
+    Backoff { first: Duration::from_millis(2), longest: Duration::from_millis(200) };
 /// After the controller has said to wait, it is not asked again sooner, however many requests are waiting.
 const BETWEEN_CLAIMS: Duration = Duration::from_millis(20);
 /// An owner that has answered is taken to be there for this long, since no machine restarts sooner.
@@ -66,16 +70,18 @@ pub struct Route {
     info: VolumeInfo,
     pub limits: Rc<VolumeLimits>,
     owner: RefCell<Owner>,
+    /// This is raised when the controller has named an owner.
+    owner_named: Signal,
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
     claiming: tokio::sync::Mutex<()>,
     released: Cell<Option<Epoch>>,
     ask_again_at: Cell<Instant>,
     inquire_again_at: Cell<Instant>,
     owner_trusted_until: Cell<Instant>,
-    /// The latest write sequence that an owner elsewhere has told us of.
-    remote_sequence: Cell<WriteSequence>,
+    /// This is kept here so that it outlasts an epoch, in case the next is ours too.
+    last_writers: Rc<RefCell<LastWriters>>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
-    permit: RefCell<Option<Rc<WritePermit>>>,
+    permits: Permits,
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
     forwarded: tokio::sync::RwLock<()>,
@@ -84,6 +90,8 @@ pub struct Route {
     /// See [`Self::count_work`].
     work: Cell<u64>,
     is_shut: Cell<bool>,
+    /// It was shut because the volume goes to another thread.
+    has_moved: Cell<bool>,
 }
 
 impl Route {
@@ -96,19 +104,21 @@ impl Route {
             info,
             limits: Rc::default(),
             owner: RefCell::new(Owner::Unknown),
+            owner_named: Signal::default(),
             claiming: tokio::sync::Mutex::default(),
             released: Cell::default(),
             ask_again_at: Cell::default(),
             inquire_again_at: Cell::default(),
             owner_trusted_until: Cell::default(),
-            remote_sequence: Cell::default(),
+            last_writers: Rc::default(),
             clients: RefCell::default(),
-            permit: RefCell::default(),
+            permits: Permits::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
             warm_pages: Cell::default(),
             work: Cell::default(),
             is_shut: Cell::default(),
+            has_moved: Cell::default(),
         }
     }
 
@@ -121,7 +131,7 @@ impl Route {
     fn count_work(&self, request: &Request) {
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => request.bytes,
-            Operation::Trim | Operation::BlockStatus | Operation::Outline(_) => 0,
+            Operation::Trim | Operation::BlockStatus | Operation::Outline(_) | Operation::Open(_) => 0,
         };
         self.work.update(|work| work + 1 + u64::from(moved_bytes / BYTES_AS_COSTLY_AS_A_REQUEST));
     }
@@ -151,7 +161,7 @@ impl Route {
         OpenClient {
             volume: self.info.id,
             name: client.name(),
-            is_writer: self.permit.borrow().as_ref().is_some_and(|permit| Rc::ptr_eq(&permit.client, client)),
+            is_writer: self.permits.is_held_by(client.fencing_token()),
             fencing_token: Some(client.fencing_token()),
             tenant: client.tenant(),
             open_for: client.opened_at().map(|at| self.host.now() - at),
@@ -223,22 +233,13 @@ impl Route {
         }
     }
 
-    /// Returns the latest write sequence that this gateway has heard of. It means something on a shared volume only.
-    pub fn sequence(&self) -> WriteSequence {
-        match &*self.owner.borrow() {
-            Owner::Here(volume) => volume.write_serializer.sequence(),
-            Owner::Elsewhere(..) | Owner::Unknown => self.remote_sequence.get(),
-        }
-    }
-
     fn has_heard_from_owner(&self, now: Instant) -> bool {
         now < self.owner_trusted_until.get()
     }
 
     /// Notes that the owner at another gateway has answered.
-    fn note_answer(&self, now: Instant, sequence: WriteSequence) {
+    fn note_answer(&self, now: Instant) {
         self.owner_trusted_until.set(now + OWNER_TRUSTED_FOR);
-        self.remote_sequence.update(|heard| heard.max(sequence));
     }
 
     fn usable_owner(&self) -> Owner {
@@ -248,15 +249,22 @@ impl Route {
         }
     }
 
-    fn permit_of(&self, fencing_token: FencingToken) -> Option<(Rc<Volume>, Rc<WritePermit>)> {
-        let Owner::Here(volume) = self.usable_owner() else { return None };
-        let permit = self.permit.borrow().clone()?;
-        (permit.fencing_token == fencing_token && permit.epoch == volume.ownership.epoch)
-            .then_some((volume, permit))
+    /// Returns the attachment under which a connection's permit is kept.
+    fn sharer_of(&self, id: ConnectionId) -> Option<AttachmentId> {
+        id.attachment.filter(|_| self.info.shared)
     }
 
-    fn revoke_permit(&self) {
-        self.permit.take().inspect(|permit| permit.revoke());
+    /// Returns the epoch of an owner that would take a write under a permit.
+    fn writable_epoch(&self) -> Option<Epoch> {
+        match self.usable_owner() {
+            Owner::Here(volume) => Some(volume.ownership.epoch),
+            Owner::Elsewhere(_, epoch) if self.info.shared => Some(epoch),
+            Owner::Elsewhere(..) | Owner::Unknown => None,
+        }
+    }
+
+    fn permit_of(&self, id: ConnectionId, openings: Openings) -> Option<Rc<WritePermit>> {
+        self.permits.get(self.sharer_of(id), id.fencing_token, self.writable_epoch()?, openings)
     }
 
     fn is_owner_elsewhere(&self, under: Epoch) -> bool {
@@ -270,7 +278,7 @@ impl Route {
     }
 
     /// Asks the controller once, unless another request has just done so.
-    async fn find_owner(&self, client: &dyn Client) -> Result<Owner, IoError> {
+    async fn find_owner(&self, client: &dyn Caller) -> Result<Owner, IoError> {
         let _claiming = self.claiming.lock().await;
         if self.may_ask_for(client)? && matches!(self.usable_owner(), Owner::Unknown) {
             self.claim_for_request(None).await.map_err(|_| IoError::Closed)?;
@@ -278,24 +286,36 @@ impl Route {
         Ok(self.usable_owner())
     }
 
-    /// Asks the controller once to make `client` the writer, unless it is already. It may have to ask again.
-    async fn claim_permit(&self, id: ConnectionId, client: &Rc<dyn Client>) -> Result<(), ClaimError> {
+    /// Asks the controller once to make `client` the writer, unless it has been made that since these `openings`. It may
+    /// have to ask again.
+    async fn claim_permit(
+        &self,
+        id: ConnectionId,
+        client: &Rc<dyn Client>,
+        openings: Openings,
+    ) -> Result<(), ClaimError> {
         let _claiming = self.claiming.lock().await;
+        let claimed_after = self.permits.openings();
         if self.may_ask_for(&**client).map_err(|_| ClaimError::Closed)?
-            && self.permit_of(id.fencing_token).is_none()
+            && self.permit_of(id, openings).is_none()
             && let Some(lease) = self.claim_for_request(Some(id)).await?
         {
-            self.revoke_permit();
-            let volume = self.owned().filter(|_| !client.has_hung_up());
-            let issue = |volume: Rc<Volume>| {
-                Rc::new(WritePermit::new(id.fencing_token, volume.ownership.epoch, lease, client.clone()))
-            };
-            self.permit.replace(volume.map(issue));
+            let epoch = self.writable_epoch().filter(|_| !client.has_hung_up());
+            let permit = epoch.map(|epoch| WritePermit::new(client.clone(), epoch, lease, claimed_after));
+            self.permits.replace(self.sharer_of(id), permit);
         }
         Ok(())
     }
 
-    fn may_ask_for(&self, client: &dyn Client) -> Result<bool, IoError> {
+    /// Waits before the next try, unless the caller has gone.
+    async fn pause(&self, caller: &dyn Caller, pauses: &mut u32) -> Result<(), IoError> {
+        caller.check_waiting()?;
+        self.host.sleep(BETWEEN_TRIES.after(*pauses)).await;
+        *pauses = pauses.saturating_add(1);
+        Ok(())
+    }
+
+    fn may_ask_for(&self, client: &dyn Caller) -> Result<bool, IoError> {
         Ok(self.routes()?.host.now() >= self.ask_again_at.get() && !client.has_hung_up())
     }
 
@@ -337,7 +357,10 @@ impl Route {
                 routes.remove(self.info.id);
                 return Err(ClaimError::Closed);
             }
-            Ok(Claimed::Elsewhere { address, epoch }) => Owner::Elsewhere(routes.peer(cell, address), epoch),
+            Ok(Claimed::Elsewhere { address, epoch }) => {
+                self.last_writers.take();
+                Owner::Elsewhere(routes.peer(cell, address), epoch)
+            }
             Ok(Claimed::Granted(grant)) => Owner::Here(Volume::open(
                 &routes.resources,
                 cell.clone(),
@@ -345,12 +368,14 @@ impl Route {
                 session,
                 grant,
                 self.warm_pages.take(),
+                self.last_writers.clone(),
             )),
         };
         self.warm_pages.take();
         if let Owner::Here(old) = self.owner.replace(owner) {
             old.ownership.close();
         }
+        self.owner_named.raise();
         Ok(Some(session))
     }
 
@@ -394,7 +419,7 @@ impl Route {
             _ if self.released.get() == Some(epoch) && released_before != Some(epoch) => return,
             Some(volume) if volume.ownership.epoch > epoch => return,
             Some(volume) => {
-                self.revoke_permit();
+                self.permits.revoke_all();
                 volume.leave().await;
                 self.owner.replace(Owner::Unknown);
             }

@@ -1,32 +1,102 @@
-//! The right of one connection to write to a volume that is not shared.
+//! The right of one connection to write to a volume that is not shared, or for one attachment of a shared volume.
 //!
-//! A route has at most one permit, and revokes it before it issues the next. A write carries its permit to the log,
-//! which drops it if the permit has been revoked by the time it would be sent. So each write of an earlier connection
-//! is either in the log ahead of all writes of a later one, or never gets there.
+//! A route has at most one permit for each, and revokes it before it issues the next. On a volume that is not shared,
+//! a write carries its permit to the log, which drops it if the permit has been revoked by the time it would be sent.
+//! So each write of an earlier connection is either in the log ahead of all writes of a later one, or never gets there.
+//! A shared volume's owner sees to the same.
+//!
+//! A write also needs a permit that was claimed after every [opening](super::opening) that came before the write.
+//! That is how the controller knows which connections have had another write since they were opened.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use weir_core::{Epoch, FencingToken, SessionId};
+use weir_wire::writers::AttachmentId;
 
 use super::Client;
 use crate::volume::Caller;
 
+/// How many connections a route has heard of that might take over the writing.
+#[derive(Clone, Copy, Default, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Openings(u64);
+
+/// A route's permits. A volume that is not shared keeps its one under no attachment.
+#[derive(Default)]
+pub struct Permits {
+    held: RefCell<BTreeMap<Option<AttachmentId>, Rc<WritePermit>>>,
+    openings: Cell<Openings>,
+}
+
+impl Permits {
+    pub fn openings(&self) -> Openings {
+        self.openings.get()
+    }
+
+    pub fn note_opening(&self) {
+        self.openings.update(|Openings(count)| Openings(count + 1));
+    }
+
+    /// Returns a connection's permit, if that is good under `epoch` for a write that came after these `openings`.
+    pub fn get(
+        &self,
+        sharer: Option<AttachmentId>,
+        fencing_token: FencingToken,
+        epoch: Epoch,
+        openings: Openings,
+    ) -> Option<Rc<WritePermit>> {
+        let permit = self.held.borrow().get(&sharer)?.clone();
+        (permit.fencing_token == fencing_token
+            && permit.epoch == epoch
+            && permit.claimed_after.get() >= openings)
+            .then_some(permit)
+    }
+
+    /// Replaces a permit. If the new one only renews it, what its connection has queued is left alone.
+    pub fn replace(&self, sharer: Option<AttachmentId>, new: Option<WritePermit>) {
+        let mut held = self.held.borrow_mut();
+        let terms = |permit: &WritePermit| (permit.fencing_token, permit.epoch, permit.lease);
+        if let Some((old, new)) = held.get(&sharer).zip(new.as_ref())
+            && terms(old) == terms(new)
+        {
+            return old.claimed_after.set(new.claimed_after.get());
+        }
+        held.remove(&sharer).inspect(|old| old.revoke());
+        held.extend(new.map(|new| (sharer, Rc::new(new))));
+    }
+
+    pub fn is_held_by(&self, fencing_token: FencingToken) -> bool {
+        self.held.borrow().values().any(|permit| permit.fencing_token == fencing_token)
+    }
+
+    /// Forgets the permit of a connection that has ended.
+    pub fn forget(&self, fencing_token: FencingToken) {
+        self.held.borrow_mut().retain(|_, permit| permit.fencing_token != fencing_token);
+    }
+
+    pub fn revoke_all(&self) {
+        self.held.take().values().for_each(|permit| permit.revoke());
+    }
+}
+
 pub struct WritePermit {
-    pub fencing_token: FencingToken,
+    fencing_token: FencingToken,
     /// The controller has admitted the connection for this ownership only.
-    pub epoch: Epoch,
+    epoch: Epoch,
     pub lease: SessionId,
-    pub client: Rc<dyn Client>,
+    client: Rc<dyn Client>,
+    claimed_after: Cell<Openings>,
     is_revoked: Cell<bool>,
 }
 
 impl WritePermit {
-    pub fn new(fencing_token: FencingToken, epoch: Epoch, lease: SessionId, client: Rc<dyn Client>) -> Self {
-        Self { fencing_token, epoch, lease, client, is_revoked: Cell::new(false) }
+    pub fn new(client: Rc<dyn Client>, epoch: Epoch, lease: SessionId, claimed_after: Openings) -> Self {
+        let (fencing_token, claimed_after) = (client.fencing_token(), claimed_after.into());
+        Self { fencing_token, epoch, lease, client, claimed_after, is_revoked: Cell::new(false) }
     }
 
-    pub fn revoke(&self) {
+    fn revoke(&self) {
         self.is_revoked.set(true);
     }
 

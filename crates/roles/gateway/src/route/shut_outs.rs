@@ -17,7 +17,7 @@ pub struct ShutOutLog {
 
 impl ShutOutLog {
     pub fn note(&mut self, now: Instant, client: String, reason: WriteRefusal) {
-        if reason == WriteRefusal::Superseded {
+        if matches!(reason, WriteRefusal::Superseded | WriteRefusal::Outdated(_)) {
             if self.superseded_at.len() == MAX_COUNTED {
                 self.superseded_at.pop_front();
             }

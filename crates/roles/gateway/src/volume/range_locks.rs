@@ -28,7 +28,7 @@ pub struct RangeLock {
     serial: u64,
 }
 
-pub fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
+fn overlap(one: &Range<u64>, other: &Range<u64>) -> bool {
     one.start < other.end && other.start < one.end
 }
 

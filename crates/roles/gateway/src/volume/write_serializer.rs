@@ -1,11 +1,10 @@
 //! Orders the writes to a shared volume, so that a write whose client has gone cannot land on what that client wrote
-//! next.
+//! next. `docs/abandoned-writes.md` has the argument.
 //!
-//! Only the gateway that has the connection sees its client hang up, and it may be frozen or cut off just after it
-//! has checked. So the owner counts the writes that arrive, and each write carries a *write sequence*: the count as
-//! its gateway had heard it before that check. If another connection has written any of the same bytes since then,
-//! the check came too early to mean anything, and the write is refused as a conflict. Writes of the same bytes are
-//! carried out in order of arrival, so one that has been accepted cannot be overtaken. No clock is involved in that.
+//! Nothing tells when a write was sent, except that it was after its connection was opened. So a write through the
+//! plain URI is refused if another connection has written any of its bytes since then. A write for an attachment is
+//! dropped once a newer connection of that attachment has written. Writes of the same bytes are carried out in order
+//! of arrival, so one that has been accepted cannot be overtaken. No clock is involved.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -13,60 +12,63 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::{Epoch, FencingToken};
-use weir_host::Host;
+use weir_core::FencingToken;
 use weir_wire::forward::{Conflict, WriteSequence, Writer};
+use weir_wire::writers::AttachmentId;
 
-use super::ConflictWindow;
+use super::LastWriters;
 use super::range_locks::{RangeLock, RangeLocks};
-
-/// A write that has a conflict keeps its place in the queue for this long. Otherwise a busy writer of the same bytes
-/// would keep it out for ever.
-const PLACE_KEPT_FOR: Duration = Duration::from_millis(50);
+use crate::caller::Caller;
 
 pub struct WriteSerializer {
-    conflict_window: ConflictWindow,
+    last_writers: Rc<RefCell<LastWriters>>,
     locks: Rc<RangeLocks>,
-    /// The places that are being kept, by connection and range.
-    kept: RefCell<BTreeMap<(FencingToken, u64, u64), Rc<Kept>>>,
+    /// The newest connection of each attachment that has written in this epoch. To end an attachment ends the epoch,
+    /// so these are no more than the volume has.
+    newest: RefCell<BTreeMap<AttachmentId, Rc<Cell<FencingToken>>>>,
 }
 
-struct Kept {
-    /// Only the writes that had arrived by this sequence are ahead of the place.
-    sequence: WriteSequence,
-    /// This is taken by the write when it is sent again, or else by a task once its time is up.
-    place: Cell<Option<RangeLock>>,
+/// The caller of a write for an attachment. It counts as gone once a newer connection of the attachment has written.
+struct AttachedCaller {
+    caller: Rc<dyn Caller>,
+    fencing_token: FencingToken,
+    newest: Rc<Cell<FencingToken>>,
+}
+
+impl Caller for AttachedCaller {
+    fn has_hung_up(&self) -> bool {
+        self.newest.get() > self.fencing_token || self.caller.has_hung_up()
+    }
 }
 
 impl WriteSerializer {
-    pub fn new(epoch: Epoch) -> Self {
-        let (locks, kept) = Default::default();
-        Self { conflict_window: ConflictWindow::new(epoch), locks, kept }
+    pub fn new(last_writers: Rc<RefCell<LastWriters>>) -> Self {
+        Self { last_writers, locks: Rc::default(), newest: RefCell::default() }
     }
 
     pub fn sequence(&self) -> WriteSequence {
-        self.conflict_window.sequence()
+        self.last_writers.borrow().sequence()
+    }
+
+    /// Returns the caller that a write must be carried out for. What older connections of the same attachment have
+    /// queued is dropped from now on.
+    pub fn caller_for(&self, writer: Writer, caller: Rc<dyn Caller>) -> Rc<dyn Caller> {
+        let Some(&attachment) = writer.attachment.get() else { return caller };
+        let newest = self.newest.borrow_mut().entry(attachment).or_default().clone();
+        newest.update(|newest| newest.max(writer.fencing_token));
+        Rc::new(AttachedCaller { caller, fencing_token: writer.fencing_token, newest })
     }
 
     /// Queues a write. The lock must be waited for, and then held until the write is over.
-    pub fn enqueue(&self, host: &Host, bytes: Range<u64>, writer: Writer) -> Result<RangeLock, Conflict> {
-        let (key, mut all_kept) = ((writer.fencing_token, bytes.start, bytes.end), self.kept.borrow_mut());
-        let kept = all_kept.get(&key).filter(|kept| writer.sequence >= kept.sequence);
-        if let Some(place) = kept.and_then(|kept| kept.place.take()) {
-            return Ok(place);
+    pub fn enqueue(&self, bytes: Range<u64>, writer: Writer) -> Result<RangeLock, Conflict> {
+        let mut last_writers = self.last_writers.borrow_mut();
+        if writer.attachment.get().is_none()
+            && !last_writers.are_untouched(&bytes, writer.fencing_token, writer.sequence)
+        {
+            // With no age to its credit, a gateway of version 8 repeats only a write that it has had for under a second.
+            return Err(Conflict { sequence: last_writers.sequence(), age: Some(Duration::ZERO) });
         }
-        let place = self.locks.enqueue(bytes.clone(), true);
-        let Err(conflict) = self.conflict_window.enter(bytes, writer, host.now()) else {
-            return Ok(place);
-        };
-        let kept = Rc::new(Kept { sequence: conflict.sequence, place: Some(place).into() });
-        all_kept.retain(|_, kept| Rc::strong_count(kept) > 1);
-        all_kept.insert(key, kept.clone());
-        let expiry = host.sleep(PLACE_KEPT_FOR);
-        host.spawn(async move {
-            expiry.await;
-            kept.place.take();
-        });
-        Err(conflict)
+        last_writers.note(&bytes, writer.fencing_token);
+        Ok(self.locks.enqueue(bytes, true))
     }
 }

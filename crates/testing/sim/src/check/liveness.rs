@@ -6,7 +6,6 @@ use std::time::Duration;
 use futures::FutureExt;
 use futures::future::join_all;
 use weir_host::Host;
-use weir_wire::admin::AttachMode;
 
 use crate::guest::{Change, Connection, Orchestrator, Outcome, registers};
 use crate::{Cluster, Volume};
@@ -82,7 +81,7 @@ impl Probe {
         let Some(orchestrator) = &self.orchestrator else {
             return Connection::open(&self.host, &self.volume, self.gateway).await;
         };
-        let uri = orchestrator.attach(self.gateway, AttachMode::Force).await?;
+        let uri = orchestrator.attach_regardless(self.gateway).await?;
         Connection::open_at(&self.host, &self.volume, &uri).await
     }
 

@@ -54,6 +54,7 @@ impl Connection {
                 let lifetime = Rc::new(Lifetime {
                     gateway,
                     generation,
+                    is_attached: uri.export != volume.name,
                     opened,
                     established: volume.now(),
                     closed: None.into(),

@@ -3,10 +3,11 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::writers::{Attachment, AttachmentId, parse_export_name};
 
 use super::Volume;
 use crate::{Cluster, Machine};
@@ -43,7 +44,7 @@ impl Orchestrator {
             Attachment { id: AttachmentId(self.host.random()), gateway: name, address: String::new() };
         let export = attachment.export_name(&self.volume.name);
         let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;
-        if mode != AttachMode::Migrate {
+        if mode != AttachMode::Migrate && !self.volume.shared {
             self.volume.end_generations_before(generation);
         }
         Some(Uri { gateway, export, generation })
@@ -57,9 +58,23 @@ impl Orchestrator {
         Some(())
     }
 
+    /// Ends one attachment of a shared volume. Returns None if the controller refuses.
+    pub async fn detach_one(&self, uri: &Uri) -> Option<()> {
+        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has version 9");
+        let id = parse_export_name(&uri.export).and_then(|(_, id)| id).expect("it is an attachment's URI");
+        self.change(AttachmentChange::DetachOne(gate, id)).await?;
+        self.volume.end_sharer(uri.generation);
+        Some(())
+    }
+
+    /// Makes an attachment that can write at once, whatever others the volume has.
+    pub async fn attach_regardless(&self, gateway: usize) -> Option<Uri> {
+        self.attach(gateway, if self.volume.shared { AttachMode::Exclusive } else { AttachMode::Force }).await
+    }
+
     /// Leaves the volume with no attachment, whatever calls of other orchestrators are still on their way.
     pub async fn detach_for_good(&self) {
-        while self.attach(0, AttachMode::Force).await.is_none() || self.detach().await.is_none() {
+        while self.attach_regardless(0).await.is_none() || self.detach().await.is_none() {
             self.host.sleep(BETWEEN_TRIES).await;
         }
     }

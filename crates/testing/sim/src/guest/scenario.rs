@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_wire::admin::AttachMode;
+
 use super::{Change, Connection, Outcome, Uri, Volume, registers};
 use crate::Cluster;
 
@@ -35,6 +37,19 @@ impl Cluster {
         let connection =
             self.wait("an NBD handshake", Connection::open_at(&self.world.host(), volume, uri))?;
         Some(Guest { cluster: self, connection })
+    }
+
+    /// Gives a shared volume another attachment, and connects to that.
+    #[track_caller]
+    pub fn share(&self, volume: &Rc<Volume>, gateway: usize) -> Guest<'_> {
+        self.connect(volume, &self.uri_of_sharer(volume, gateway))
+            .expect("the gateway takes a new attachment")
+    }
+
+    #[track_caller]
+    pub fn uri_of_sharer(&self, volume: &Rc<Volume>, gateway: usize) -> Uri {
+        let orchestrator = self.orchestrator_of(volume);
+        self.wait("an attachment", orchestrator.attach(gateway, AttachMode::Exclusive)).expect("it is made")
     }
 
     /// Reads a whole volume, over as many connections as it takes.

@@ -1,8 +1,8 @@
 //! All that the clients of one volume have done and seen.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
-use std::time::Duration;
 
 use weir_core::Policy;
 use weir_host::Signal;
@@ -10,9 +10,6 @@ use weir_host::Signal;
 use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use super::{Timeline, Uri};
 use crate::check::history::{Anomaly, History, Moment, NEVER, Value, WriteId};
-
-/// This is longer than a packet ever takes, outside a partition.
-const CLOSE_ARRIVES_WITHIN: Duration = Duration::from_millis(100);
 
 pub struct Volume {
     pub name: String,
@@ -31,6 +28,8 @@ pub struct Volume {
     /// The lowest [generation](super::Uri) that may still write, and when the newest of its connections was opened
     /// that has had a write acknowledged.
     newest_writer: Cell<(u64, Moment)>,
+    /// On a shared volume, the same for each attachment, by its generation. It is `NEVER` once that has ended.
+    newest_sharers: RefCell<BTreeMap<u64, Moment>>,
     pub(super) plain_generation: Cell<u64>,
     /// Whether its writers must attach it first.
     pub(crate) needs_attachment: Cell<bool>,
@@ -65,6 +64,7 @@ pub struct Tally {
 pub(super) struct Lifetime {
     pub gateway: usize,
     pub generation: u64,
+    pub is_attached: bool,
     /// The moments before and after its handshake.
     pub opened: Moment,
     pub established: Moment,
@@ -91,6 +91,7 @@ impl Volume {
             family: Rc::new(Family { salt: timeline.host.random() as u32, senders: RefCell::default() }),
             histories: Rc::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize].into()),
             newest_writer: Cell::default(),
+            newest_sharers: RefCell::default(),
             plain_generation: Cell::new(0),
             needs_attachment: Cell::new(false),
             is_being_probed: Cell::new(false),
@@ -131,6 +132,11 @@ impl Volume {
     /// Notes that the operator has been told that all earlier generations are fenced.
     pub(super) fn end_generations_before(&self, generation: u64) {
         self.newest_writer.update(|newest| newest.max((generation, Moment::default())));
+    }
+
+    /// Notes that the operator has been told that one attachment of a shared volume is fenced.
+    pub(super) fn end_sharer(&self, generation: u64) {
+        self.newest_sharers.borrow_mut().insert(generation, NEVER);
     }
 
     pub(crate) fn set_stopped(&self, is_stopped: bool) {
@@ -183,7 +189,13 @@ impl Volume {
         let (sender, sent) = sender_of(id);
         let fences = |other| self.supersedes(sender, *sent, &sender_of(other).0);
         self.check_each(registers, |_, history| history.acknowledge(id, now, fences));
-        self.newest_writer.update(|newest| newest.max((sender.generation, sender.opened)));
+        if !self.shared {
+            self.newest_writer.update(|newest| newest.max((sender.generation, sender.opened)));
+        } else if sender.is_attached {
+            let mut sharers = self.newest_sharers.borrow_mut();
+            let newest = sharers.entry(sender.generation).or_default();
+            *newest = sender.opened.max(*newest);
+        }
         self.acknowledged.raise();
     }
 
@@ -192,6 +204,7 @@ impl Volume {
         let operator = Lifetime {
             gateway: 0,
             generation: u64::MAX,
+            is_attached: false,
             opened: NEVER,
             established: NEVER,
             closed: None.into(),
@@ -218,7 +231,11 @@ impl Volume {
 
     /// Whether a newer connection has written, or its attachment has ended, so that `connection` must write no more.
     pub(super) fn has_moved_on_from(&self, connection: &Lifetime) -> bool {
-        !self.shared && self.newest_writer.get() > (connection.generation, connection.established)
+        let Lifetime { generation, established, is_attached, .. } = *connection;
+        let is_replaced =
+            || self.newest_sharers.borrow().get(&generation).is_some_and(|&newest| newest > established);
+        (!self.shared || is_attached)
+            && (self.newest_writer.get() > (generation, established) || is_replaced())
     }
 
     pub(super) fn refuse(&self, id: WriteId, registers: Registers) {
@@ -263,17 +280,19 @@ impl Volume {
         registers.clone().map(recognise).collect()
     }
 
-    /// Whether what is left in the `older` connection must not land on what the `newer` had `sent`.
+    /// Whether what is left in the `other` connection must not land on what `later` had `sent`.
     ///
-    /// On a volume that is not shared, being older is enough. Otherwise a gateway cannot tell a client's second
-    /// connection from its replacement, except by the close.
-    fn supersedes(&self, newer: &Lifetime, sent: Moment, older: &Lifetime) -> bool {
-        if !self.shared && (older.generation, older.established) < (newer.generation, newer.opened) {
-            return true;
+    /// It must not if its client had given up by then, however late the gateway hears of that. Among the connections of
+    /// one writer, being older is enough. Only a different VM is not protected, as on any disk, until it is fenced: that
+    /// is another attachment of a shared volume, or the source of a migration whose target has begun to write.
+    fn supersedes(&self, later: &Lifetime, sent: Moment, other: &Lifetime) -> bool {
+        let was_given_up = other.closed.get().is_some_and(|closed| closed < sent);
+        let is_older = (other.generation, other.established) < (later.generation, later.opened);
+        match self.shared {
+            true if !other.is_attached => was_given_up,
+            true => later.is_attached && later.generation == other.generation && (is_older || was_given_up),
+            false => is_older || (was_given_up && other.generation <= later.generation),
         }
-        let Some(closed) = older.closed.get() else { return false };
-        let was_cut_off = self.timeline.was_cut_off_since(older.gateway, older.opened);
-        !was_cut_off && closed.time + CLOSE_ARRIVES_WITHIN < sent.time
     }
 
     fn check_each(

@@ -38,6 +38,8 @@ pub struct WorkloadProfile {
     max_request_blocks: u32,
     /// The probability that the VM migrates after each burst.
     migration_rate: f64,
+    /// The probability that a writer keeps its connection when it moves on, to go back to if the next one fails.
+    fallback_rate: f64,
 }
 
 impl WorkloadProfile {
@@ -56,6 +58,7 @@ impl WorkloadProfile {
             hot_share: rng.one_of([0.2, 0.5, 0.9]),
             max_request_blocks: rng.one_of([1, 4, 12]),
             migration_rate: rng.one_of([0.0, 0.0, 0.05, 0.3]),
+            fallback_rate: rng.one_of([0.0, 0.0, 0.1, 0.5]),
         }
     }
 }
@@ -130,11 +133,14 @@ impl Vm {
 
     async fn run(self: Rc<Self>, writes: bool) {
         let mut rng = self.host.rng();
-        let mut left_behind = None;
+        let (mut left_behind, mut older, mut own_uri) = (None, None, None);
         let stays_home = writes && !self.volume.shared;
         loop {
             let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
             let uri = match &self.orchestrator {
+                Some(orchestrator) if writes && self.volume.shared => {
+                    self.pick_sharer(orchestrator, &mut own_uri, gateway, &mut rng).await
+                }
                 Some(orchestrator) if writes => self.pick_attachment(orchestrator, gateway, &mut rng).await,
                 _ => self.volume.plain_uri(gateway),
             };
@@ -144,14 +150,22 @@ impl Vm {
                 left_behind =
                     Some(self.host.spawn_scoped(self.clone().run_as_cancelled_destination(unused, writes)));
             }
-            if let Some(connection) = opened {
+            if older.is_some() && opened.is_some() && rng.random() {
+                // A fault may strike meanwhile, so that the new connection's first write is the one that is given up on.
+                self.rest(&mut rng).await;
+            }
+            'connections: for connection in [opened, older.take()].into_iter().flatten() {
                 let moves_asked = self.moves_asked.get();
                 while self.burst(&connection, writes, &mut rng).await {
+                    if writes && rng.random_bool(self.profile.fallback_rate) {
+                        older = Some(connection);
+                        break 'connections;
+                    }
                     if self.moves_asked.get() > moves_asked || rng.random_bool(self.profile.migration_rate) {
                         let old_source =
                             self.clone().run_as_old_source(connection, writes && rng.random_bool(0.2));
                         left_behind = rng.random_bool(0.7).then(|| self.host.spawn_scoped(old_source));
-                        break;
+                        break 'connections;
                     }
                     self.rest(&mut rng).await;
                 }
@@ -186,6 +200,27 @@ impl Vm {
             }
             self.host.sleep(rng.duration_up_to(Duration::from_secs(1))).await;
         }
+    }
+
+    /// Returns a URI for one writer of a shared volume. That is mostly its `own` attachment, which it now and then has
+    /// replaced.
+    async fn pick_sharer(
+        &self,
+        orchestrator: &Orchestrator,
+        own: &mut Option<Uri>,
+        gateway: usize,
+        rng: &mut SmallRng,
+    ) -> Uri {
+        if !self.volume.is_being_probed.get() && (own.is_none() || rng.random_bool(0.2)) {
+            let has_none = match own {
+                Some(uri) => orchestrator.detach_one(uri).await.is_some(),
+                None => true,
+            };
+            if has_none {
+                *own = orchestrator.attach(gateway, AttachMode::Exclusive).await;
+            }
+        }
+        own.clone().filter(|_| rng.random_bool(0.8)).unwrap_or_else(|| self.volume.plain_uri(gateway))
     }
 
     /// Keeps sending requests as the source of a migration does if it has not been shut down.

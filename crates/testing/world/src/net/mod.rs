@@ -37,6 +37,8 @@ pub struct Net {
     cuts: RefCell<Vec<(MachineFilter, MachineFilter)>>,
     /// These work as partitions do, but healing does not end them.
     severed: RefCell<Vec<(MachineFilter, MachineFilter)>>,
+    /// Each segment between these machines follows the last on its connection by up to this long.
+    slow_links: RefCell<BTreeMap<(String, String), Duration>>,
     powered_off: RefCell<BTreeSet<String>>,
     bottlenecks: RefCell<BTreeMap<String, Bottleneck>>,
     /// Deliveries to try again when a partition heals or a machine starts.
@@ -83,6 +85,7 @@ impl Net {
             ports: RefCell::default(),
             cuts: RefCell::default(),
             severed: RefCell::default(),
+            slow_links: RefCell::default(),
             powered_off: RefCell::default(),
             bottlenecks: RefCell::default(),
             held_up: RefCell::default(),
@@ -129,7 +132,22 @@ impl Net {
     pub fn heal(&self) {
         tracing::info!("healing the network");
         self.cuts.take();
+        for (from, to) in self.slow_links.take().into_keys() {
+            self.open_connections().iter().for_each(|connection| connection.hurry(&from, &to));
+        }
         self.retransmit();
+    }
+
+    pub fn slow_down(&self, from: &str, to: &str, gap: Duration) {
+        tracing::info!("slowing {from} -> {to}");
+        self.slow_links.borrow_mut().insert((from.into(), to.into()), gap);
+    }
+
+    /// Returns how long the next segment follows the last, if the link is slow.
+    fn trickle(&self, from: &str, to: &str) -> Option<Duration> {
+        let slow_links = self.slow_links.borrow();
+        let (_, &gap) = slow_links.iter().find(|(link, _)| link.0 == from && link.1 == to)?;
+        Some(self.kernel.delay(Latency::between(Duration::ZERO, gap)))
     }
 
     pub fn sever(&self, from: &str, to: &str) {

@@ -52,8 +52,6 @@ struct End {
     unread: VecDeque<Bytes>,
     /// The bytes that have been sent to this end and not yet read.
     buffered_bytes: usize,
-    /// The bytes that have been sent to this end, and have not arrived or have found it closed.
-    unacknowledged_bytes: u64,
     /// When the large read that is under way will be done.
     reading_until: Option<Instant>,
     is_closed: bool,
@@ -91,6 +89,16 @@ impl Connection {
                 self.lose_some_incoming(side);
                 self.send(side, Segment::Reset);
             }
+        }
+    }
+
+    /// Delivers what is on its way from one machine to another, because their link is no longer slow.
+    pub fn hurry(self: &Rc<Self>, from: &str, to: &str) {
+        let is_meant =
+            |side: &Side| &*self.owner(side.other()).name == from && &*self.owner(*side).name == to;
+        for side in Side::BOTH.into_iter().filter(is_meant) {
+            let incoming = std::mem::take(&mut self.end(side).borrow_mut().incoming);
+            incoming.into_iter().for_each(|(_, segment)| self.send_after(self.net.latency(), side, segment));
         }
     }
 
@@ -160,7 +168,8 @@ impl Connection {
     fn send_after(self: &Rc<Self>, delay: Duration, to: Side, segment: Segment) {
         let incoming = &mut self.end(to).borrow_mut().incoming;
         let earliest = incoming.back().map_or(Instant(0), |(at, _)| *at);
-        let at = earliest.max(self.net.kernel.now() + delay);
+        let trickle = self.net.trickle(&self.owner(to.other()).name, &self.owner(to).name);
+        let at = earliest.max(self.net.kernel.now() + delay) + trickle.unwrap_or_default();
         incoming.push_back((at, segment));
         let connection = self.clone();
         self.net.kernel.schedule(at, move || connection.deliver(to));
@@ -184,10 +193,7 @@ impl Connection {
                         self.send(to.other(), Segment::Reset);
                     }
                 }
-                Segment::Data(data) => {
-                    end.unacknowledged_bytes -= data.len() as u64;
-                    end.unread.push_back(data);
-                }
+                Segment::Data(data) => end.unread.push_back(data),
                 Segment::Finish => end.heard_finish = true,
                 Segment::Reset => end.heard_reset = true,
             }
@@ -267,10 +273,6 @@ impl Stream for Socket {
         self.poll_read(cx, into, missing_bytes)
     }
 
-    fn is_behind(&self) -> bool {
-        self.connection.end(self.side).borrow().reading_until.is_some()
-    }
-
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         let Socket { connection, side } = self;
         let (mut end, mut peer) =
@@ -290,7 +292,6 @@ impl Stream for Socket {
             data.extend_from_slice(&part[..part.len().min(bytes - data.len())]);
         }
         peer.buffered_bytes += bytes;
-        peer.unacknowledged_bytes += bytes as u64;
         drop(peer);
         if bytes > 0 {
             kernel.record(&data);
@@ -302,10 +303,6 @@ impl Stream for Socket {
     fn peer_has_closed(&self) -> bool {
         let end = self.connection.end(self.side).borrow();
         end.heard_finish || end.heard_reset || end.is_closed
-    }
-
-    fn unacknowledged_bytes(&self) -> u64 {
-        self.connection.end(self.side.other()).borrow().unacknowledged_bytes
     }
 
     fn close(&self) {

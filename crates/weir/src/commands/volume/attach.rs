@@ -1,10 +1,13 @@
-//! `weir volume attach` and `weir volume detach` give a volume to one VM, and take it back.
+//! `weir volume attach` and `weir volume detach` give a volume to a VM, and take it back.
 
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, VolumeReport};
+use weir_core::compat::Gate;
+use weir_wire::admin::{
+    AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, GetStatus, VolumeReport,
+};
 use weir_wire::writers::{Attachment, AttachmentId};
 
 use super::{describe, describe_again, volume_name};
@@ -40,6 +43,15 @@ pub struct Detach {
     /// End only the attachments that were made with --migrate and have not written yet
     #[arg(long)]
     abort_migration: bool,
+    /// End only this attachment of a shared volume: its URI, or what follows the last slash in that
+    #[arg(long, value_name = "URI", value_parser = attachment_id, conflicts_with = "abort_migration")]
+    attachment: Option<AttachmentId>,
+}
+
+fn attachment_id(uri: &str) -> Result<AttachmentId, &'static str> {
+    let path = uri.split_once('?').map_or(uri, |(path, _)| path);
+    let id = path.rsplit_once('/').map_or(path, |(_, id)| id);
+    id.parse().ok().filter(|_| id.len() == 16).ok_or("it names no attachment. `weir volume show` lists them")
 }
 
 impl Attach {
@@ -66,9 +78,18 @@ impl Attach {
 impl Detach {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let (cell, volume) = describe(client, &self.name).await?;
-        let (how, ending): (_, Vec<_>) = match self.abort_migration {
-            true => (AttachmentChange::AbortMigration, volume.attachments.successors.iter().collect()),
-            false => (AttachmentChange::Detach, volume.attachments.all().collect()),
+        let (how, ending): (_, Vec<_>) = match (self.attachment, self.abort_migration) {
+            (Some(id), _) => {
+                let gate = Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?;
+                (
+                    AttachmentChange::DetachOne(gate, id),
+                    volume.attachments.all().filter(|one| one.id == id).collect(),
+                )
+            }
+            (None, true) => {
+                (AttachmentChange::AbortMigration, volume.attachments.successors.iter().collect())
+            }
+            (None, false) => (AttachmentChange::Detach, volume.attachments.all().collect()),
         };
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
         change(cell, &volume, how).await?;

@@ -188,7 +188,7 @@ impl Command {
 }
 
 /// Returns the client of the volume's cell, and the volume's report.
-async fn describe<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, VolumeReport)> {
+pub async fn describe<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, VolumeReport)> {
     let cell = client.cell_of_volume(name).await?;
     let volume = cell.ask(&DescribeVolume { name: name.into() }).await?;
     Ok((cell, volume.with_context(|| format!("there is no volume '{name}'"))?))

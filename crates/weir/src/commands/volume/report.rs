@@ -60,6 +60,8 @@ struct Volume {
     attachment: Option<Attachment>,
     /// The attachments that will take over at their first write.
     migrations: Vec<Attachment>,
+    /// The attachments of a shared volume, which all write.
+    sharers: Vec<Attachment>,
     stored_bytes: u64,
     raw_bytes: u64,
     garbage_bytes: u64,
@@ -83,6 +85,7 @@ impl Volume {
         Self {
             attachment: report.attachments.holder.as_ref().map(with_uri),
             migrations: report.attachments.successors.iter().map(with_uri).collect(),
+            sharers: report.attachments.sharers().iter().map(with_uri).collect(),
             name: report.info.name,
             id: report.info.id.to_string(),
             cell: report.info.id.cell,
@@ -144,7 +147,7 @@ fn table(volumes: &[Volume], has_cells: bool) -> String {
             protection(volume),
             volume.tenant.clone().unwrap_or_else(|| "-".into()),
             volume.owner.clone().unwrap_or_else(|| "-".into()),
-            volume.attachment.as_ref().map_or("-".into(), |attachment| attachment.gateway.clone()),
+            attached_at(volume).unwrap_or_else(|| "-".into()),
         ];
         let more = [
             has_snapshots
@@ -157,6 +160,13 @@ fn table(volumes: &[Volume], has_cells: bool) -> String {
     table.to_string()
 }
 
+/// Names the gateways of the attachments that may write now.
+fn attached_at(volume: &Volume) -> Option<String> {
+    let gateways: Vec<String> =
+        volume.attachment.iter().chain(&volume.sharers).map(|one| one.gateway.clone()).collect();
+    (!gateways.is_empty()).then(|| some_of(&gateways))
+}
+
 fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
     let raw = format!("{}, of which {} is garbage", Size(volume.raw_bytes), Size(volume.garbage_bytes));
     let place = |attachment: &Attachment| format!("at {}, as {}", attachment.gateway, attachment.uri);
@@ -166,19 +176,24 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
         ("caps", limits(volume.caps)),
         ("tenant", volume.tenant.clone().unwrap_or_else(|| "none".into())),
         ("owner", volume.owner.clone().unwrap_or_else(|| "none".into())),
-        ("attached", volume.attachment.as_ref().map_or("no".into(), place)),
+        (
+            "attached",
+            volume.attachment.as_ref().map(place).or(attached_at(volume)).unwrap_or_else(|| "no".into()),
+        ),
         ("clients", if clients.is_empty() { "none".into() } else { some_of(clients) }),
         ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
         ("raw space", raw),
         ("extents", format!("{}, of which {} in stripes", volume.extents, volume.striped_extents)),
     ];
     let migrations = volume.migrations.iter().map(|attachment| ("migration", place(attachment)));
+    let sharers = volume.sharers.iter().map(|attachment| ("attachment", place(attachment)));
     let export = if volume.attachment.is_some() { "read-only" } else { "export" };
     let exports = uris.into_iter().map(|uri| (export, uri));
     let lines = facts
         .into_iter()
         .chain(sharing(volume))
         .chain(migrations)
+        .chain(sharers)
         .chain(exports)
         .map(|(fact, value)| format!("\n  {}{value}", paint(DIM, format_args!("{fact:11}"))));
     format!("{} ({}){}", paint(BOLD, &volume.name), volume.id, lines.collect::<String>())

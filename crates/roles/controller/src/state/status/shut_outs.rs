@@ -4,7 +4,8 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::VolumeId;
-use weir_wire::writers::ShutOuts;
+use weir_core::compat::Gate;
+use weir_wire::writers::{ShutOuts, WriteRefusal};
 
 use crate::state::ControllerState;
 
@@ -20,10 +21,27 @@ impl ControllerState {
                 by_volume.entry(report.volume).or_default().push((&session.record.name, report));
             }
         }
-        let warn =
-            |(id, reports): (VolumeId, Vec<_>)| warning(&self.volumes.get(id)?.record.info.name, &reports);
+        let warn = |(id, reports): (VolumeId, Vec<_>)| {
+            let info = &self.volumes.get(id)?.record.info;
+            match info.shared && Gate::<9>::open(self.cluster_version()).is_err() {
+                true => warning_before_version_9(&info.name, &reports),
+                false => warning(&info.name, &reports),
+            }
+        };
         by_volume.into_iter().filter_map(warn).take(MAX_VOLUMES_SHOWN).collect()
     }
+}
+
+/// A gateway cannot report the true reason yet, but on a shared volume there is only one.
+fn warning_before_version_9(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<String> {
+    let (gateway, latest) = reports.iter().find(|(_, report)| report.last_age < SINGLE_SHOWN_FOR)?;
+    Some(format!(
+        "A write to volume {volume} by {} at {gateway} was refused {} s ago, and the client disconnected: {}, \
+         after `weir upgrade finish`.",
+        latest.last_client,
+        latest.last_age.as_secs(),
+        WriteRefusal::OVERWRITES,
+    ))
 }
 
 /// Each report comes with the name of its gateway.

@@ -28,7 +28,7 @@ pub async fn answer(
     let mut answers = Vec::new();
     for context in connection.admission.dialect.contexts() {
         let spans = match context {
-            Context::Allocation => match session.execute(&request, host.now()).await? {
+            Context::Allocation => match session.execute(&request).await? {
                 Reply::Spans(spans) if !spans.is_empty() => {
                     spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)).collect()
                 }

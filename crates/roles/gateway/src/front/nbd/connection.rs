@@ -8,11 +8,8 @@ use weir_core::{FencingToken, Role};
 use weir_host::net::Stream;
 use weir_host::{Host, Instant};
 use weir_nbd::Replies;
-use weir_wire::forward::WriteSequence;
 
-use super::backlog::Backlog;
-use super::liveness::LivenessCheck;
-use super::transfer::{Admission, Origin, Pause};
+use super::transfer::{Admission, Pause};
 use crate::changes::Changes;
 use crate::front::budget::Budget;
 use crate::route::{Client, Resume, Route};
@@ -27,8 +24,6 @@ pub struct Connection {
     /// There is one for each of the admission's bases.
     pub changes: Vec<Changes>,
     pub budget: Budget,
-    pub backlog: Backlog,
-    pub liveness: LivenessCheck,
     pub pause: Pause,
     /// Whether the client has sent a disconnect request. What it sent before that is still wanted, even if it has
     /// closed its end.
@@ -36,13 +31,7 @@ pub struct Connection {
 }
 
 impl Connection {
-    pub fn new(route: &Route, stream: Rc<dyn Stream>, admission: Admission, origin: Origin) -> Self {
-        let (liveness, backlog) = match origin {
-            Origin::Handshake(at) => {
-                (LivenessCheck::new(at, route.host.now(), route.sequence()), Backlog::default())
-            }
-            Origin::Shard { liveness, is_fenced } => (liveness, Backlog::after_move(is_fenced)),
-        };
+    pub fn new(route: &Route, stream: Rc<dyn Stream>, admission: Admission) -> Self {
         Self {
             host: route.host.clone(),
             stream: Some(stream).into(),
@@ -50,8 +39,6 @@ impl Connection {
             changes: admission.bases.iter().cloned().map(Changes::since).collect(),
             admission,
             budget: Budget::default(),
-            backlog,
-            liveness,
             pause: Pause::default(),
             has_sent_disconnect: Cell::new(false),
         }
@@ -64,11 +51,6 @@ impl Connection {
     /// Returns `None` once the connection has moved away.
     pub fn with_stream<T>(&self, look: impl FnOnce(&dyn Stream) -> T) -> Option<T> {
         self.stream.borrow().as_deref().map(look)
-    }
-
-    /// Returns how many bytes of our replies the client's end has acknowledged.
-    pub fn received_bytes(&self) -> u64 {
-        self.with_stream(|stream| self.replies.outbox.received(stream)).unwrap_or(0)
     }
 
     pub fn peer_has_closed(&self) -> bool {
@@ -112,7 +94,6 @@ impl Client for Connection {
         self.with_stream(|stream| stream.close());
         self.pause.changed.raise();
         self.budget.eased.raise();
-        self.backlog.changed.raise();
     }
 
     fn is_disconnected(&self) -> bool {
@@ -130,17 +111,5 @@ impl Client for Connection {
 
     fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>> {
         Box::pin(self.take_off_thread())
-    }
-
-    fn sequence_for_request(&self, now: Instant, latest: WriteSequence) -> WriteSequence {
-        self.liveness.sequence_for_request(self, now, latest)
-    }
-
-    fn confirm_presence(&self, latest: WriteSequence) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.liveness.confirm(self, latest))
-    }
-
-    fn backlog_submitted(&self) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.backlog.submitted(self))
     }
 }

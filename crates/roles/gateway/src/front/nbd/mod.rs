@@ -1,10 +1,8 @@
 //! Accepts NBD clients, and carries out their handshakes. [`requests`] serves a connection from then on, on its
 //! volume's shard.
 
-mod backlog;
 mod block_status;
 mod connection;
-mod liveness;
 mod requests;
 mod reservation;
 mod transfer;
@@ -14,13 +12,13 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use transfer::{Admission, Origin, Transfer};
+use transfer::{Admission, Transfer};
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
 
-use super::Front;
 use super::exports::{self, Export, OpenError};
+use super::{Front, opening};
 
 /// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
@@ -76,13 +74,14 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
     let admission = Admission {
         id: export.connection,
         opened_at: export.opened_at,
+        opened: export.opened,
         dialect,
         bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
         principal_budget: export.quota.budget.clone(),
         gateway_budget: front.budget.clone(),
         _is_open: Arc::new(is_open),
     };
-    let transfer = Transfer { stream, unread, admission, origin: Origin::Handshake(export.opened_at) };
+    let transfer = Transfer { stream, unread, admission };
     export.with_route(front, move |route| requests::start(route, transfer));
     drop(export.connecting);
     let _held: Vec<_> = bases.into_iter().map(|base| (base.guard, base.quota)).collect();
@@ -103,10 +102,14 @@ impl Catalog for Front {
         let info = ExportInfo {
             size_bytes: export.info.size_bytes,
             is_read_only: export.is_read_only,
-            // On any other volume, a second connection that writes shuts out the first.
-            offers_multi_conn: export.info.shared,
+            // On no volume may connections overwrite each other's bytes, as this would allow them to.
+            offers_multi_conn: export.is_read_only,
         };
         Ok((export, info))
+    }
+
+    async fn choose(&self, export: &mut Export) {
+        opening::open_for_writes(self, export).await;
     }
 
     async fn bitmap_names(&self, client: Option<&Identity>, export: &str) -> Vec<String> {

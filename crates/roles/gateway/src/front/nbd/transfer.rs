@@ -12,16 +12,17 @@ use weir_nbd::Dialect;
 use weir_wire::writers::ConnectionId;
 
 use super::connection::Connection;
-use super::liveness::LivenessCheck;
 use crate::changes::Base;
 use crate::front::budget::SharedBudget;
-use crate::route::{Client, Resume};
+use crate::route::{Client, Opened, Resume};
 
 /// What was agreed in the handshake. It holds for the connection on every thread.
 #[derive(Clone)]
 pub struct Admission {
     pub id: ConnectionId,
     pub opened_at: Instant,
+    /// A connection cannot write without this.
+    pub opened: Option<Opened>,
     pub dialect: Dialect,
     /// The base of each dirty bitmap that the client has selected.
     pub bases: Vec<Base>,
@@ -36,16 +37,6 @@ pub struct Transfer {
     /// What has been read from the stream, and is not yet a whole request that has been taken.
     pub unread: BytesMut,
     pub admission: Admission,
-    pub origin: Origin,
-}
-
-pub enum Origin {
-    /// The client cannot have sent a request before that time.
-    Handshake(Instant),
-    Shard {
-        liveness: LivenessCheck,
-        is_fenced: bool,
-    },
 }
 
 /// The state that is shared by the task that reads a connection and a route that wants to move it.
@@ -60,7 +51,6 @@ pub struct Pause {
 impl Connection {
     /// Stops the reader until the pause is over, and then gives it back its buffer, unless the connection has left.
     pub async fn wait_out_pause(&self, unread: BytesMut) -> Option<BytesMut> {
-        self.backlog.note_held_back();
         self.pause.unread.replace(Some(unread));
         self.pause.changed.raise();
         self.pause.changed.until(|| !self.pause.is_wanted.get() || self.is_disconnected()).await;
@@ -79,15 +69,7 @@ impl Connection {
         // With no stream to close, this only ends the tasks that read and write it.
         self.disconnect();
         self.pause.changed.until(|| Rc::strong_count(&stream) == 1).await;
-        let transfer = Transfer {
-            stream: stream.detach().ok()?,
-            unread,
-            admission: self.admission.clone(),
-            origin: Origin::Shard {
-                liveness: self.liveness.carried_over(),
-                is_fenced: self.backlog.is_fenced(),
-            },
-        };
+        let transfer = Transfer { stream: stream.detach().ok()?, unread, admission: self.admission.clone() };
         Some(Box::new(move |route| super::requests::start(route, transfer)))
     }
 }

@@ -1,0 +1,48 @@
+//! Has a connection that may write [opened](crate::route::Opened) on its volume's thread, before its handshake ends.
+
+use std::time::Duration;
+
+use futures::channel::oneshot;
+
+use super::Front;
+use super::exports::Export;
+use crate::route::{NotOpened, Opened};
+use crate::volume::Caller;
+
+/// This outlasts the lease of an owner that has died, with a controller's failover on top.
+const OPENED_WITHIN: Duration = Duration::from_secs(15);
+const BETWEEN_TRIES: Duration = Duration::from_millis(2);
+
+/// This must be done before the client is told that it may send requests. If it fails or takes too long, the client is
+/// let in all the same, since most take a failed handshake for a missing volume. It can read, and its first write closes
+/// the connection.
+pub async fn open_for_writes(front: &Front, export: &mut Export) {
+    if !export.is_read_only {
+        export.opened = front.host.timeout(OPENED_WITHIN, open(front, export)).await.ok().flatten();
+    }
+}
+
+async fn open(front: &Front, export: &Export) -> Option<Opened> {
+    let (cell, id, standing) = (export.guard.cell.shared.id, export.connection, export.standing);
+    loop {
+        let (done, outcome) = oneshot::channel();
+        front.locator.dispatcher.with_route(cell, export.info.clone(), move |route| {
+            route.host.clone().spawn(async move {
+                let opened = route.open_for_writes(id, standing, &done).await;
+                let _unless_abandoned = done.send(opened);
+            })
+        });
+        match outcome.await {
+            Ok(Ok(opened)) => return Some(opened),
+            Ok(Err(NotOpened::Closed)) => return None,
+            // A thread that stops drops its tasks, and has given its volumes to others first.
+            Ok(Err(NotOpened::Moved)) | Err(oneshot::Canceled) => front.host.sleep(BETWEEN_TRIES).await,
+        }
+    }
+}
+
+impl Caller for oneshot::Sender<Result<Opened, NotOpened>> {
+    fn has_hung_up(&self) -> bool {
+        self.is_canceled()
+    }
+}

@@ -1,0 +1,129 @@
+//! What must be done before the handshake of a connection that may write ends.
+//!
+//! Its client sends nothing sooner. So if the client gives up on a write, and writes again over another connection,
+//! that second write comes after all of this, however long the first is held up. `docs/abandoned-writes.md` has the
+//! argument.
+
+use std::pin::pin;
+
+use futures::future::{Either, select};
+use weir_core::Epoch;
+use weir_core::compat::Gate;
+use weir_wire::control::{AskForHandOver, Standing};
+use weir_wire::forward::{Operation, WriteSequence, Writer};
+use weir_wire::writers::ConnectionId;
+
+use super::forwarding::{self, ProbeError};
+use super::{Owner, Route};
+use crate::volume::{Caller, IoError};
+
+/// An owner that cannot be called this many times is asked to hand over, if that is all that the connection needs.
+const FAILURES_BEFORE_HAND_OVER: u32 = 2;
+
+/// Shows that a connection was opened in the proper way. Without it a connection cannot write.
+#[derive(Clone, Copy, Default)]
+pub struct Opened {
+    /// This means something only for the plain URI of a shared volume.
+    pub(super) sequence: WriteSequence,
+}
+
+pub enum NotOpened {
+    /// The volume has moved to another thread, where it can be tried again.
+    Moved,
+    /// The volume has been deleted, the gateway is stopping, or the caller has gone.
+    Closed,
+}
+
+impl Route {
+    /// Learns the write sequence for the plain URI of a shared volume. Otherwise it makes sure that the present writer
+    /// claims again before its next write. The `standing` is from the connection's lookup.
+    pub async fn open_for_writes(
+        &self,
+        id: ConnectionId,
+        standing: Option<Standing>,
+        caller: &dyn Caller,
+    ) -> Result<Opened, NotOpened> {
+        let opened = self.try_to_open(id, standing, caller).await;
+        opened.map_err(|_| if self.has_moved.get() { NotOpened::Moved } else { NotOpened::Closed })
+    }
+
+    async fn try_to_open(
+        &self,
+        id: ConnectionId,
+        standing: Option<Standing>,
+        caller: &dyn Caller,
+    ) -> Result<Opened, IoError> {
+        if self.info.shared && id.attachment.is_none() {
+            let sequence = match standing {
+                Some(Standing::NoWriterBefore(epoch)) => WriteSequence { epoch, writes: 0 },
+                Some(Standing::MayBeWrittenIn(_)) | None => self.tell_owner(id, None, caller).await?,
+            };
+            return Ok(Opened { sequence });
+        }
+        // That is all for an attachment of a shared volume, since its other connections are at this gateway too.
+        self.routes()?;
+        self.permits.note_opening();
+        if let Some(Standing::MayBeWrittenIn(epoch)) = standing.filter(|_| !self.info.shared) {
+            self.tell_owner(id, Some(epoch), caller).await?;
+        }
+        Ok(Opened::default())
+    }
+
+    /// Returns the owner's write sequence. Given a `writers_epoch`, it is enough to learn that this epoch is over, since
+    /// the writer in a later one was made after the lookup.
+    async fn tell_owner(
+        &self,
+        id: ConnectionId,
+        writers_epoch: Option<Epoch>,
+        caller: &dyn Caller,
+    ) -> Result<WriteSequence, IoError> {
+        let (mut pauses, mut failures) = (0, 0);
+        loop {
+            let owner = match self.usable_owner() {
+                Owner::Unknown => self.find_owner(caller).await?,
+                usable => usable,
+            };
+            let gate = Gate::open(self.cell.settings().cluster_version).ok();
+            match owner {
+                _ if writers_epoch.is_some() && self.owners_epoch() > writers_epoch => {
+                    return Ok(Default::default());
+                }
+                // The volume has been taken from us, or granted to us again, and we have not heard.
+                Owner::Here(volume) if Some(volume.ownership.epoch) < writers_epoch => {
+                    let _claiming = self.claiming.lock().await;
+                    self.claim(None).await.map_err(|_| IoError::Closed)?;
+                }
+                Owner::Here(volume) => return Ok(volume.write_serializer.sequence()),
+                Owner::Elsewhere(_, epoch) if Some(epoch) < writers_epoch => self.forget_owner(epoch),
+                // The controller has switched to version 9, and this gateway is about to hear of it.
+                Owner::Elsewhere(..) if writers_epoch.is_some() && gate.is_none() => {}
+                Owner::Elsewhere(link, epoch) => {
+                    // Every answer of a shared volume's owner has its write sequence.
+                    let operation = gate.map_or(Operation::BlockStatus, Operation::Open);
+                    let writer = Writer::reading(id.fencing_token);
+                    let probe = forwarding::probe(&link, self.info.id, epoch, writer, operation, 0);
+                    // After a takeover the client's first write has yet to claim, and should not find the network full.
+                    let is_replaced = pin!(self.owner_named.until(|| self.owners_epoch() > Some(epoch)));
+                    let answer = pin!(self.while_owner(&link, epoch, probe));
+                    let Either::Left((answer, _)) = select(answer, is_replaced).await else { continue };
+                    match answer? {
+                        Some(Ok(sequence)) => return Ok(sequence),
+                        Some(Err(ProbeError::Unreachable)) => failures += 1,
+                        Some(Err(ProbeError::NotOwner)) | None => {}
+                    }
+                    if let Some(gate) =
+                        gate.filter(|_| writers_epoch.is_some() && failures >= FAILURES_BEFORE_HAND_OVER)
+                    {
+                        self.cell
+                            .controllers
+                            .call(&AskForHandOver { gate, volume: self.info.id, epoch })
+                            .await;
+                    }
+                    self.forget_owner(epoch);
+                }
+                Owner::Unknown => {}
+            }
+            self.pause(caller, &mut pauses).await?;
+        }
+    }
+}

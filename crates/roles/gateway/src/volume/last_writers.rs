@@ -1,0 +1,170 @@
+//! Remembers which connection wrote each range of a shared volume last, and at which write sequence.
+//!
+//! Memory is bounded by joining neighbouring ranges. That can only make a range seem to have been written later, or by
+//! another, so it may cost a client its connection, and never lets a write through.
+
+use std::collections::BTreeMap;
+use std::ops::Range;
+
+use weir_core::{Epoch, FencingToken};
+use weir_wire::forward::WriteSequence;
+
+/// These take about 5 MiB.
+const MAX_RANGES: usize = 1 << 16;
+
+#[derive(Default)]
+pub struct LastWriters {
+    /// Every write since this sequence is in `ranges`.
+    known_since: WriteSequence,
+    latest: WriteSequence,
+    /// These do not overlap, and are listed by their first bytes.
+    ranges: BTreeMap<u64, Written>,
+}
+
+#[derive(Clone, Copy)]
+struct Written {
+    end: u64,
+    /// This is `None` once ranges of different connections have been joined.
+    by: Option<FencingToken>,
+    at: WriteSequence,
+}
+
+impl LastWriters {
+    /// Goes on under a new epoch. What is remembered is kept if nobody else can have owned the volume meanwhile, as
+    /// after a move between threads.
+    pub fn begin(&mut self, epoch: Epoch) {
+        let first = WriteSequence { epoch, writes: 0 };
+        if epoch.0 != self.latest.epoch.0 + 1 {
+            *self = Self { known_since: first, ..Self::default() };
+        }
+        self.latest = first;
+    }
+
+    pub fn sequence(&self) -> WriteSequence {
+        self.latest
+    }
+
+    /// Whether it is certain that no other connection has written any of these bytes since the sequence.
+    pub fn are_untouched(&self, bytes: &Range<u64>, own: FencingToken, since: WriteSequence) -> bool {
+        (self.known_since..=self.latest).contains(&since)
+            && self.overlapping(bytes).all(|(_, written)| written.by == Some(own) || written.at <= since)
+    }
+
+    pub fn note(&mut self, bytes: &Range<u64>, by: FencingToken) {
+        self.latest.writes += 1;
+        loop {
+            let Some((start, old)) = self.overlapping(bytes).next() else { break };
+            self.ranges.remove(&start);
+            if start < bytes.start {
+                self.ranges.insert(start, Written { end: bytes.start, ..old });
+            }
+            if old.end > bytes.end {
+                self.ranges.insert(bytes.end, old);
+            }
+        }
+        self.ranges.insert(bytes.start, Written { end: bytes.end, by: Some(by), at: self.latest });
+        if self.ranges.len() > MAX_RANGES {
+            self.join_neighbours(self.ranges.len() / 2);
+        }
+    }
+
+    fn overlapping(&self, bytes: &Range<u64>) -> impl Iterator<Item = (u64, Written)> {
+        let before_end = self.ranges.range(..bytes.end).rev().map(|(&start, &written)| (start, written));
+        before_end.take_while(|(_, written)| written.end > bytes.start)
+    }
+
+    /// Closes `count` of the borders between ranges. The narrowest gaps between ranges of one connection go first, so
+    /// connections that keep to regions of their own lose nothing. Then go the borders between the oldest writes.
+    fn join_neighbours(&mut self, count: usize) {
+        let ranges: Vec<(u64, Written)> = std::mem::take(&mut self.ranges).into_iter().collect();
+        let harm = |border: &usize| {
+            let ((_, left), (start, right)) = (ranges[border - 1], ranges[*border]);
+            let is_mixed = left.by != right.by || left.by.is_none();
+            (is_mixed.then(|| left.at.max(right.at)), start - left.end, *border)
+        };
+        let mut borders: Vec<usize> = (1..ranges.len()).collect();
+        let last_closed = harm(borders.select_nth_unstable_by_key(count - 1, harm).1);
+        let mut joined: Vec<(u64, Written)> = Vec::new();
+        for (border, &(start, right)) in ranges.iter().enumerate() {
+            match joined.last_mut().filter(|_| harm(&border) <= last_closed) {
+                Some((_, left)) => {
+                    let by = left.by.filter(|_| left.by == right.by);
+                    *left = Written { end: right.end, by, at: left.at.max(right.at) };
+                }
+                None => joined.push((start, right)),
+            }
+        }
+        self.ranges = joined.into_iter().collect();
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::rngs::SmallRng;
+    use rand::{Rng, SeedableRng};
+
+    use super::*;
+
+    const ONE: FencingToken = FencingToken(1);
+    const OTHER: FencingToken = FencingToken(2);
+
+    fn under(epoch: u64) -> LastWriters {
+        let mut writers = LastWriters::default();
+        writers.begin(Epoch(epoch as _));
+        writers
+    }
+
+    #[test]
+    fn it_agrees_with_a_record_of_every_byte_and_after_joining_errs_only_towards_refusing() {
+        for seed in 0..200 {
+            let (rng, joins) = (&mut SmallRng::seed_from_u64(seed), seed % 2 == 0);
+            let mut writers = under(5);
+            let mut opened = [writers.sequence(); 4];
+            let mut last = [None; 200];
+            for _ in 0..300 {
+                let (who, start) = (rng.random_range(0..4), rng.random_range(0..190));
+                let (bytes, own) = (start..start + rng.random_range(1..=10), FencingToken(who as u64));
+                let place = &mut last[bytes.start as usize..bytes.end as usize];
+                let expected = place.iter().flatten().all(|&(by, at)| by == own || at <= opened[who]);
+                let found = writers.are_untouched(&bytes, own, opened[who]);
+                assert!(found == expected || joins && !found, "seed {seed}");
+                if found {
+                    writers.note(&bytes, own);
+                    place.fill(Some((own, writers.sequence())));
+                } else {
+                    opened[who] = writers.sequence();
+                }
+                if joins && writers.ranges.len() > 16 {
+                    writers.join_neighbours(8);
+                }
+            }
+        }
+    }
+
+    #[test]
+    fn connections_that_keep_to_their_own_regions_are_never_refused_and_memory_stays_bounded() {
+        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+        let opened = writers.sequence();
+        for _ in 0..3 * MAX_RANGES {
+            let region = rng.random_range(0..4);
+            let start = (region << 40) + rng.random_range(0..1 << 28) * 4096;
+            assert!(writers.are_untouched(&(start..start + 4096), FencingToken(region), opened));
+            writers.note(&(start..start + 4096), FencingToken(region));
+            assert!(writers.ranges.len() <= MAX_RANGES);
+        }
+    }
+
+    #[test]
+    fn what_is_known_outlasts_an_epoch_only_if_no_other_came_between() {
+        let mut writers = under(3);
+        let opened = writers.sequence();
+        writers.note(&(0..10), OTHER);
+        writers.begin(Epoch(4));
+        assert!(
+            writers.are_untouched(&(10..20), ONE, opened) && !writers.are_untouched(&(9..20), ONE, opened)
+        );
+        writers.begin(Epoch(6));
+        assert!(!writers.are_untouched(&(10..20), ONE, opened));
+        assert!(!writers.are_untouched(&(10..20), ONE, under(7).sequence()));
+    }
+}

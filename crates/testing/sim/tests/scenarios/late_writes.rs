@@ -1,0 +1,175 @@
+//! A write that its client gave up on must not land on a later write, however its hang-up is held up.
+//!
+//! A gateway may always drop a connection instead, so a write that is sent here may be answered with a disconnection.
+
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::Policy;
+use weir_sim::Machine::Gateway;
+use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_world::{Conditions, Latency};
+
+use crate::{MILLISECOND, SECOND};
+
+/// Returns a shared volume and three gateways, of which the first is its owner.
+fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(seed, Shape { gateways: 3, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", 64, Policy::new(3, None).unwrap(), true);
+    write_afresh(&cluster, &volume, 0, 0);
+    (cluster, volume)
+}
+
+/// Whatever the client sends in `send` takes `delay` to arrive. Other traffic is as quick as ever.
+fn over_a_slow_link(cluster: &Cluster, delay: Duration, send: impl FnOnce()) {
+    cluster.world.adjust(|world| world.network_latency = Latency::between(delay, delay));
+    send();
+    cluster.world.run_for(Duration::from_nanos(1));
+    cluster.world.adjust(|world| world.network_latency = Conditions::default().network_latency);
+}
+
+fn send_write(cluster: &Cluster, guest: &Guest, blocks: Range<u32>, arrives_after: Duration) {
+    over_a_slow_link(cluster, arrives_after, || drop(guest.begin_write(blocks)));
+}
+
+/// The client closes its connection, and its hang-up takes 10 s.
+fn give_up(cluster: &Cluster, guest: Guest) {
+    over_a_slow_link(cluster, 10 * SECOND, || drop(guest));
+    cluster.world.run_for(110 * MILLISECOND);
+}
+
+/// Returns the connection that the write was acknowledged on.
+fn write_afresh<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, gateway: usize, block: u32) -> Guest<'a> {
+    let mut guests = (0..10).map(|_| cluster.attach(volume, gateway));
+    guests
+        .find(|guest| guest.try_write(block..block + 1) == Outcome::Done)
+        .expect("a write is taken in the end")
+}
+
+fn read_after_all_has_arrived(cluster: &Cluster, volume: &Rc<Volume>) {
+    cluster.world.run_for(15 * SECOND);
+    cluster.read_back(volume, 2);
+}
+
+/// Its earlier requests arrive 0.8 s apart, so the gateway sees no silence.
+#[test]
+fn a_write_behind_requests_that_are_still_trickling_in_does_not_land_late() {
+    for seed in 0..8 {
+        let (cluster, volume) = shared_volume(seed);
+        let client = write_afresh(&cluster, &volume, seed as usize % 2, 8);
+        (1..8).for_each(|nth| send_write(&cluster, &client, 8 + nth..9 + nth, nth * 800 * MILLISECOND));
+        send_write(&cluster, &client, 0..1, 8 * 800 * MILLISECOND);
+        cluster.world.run_for(5 * SECOND);
+        give_up(&cluster, client);
+        write_afresh(&cluster, &volume, 2, 0);
+        read_after_all_has_arrived(&cluster, &volume);
+    }
+}
+
+/// The first write follows a silence, and the client proves that it is there. Then it gives up on the second.
+#[test]
+fn a_write_that_trickles_in_after_its_client_has_outlasted_a_silence_does_not_land_late() {
+    for seed in 0..8 {
+        let (cluster, volume) = shared_volume(seed);
+        let client = write_afresh(&cluster, &volume, seed as usize % 2, 8);
+        send_write(&cluster, &client, 1..2, 5 * SECOND);
+        send_write(&cluster, &client, 0..1, 5900 * MILLISECOND);
+        cluster.world.run_for(SECOND);
+        write_afresh(&cluster, &volume, 2, 1);
+        cluster.world.run_for(4400 * MILLISECOND);
+        give_up(&cluster, client);
+        write_afresh(&cluster, &volume, 2, 0);
+        read_after_all_has_arrived(&cluster, &volume);
+    }
+}
+
+#[test]
+fn the_write_of_a_client_that_waits_for_less_than_a_second_does_not_land_late() {
+    for seed in 0..8 {
+        let (cluster, volume) = shared_volume(seed);
+        let client = write_afresh(&cluster, &volume, seed as usize % 2, 8);
+        send_write(&cluster, &client, 0..1, 800 * MILLISECOND);
+        cluster.world.run_for(500 * MILLISECOND);
+        give_up(&cluster, client);
+        write_afresh(&cluster, &volume, 2, 0);
+        read_after_all_has_arrived(&cluster, &volume);
+    }
+}
+
+/// The write waits in a gateway that cannot reach the owner, and is then frozen. The new owner cannot say how old the
+/// conflicting write is.
+#[test]
+fn a_write_that_waited_while_the_volume_changed_its_owner_does_not_land_late() {
+    for seed in 0..8 {
+        let (cluster, volume) = shared_volume(seed);
+        let client = write_afresh(&cluster, &volume, 1, 8);
+        cluster.world.run_for(600 * MILLISECOND);
+        client.verify(8..9);
+        cluster.process(Gateway(0)).pause();
+        for _ in 0..2 {
+            cluster.world.run_for(600 * MILLISECOND);
+            drop(client.begin_read(8..9));
+        }
+        client.leave_write(0..1);
+        cluster.process(Gateway(1)).pause();
+        cluster.world.run_for(1500 * MILLISECOND);
+        give_up(&cluster, client);
+        cluster.stop_gateway(0);
+        write_afresh(&cluster, &volume, 2, 0);
+        cluster.ensure_running(Gateway(1));
+        read_after_all_has_arrived(&cluster, &volume);
+    }
+}
+
+#[test]
+fn a_first_write_that_was_given_up_on_does_not_land_on_what_an_older_connection_wrote_later() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), false);
+        let [older, newer] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+        older.write(0..8);
+
+        // The path to the second gateway stalls. The write gets through after 8 s, and the hang-up a second later.
+        let delay_sending = |delay, send: &mut dyn FnMut()| {
+            cluster.world.adjust(|world| world.network_latency = Latency::between(delay, delay));
+            send();
+            cluster.world.run_for(Duration::from_nanos(1));
+            cluster.world.adjust(|world| world.network_latency = Conditions::default().network_latency);
+        };
+        delay_sending(8 * SECOND, &mut || drop(newer.begin_write(0..1)));
+        cluster.world.run_for(5 * SECOND);
+        let mut newer = Some(newer);
+        delay_sending(4 * SECOND, &mut || drop(newer.take()));
+        cluster.world.run_for(SECOND);
+
+        if older.try_write(0..1) != Outcome::Done {
+            cluster.attach(&volume, 0).write(0..1);
+        }
+        cluster.world.run_for(10 * SECOND);
+        cluster.read_back(&volume, 0);
+    }
+}
+
+/// The same happens with an ordinary partition, after which the hang-up trails the write by a retransmission at most.
+#[test]
+fn a_first_write_that_a_partition_held_up_does_not_land_on_what_an_older_connection_wrote_later() {
+    for seed in 0..24 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), false);
+        let [older, newer] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+        older.write(0..8);
+        cluster.world.partition_one_way("test", &Gateway(1).to_string());
+        newer.leave_write(0..1);
+        cluster.world.run_for(5 * SECOND);
+        drop(newer);
+        cluster.world.run_for(SECOND);
+
+        if older.try_write(0..1) != Outcome::Done {
+            cluster.attach(&volume, 0).write(0..1);
+        }
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        cluster.read_back(&volume, 0);
+    }
+}

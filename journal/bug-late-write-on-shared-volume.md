@@ -1,0 +1,27 @@
+# On a shared volume, an abandoned write replaced an acknowledged one (W1)
+
+**How it showed.** An independent review gave up on a write behind a slow link, a proxy or a half-closed socket, and wrote the block again over another connection.
+The first write then landed on the second. A few seconds of a slow link did it in 4 of 15 random runs.
+
+**The cause.** The gateway [guessed from timing](abandoned-writes.md) whether a write's client was still there. No such guess is sound, and the documents admitted six ways in which it failed.
+The simulator's seeds excused a late write from any connection that had been cut off.
+
+**The fix.** Through the plain URI, a write is refused if another connection has written its bytes since its own was opened, and the connection is closed. The handshake learns the owner's
+write sequence, and the owner keeps the last writer of each range. Clients that overwrite each other's blocks get an attachment each, with one writer at a time among its connections.
+[The rules](../docs/abandoned-writes.md). The liveness check, the backlogs and the kept places are gone.
+
+**The tests.** The first four in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), the last four in [`sharing.rs`](../crates/testing/sim/tests/scenarios/sharing.rs),
+`moves_between_threads_cost_the_plain_uri_no_connection_and_forget_no_write`, and `two_qemus_overwrite_each_other_s_blocks_through_attachments_until_one_is_detached`.
+The seeds excuse nothing now, and have slow links and attachments of shared volumes. The planted bug `closed-connection` is gone, since safety no longer rests on a hang-up.
+
+**What it cost.**
+
+- Through the plain URI, a new connection for each overwrite of another's bytes, and one after the volume has changed gateways. A busy writer of a block can keep others from it.
+- A round trip to the owner in each handshake, and up to 5 MiB for each shared volume.
+- Multi-conn is no longer advertised for writing, so `nbdcopy` writes over one connection. `weir bench` can no longer tell from a URI that `--connections` will not work.
+- A detach has the owner release the volume, which can cost the other clients their connections.
+- Version 9 adds the attachments to the record, and one to each forwarded write. The rule for the plain URI needs no new format, so it holds at once, while its remedy has to
+  [wait for the end of the upgrade](../docs/abandoned-writes.md#during-the-upgrade-from-010). That was chosen over keeping the guesses until then, since a right answer comes first.
+
+**What was not kept.** A trial with the last sequence that the gateway happened to have heard, and the last 4,096 writes, was safe, but closed most connections at their first write.
+Asking the owner in every handshake made a mere opening claim a volume that nobody owned, so the lookup now says when there is nobody to ask.

@@ -1,0 +1,23 @@
+# An abandoned write landed if its client went back to an older connection (W2)
+
+**How it showed.** An independent review had a client with two paths give up on the first write of its newer connection, and write the block over the older one.
+The abandoned write arrived, made its connection the writer, and replaced the acknowledged one.
+
+**The cause.** The controller refused only a connection that was older than the writer. A newer one kept its right to take over for ever, since it looks just like the target of a migration.
+
+**The fix.** A connection takes over only if no other has written since it was opened, unless its attachment was made with `--migrate`. Its handshake tells the owner, whose writer must
+claim again before its next write. Each claim is recorded, and shuts out all other connections so far. [The rule](../docs/one-writer.md#how-weir-knows).
+
+**The tests.** The last two in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/one_writer.rs)
+`the_death_of_a_writer_s_gateway_does_not_hide_whether_it_wrote_after_a_connection_was_opened` and its two neighbours. The seeds' clients go back to older connections.
+
+**What it cost.**
+
+- The target of a migration by plain URIs connects once more. A writer that never pauses can keep a new connection out, until `weir volume attach --force` or an eviction.
+- Each connection that is opened for writing costs the writer one claim and one commit. If the controller fails just then, that write waits for the next.
+- A handshake waits for a dead owner's lease, which the first request did before. The first write then needs a claim of its own, so reads get ahead of it: in the simulator,
+  with 16 busy volumes behind a narrow link, the longest stall of a takeover rose from 7.7 s to between 8.2 and 9.7 s.
+- Version 9 adds the claims to the record, a field to the lookup, an operation to forwarding, and the call `AskForHandOver`. Until `weir upgrade finish` the old rule applies, and the bug with it.
+
+**What was not kept.** Counting writes at the owner, as for a shared volume, loses the count with the owner, and would close the next connection after every failover.
+A handshake that waited without limit was hung up on after 60 s while the store was in doubt, so it now ends after 15 s without the right to write.
