@@ -152,7 +152,7 @@ fn a_listing_names_every_volume_with_its_size_and_abilities() {
     for export in exports {
         assert_eq!(export["export-size"], if export["export-name"] == "disk" { 1024 * MIB } else { 3 * MIB });
         assert!(["can_trim", "can_fua"].iter().all(|&ability| export[ability] == true));
-        assert_eq!(export["can_multi_conn"], export["export-name"] != "disk", "only shared volumes offer it");
+        assert_eq!(export["can_multi_conn"], false, "its connections could not overwrite each other's bytes");
     }
 }
 
@@ -185,6 +185,25 @@ fn fio_verifies_deep_random_writes_of_mixed_sizes_on_one_connection_and_on_sever
              --numjobs={jobs} --size=8m --offset_increment=8m --loops=3 --verify=crc32c --verify_fatal=1",
         ));
     }
+}
+
+#[test]
+fn two_qemus_overwrite_each_other_s_blocks_through_attachments_until_one_is_detached() {
+    let setting = Setting::new("--size 64MiB --shared");
+    let attach =
+        |gateway| setting.cluster.run(&format!("volume attach disk --gateway {gateway}")).trim().to_owned();
+    let uris = ["g0", "g1"].map(attach);
+    // Neither is told to reconnect, so a lost connection would be an error.
+    let overwrite = |uri: &str| {
+        let writes = ["-c", "write 0 64k"].repeat(300);
+        succeed(setting.client().args(["qemu-io", "-f", "raw", uri]).args(writes));
+    };
+    std::thread::scope(|scope| uris.iter().for_each(|uri| drop(scope.spawn(|| overwrite(uri)))));
+
+    setting.cluster.run(&format!("volume detach disk --attachment {}", uris[0]));
+    assert_eq!(setting.cluster.json("volume show disk")["sharers"][0]["uri"], uris[1]);
+    assert!(!setting.client().args(["nbdinfo", &uris[0]]).output().unwrap().status.success());
+    overwrite(&uris[1]);
 }
 
 #[test]

@@ -25,7 +25,7 @@ fn keep_giving_up(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize, reques
 fn a_shared_volume_s_write_does_not_wait_in_line_behind_forwarded_ones_whose_clients_have_gone() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
-    let patient = cluster.attach(&volume, 0);
+    let patient = cluster.share(&volume, 0);
     patient.write(0..1);
     cluster.world.adjust(|world| world.disk_latency = Latency::between(10 * MILLISECOND, 10 * MILLISECOND));
     for _ in 0..10 {

@@ -66,8 +66,10 @@ fn snapshots_of_a_busy_volume_are_each_one_instant_and_keep_no_request_waiting()
     {
         let cluster = fast(seed, max_extent_slots);
         let volume = create(&cluster, "disk", shared);
-        let gateways = if shared { &[0, 1][..] } else { &[0] };
-        let guests: Vec<_> = gateways.iter().map(|&gateway| cluster.attach(&volume, gateway)).collect();
+        let guests = match shared {
+            true => vec![cluster.share(&volume, 0), cluster.share(&volume, 1)],
+            false => vec![cluster.attach(&volume, 0)],
+        };
         guests[0].write(0..BLOCKS);
         let series = Series::begin(&cluster, &[volume], 10, 50 * MILLISECOND);
         let waited = longest_wait_in_streams(&cluster, guests.iter().cycle().take(8), 0..BLOCKS, SECOND, 8);

@@ -79,7 +79,7 @@ fn a_node_that_cannot_reach_the_leader_stays_up_and_is_still_scrubbed() {
 fn a_shared_volume_is_served_through_two_gateways_that_cannot_reach_each_other() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let volume = cluster.create_volume("disk", 64, Policy::new(2, None).unwrap(), true);
-    let (owner, other) = (cluster.attach(&volume, 0), cluster.attach(&volume, 1));
+    let (owner, other) = (cluster.share(&volume, 0), cluster.share(&volume, 1));
     owner.write(0..64);
     cluster.kill_link(DeadLink::BothWays(Gateway(0), Gateway(1)));
     assert!(longest_wait(&cluster, &other, 0..64, 5 * SECOND) < SECOND);

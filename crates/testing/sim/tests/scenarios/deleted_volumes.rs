@@ -133,7 +133,7 @@ fn a_client_of_a_shared_volume_does_not_outlast_its_deletion() {
             Cluster::new(seed, Shape { keep_deleted: 3600 * SECOND, cells, ..Shape::roomy(5 * cells) });
         let volume = cluster.create_volume("disk", 64, Policy::new(3, None).unwrap(), true);
         let guests = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
-        guests.iter().for_each(|guest| guest.write(0..8));
+        guests.iter().zip([0..8, 8..16]).for_each(|(guest, blocks)| guest.write(blocks));
 
         let id = delete(&cluster, &volume);
         cluster.world.run_for(60 * SECOND);

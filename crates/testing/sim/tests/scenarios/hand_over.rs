@@ -121,8 +121,9 @@ fn an_owner_that_keeps_reading_back_evicted_pages_does_not_take_that_for_progres
     let slow = Latency::between(20 * MILLISECOND, 21 * MILLISECOND);
     cluster.world.adjust(|conditions| conditions.network_latency = slow);
 
-    let [first, second] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+    let first = cluster.attach(&volume, 0);
     first.leave_write(0..1);
     cluster.wait_until("g0 to be the owner", || cluster.report_on(&volume).owner.as_deref() == Some("g0"));
+    let second = cluster.attach(&volume, 1);
     assert_eq!(cluster.world.try_block_on(10 * SECOND, second.begin_write(0..1)), Some(Outcome::NoSpace));
 }

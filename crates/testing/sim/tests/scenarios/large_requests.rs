@@ -1,6 +1,5 @@
 //! Reads that are read ahead of, and writes that take long to arrive, keep their order.
 
-use futures::FutureExt;
 use weir_core::Policy;
 use weir_sim::{Cluster, Outcome, Shape};
 
@@ -22,9 +21,8 @@ fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
     guest.verify(160..700);
 }
 
-/// A read that is pending does not show that the old connection's socket is empty.
 #[test]
-fn a_new_connection_does_not_overtake_a_write_that_is_still_being_received_on_a_shared_volume() {
+fn a_write_that_is_still_being_received_does_not_land_on_that_of_a_new_connection_to_a_shared_volume() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = cluster.create_volume("disk", 64, Policy::new(2, None).unwrap(), true);
     let old = cluster.attach(&volume, 0);
@@ -35,7 +33,6 @@ fn a_new_connection_does_not_overtake_a_write_that_is_still_being_received_on_a_
 
     let new = cluster.attach(&volume, 0);
     new.write(0..1);
-    cluster.world.run_for(10 * MILLISECOND);
-    assert_eq!(earlier.now_or_never(), Some(Outcome::Done));
+    assert_eq!(cluster.wait("the earlier write", earlier), Outcome::Disconnected);
     new.verify(0..48);
 }

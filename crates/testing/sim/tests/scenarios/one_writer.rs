@@ -13,6 +13,7 @@ use weir_wire::Controllers;
 use weir_wire::admin::AttachMode::{self, Exclusive, Force, Migrate};
 use weir_wire::admin::{DeleteVolumes, ListClients};
 use weir_wire::control::LEASE;
+use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, replicated};
 
@@ -58,15 +59,22 @@ fn a_late_write_on_an_older_connection_does_not_land_though_nothing_shows_that_i
 fn what_an_older_connection_has_queued_does_not_land_on_the_trim_of_a_newer_one() {
     for seed in 0..10 {
         let (cluster, volume) = one_volume(seed);
-        let [old, new] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
+        let old = cluster.attach(&volume, 0);
         old.write(0..200);
-        cluster.process(Controller(0)).pause();
+        // A write that reached the gateway only after the newer connection was opened would keep that one out instead.
+        let slow = Latency::between(20 * MILLISECOND, 20 * MILLISECOND);
+        cluster.world.adjust(|conditions| conditions.disk_latency = slow);
         (0..30).for_each(|_| old.leave_write(0..200));
-        let trim = new.begin_trim(0..200);
-        cluster.world.run_for(10 * MILLISECOND);
-        cluster.ensure_running(Controller(0));
+        let last = old.begin_write(0..1);
+        cluster.world.run_for(50 * MILLISECOND);
+        let new = cluster.attach(&volume, 0);
 
-        assert_eq!(cluster.wait("the trim", trim), Outcome::Done);
+        new.trim(0..200);
+        assert_eq!(
+            cluster.wait("the last write", last),
+            Outcome::Disconnected,
+            "nothing was left in the queue"
+        );
         cluster.world.run_for(5 * SECOND);
         new.verify(0..200);
     }
@@ -77,10 +85,11 @@ fn what_an_older_connection_has_queued_does_not_land_on_the_trim_of_a_newer_one(
 fn zeroing_a_hole_waits_for_what_an_older_connection_has_sent_to_the_nodes() {
     for is_whole_block in [true, false] {
         let (cluster, volume) = one_volume(1);
-        let [old, new] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
+        let old = cluster.attach(&volume, 0);
         old.write(0..8);
         (0..4).for_each(|node| cluster.process(Node(node)).pause());
         old.leave_write(0..1);
+        let new = cluster.attach(&volume, 0);
         let mut zeroing = match is_whole_block {
             true => new.begin_trim(9..10).boxed_local(),
             false => new.begin_trim_part(9, 1).boxed_local(),
@@ -114,8 +123,9 @@ fn a_client_that_falls_back_on_an_older_connection_must_make_a_new_one_and_then_
     for seed in 0..24 {
         let (cluster, volume) = one_volume(seed);
         cluster.world.adjust(|conditions| conditions.retransmissions_back_off = true);
-        let [older, abandoned] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
+        let older = cluster.attach(&volume, 0);
         older.write(8..16);
+        let abandoned = cluster.attach(&volume, 0);
         abandoned.write(0..8);
         cluster.world.partition_one_way("test", &Gateway(0).to_string());
         abandoned.leave_write(0..1);
@@ -141,6 +151,50 @@ fn a_newer_connection_that_only_reads_shuts_nobody_out() {
         cluster.attach(&volume, gateway).verify(0..8);
     }
     guest.write(0..8);
+}
+
+#[test]
+fn a_connection_that_has_had_another_write_since_it_was_opened_must_connect_again_and_shuts_nobody_out() {
+    for (gateway, restarts_controller) in [(0, false), (1, false), (1, true)] {
+        let (cluster, volume) = one_volume(1);
+        let source = cluster.attach(&volume, 0);
+        source.write(0..8);
+        let target = cluster.attach(&volume, gateway);
+        source.write(0..8);
+        if restarts_controller {
+            cluster.restart(Controller(0));
+        }
+
+        assert_eq!(target.try_write(8..16), Outcome::Disconnected);
+        cluster.wait_until("status to explain", || warns(&cluster, "has written since"));
+        source.write(0..8);
+        cluster.attach(&volume, gateway).write(8..16);
+    }
+}
+
+#[test]
+fn the_death_of_a_writer_s_gateway_does_not_hide_whether_it_wrote_after_a_connection_was_opened() {
+    let (cluster, volume) = one_volume(1);
+    let writer = cluster.attach(&volume, 0);
+    writer.write(0..8);
+    let before = cluster.attach(&volume, 1);
+    writer.write(0..8);
+    let after = cluster.attach(&volume, 1);
+    cluster.process(Gateway(0)).lose_power();
+
+    assert_eq!(before.try_write(0..8), Outcome::Disconnected);
+    after.write(0..8);
+}
+
+#[test]
+fn a_new_connection_takes_over_from_a_gateway_that_only_the_controller_reaches() {
+    let (cluster, volume) = one_volume(1);
+    let old = cluster.attach(&volume, 0);
+    old.write(0..8);
+    let others = cluster.shape.machines().into_iter().filter(|other| !matches!(other, Controller(_)));
+    others.for_each(|other| cluster.partition(Gateway(0), other));
+
+    cluster.wait_until("a write", || cluster.attach(&volume, 1).try_write(0..8) == Outcome::Done);
 }
 
 #[test]
@@ -252,10 +306,10 @@ fn a_restored_backup_brings_back_no_attachment_that_has_ended() {
 }
 
 #[test]
-fn a_shared_volume_cannot_be_attached() {
+fn an_attachment_of_a_shared_volume_cannot_be_made_to_end_the_others() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), true);
-    assert!(attach(&cluster, &volume, 0, Force).is_none());
+    assert!([Force, Migrate].into_iter().all(|mode| attach(&cluster, &volume, 0, mode).is_none()));
 }
 
 #[test]

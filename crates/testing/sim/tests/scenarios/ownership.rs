@@ -30,8 +30,9 @@ fn a_live_owner_hands_over_without_its_lease_being_waited_out() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 8);
     cluster.world.run_for(2 * LEASE);
-    let (source, destination) = (cluster.attach(&volume, 0), cluster.attach(&volume, 1));
+    let source = cluster.attach(&volume, 0);
     source.write(0..8);
+    let destination = cluster.attach(&volume, 1);
     destination.verify(0..8);
     assert_eq!(cluster.report_on(&volume).owner.unwrap(), "g0");
 
@@ -363,7 +364,7 @@ fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs
         cluster
             .world
             .adjust(|conditions| conditions.network_latency = Latency::between(MILLISECOND, MILLISECOND));
-        let guest = cluster.attach(&volume, 0);
+        let [guest, reader] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
         guest.write(0..4);
         let (first, homes) = (cluster.extents()[0].id, cluster.first_extent_nodes());
         let is_uncut =
@@ -375,7 +376,6 @@ fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs
 
         cluster.keep_from_node(1, homes[1]);
         cluster.keep_from_node(2, homes[0]);
-        let reader = cluster.attach(&volume, 1);
         cluster.world.run_for(LEASE + LEASE_MARGIN + 200 * MILLISECOND);
         drop(reader.begin_read(0..1));
         // The silent copy is given 300 ms, and then a probe.

@@ -107,7 +107,7 @@ fn no_gateway_can_report_the_death_of_another() {
 fn an_evicted_client_is_disconnected_and_the_others_of_its_volume_are_not() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
-    let [stays, goes] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+    let [stays, goes] = [0, 1].map(|gateway| cluster.share(&volume, gateway));
     [&stays, &goes].into_iter().for_each(|guest| guest.write(0..16));
     let volumes = vec![cluster.report_on(&volume).info.id];
     let listed = cluster.ask(&ListClients { volumes: volumes.clone() }).clients;

@@ -23,7 +23,7 @@ fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
 #[test]
 fn a_shared_volume_is_one_disk_through_every_gateway() {
     let (cluster, volume) = shared_volume(1);
-    let guests = [0, 1, 2].map(|gateway| cluster.attach(&volume, gateway));
+    let guests = [0, 1, 2].map(|gateway| cluster.share(&volume, gateway));
     for turn in 0..9 {
         guests[turn % 3].write(0..8);
         guests[(turn + 1) % 3].verify(0..8);
@@ -31,9 +31,9 @@ fn a_shared_volume_is_one_disk_through_every_gateway() {
 }
 
 #[test]
-fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
+fn an_owner_that_restarted_long_ago_costs_an_attachment_no_connection() {
     let (cluster, volume) = shared_volume(1);
-    let forwarded = cluster.attach(&volume, 1);
+    let forwarded = cluster.share(&volume, 1);
     forwarded.write(0..8);
     cluster.process(Gateway(0)).lose_power();
     cluster.heal();
@@ -66,9 +66,10 @@ fn a_forwarded_write_that_the_network_holds_up_does_not_land_on_that_of_a_new_co
 fn a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_connection() {
     for seed in 0..6 {
         let (cluster, volume) = shared_volume(seed);
+        let guest = cluster.share(&volume, seed as usize % 2 * 2);
+        guest.write(0..8);
         let abandoned = cluster.attach(&volume, 1);
         abandoned.write(0..8);
-        let guest = cluster.attach(&volume, seed as usize % 2 * 2);
         guest.verify(0..8);
         // No extent can be opened, so the writes queue, and a trim goes ahead of queued writes.
         cluster.process(Controller(0)).pause();
@@ -91,10 +92,10 @@ fn a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_
 #[test]
 fn forwarded_writes_whose_client_is_still_there_outlast_the_arrival_of_other_clients() {
     let (cluster, volume) = shared_volume(1);
-    let steady = cluster.attach(&volume, 1);
+    let steady = cluster.share(&volume, 1);
     for turn in 0..20 {
         let writes: Vec<_> = (0..10).map(|part| steady.begin_write(part * 40..part * 40 + 40)).collect();
-        cluster.attach(&volume, turn % 3).write(0..8);
+        cluster.share(&volume, turn % 3).write(0..8);
         writes.into_iter().for_each(|write| assert_eq!(cluster.wait("a write", write), Outcome::Done));
         steady.verify(0..400);
     }
@@ -116,7 +117,7 @@ fn give_up_and_write_elsewhere(cluster: &Cluster, abandoned: Guest, other: &Gues
 fn a_write_held_up_with_its_gateway_does_not_land_on_one_through_an_old_connection() {
     for seed in 0..12 {
         let (cluster, volume) = shared_volume(seed);
-        let [abandoned, other] = [1, seed as usize % 2 * 2].map(|gateway| cluster.attach(&volume, gateway));
+        let (abandoned, other) = (cluster.attach(&volume, 1), cluster.share(&volume, seed as usize % 2 * 2));
         abandoned.write(0..8);
         other.write(8..16);
         cluster.partition(Gateway(0), Gateway(1));
@@ -132,7 +133,7 @@ fn a_write_held_up_before_it_reaches_its_gateway_does_not_land_on_a_later_one() 
     for seed in 0..24 {
         let (cluster, volume) = shared_volume(seed);
         let gateway = seed as usize % 2;
-        let [abandoned, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        let (abandoned, other) = (cluster.attach(&volume, gateway), cluster.share(&volume, 2));
         abandoned.write(0..8);
         other.write(8..16);
         cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
@@ -148,7 +149,7 @@ fn a_write_held_up_on_the_way_does_not_land_however_far_behind_its_hang_up_is() 
     for seed in 0..48 {
         let (cluster, volume) = shared_volume(seed);
         let gateway = seed as usize % 2;
-        let [abandoned, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        let (abandoned, other) = (cluster.attach(&volume, gateway), cluster.share(&volume, 2));
         abandoned.write(0..8);
         let cut_off = || cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
         cut_off();
@@ -171,11 +172,11 @@ fn a_write_held_up_on_the_way_does_not_land_however_far_behind_its_hang_up_is() 
 
 /// The partition heals for a moment. The client has waited for long already, and gives up as it returns.
 #[test]
-fn an_unconfirmed_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard() {
+fn a_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard() {
     for step in 0..32 {
         let (cluster, volume) = shared_volume(step.into());
         let gateway = step as usize % 2;
-        let [abandoned, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        let (abandoned, other) = (cluster.attach(&volume, gateway), cluster.share(&volume, 2));
         abandoned.write(0..8);
         let cut_off = || cluster.world.partition_one_way("test", &Gateway(gateway).to_string());
         cut_off();
@@ -195,15 +196,15 @@ fn an_unconfirmed_write_does_not_land_if_its_client_outlasts_the_silence_and_the
 }
 
 #[test]
-fn unconfirmed_writes_of_a_client_that_is_still_there_are_all_answered_however_many_silences_they_follow() {
+fn the_writes_of_an_attachment_are_all_answered_however_many_silences_they_follow() {
     for gateway in 0..2 {
         let (cluster, volume) = shared_volume(1);
-        let [seldom, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        let [seldom, other] = [gateway, 2].map(|gateway| cluster.share(&volume, gateway));
         for _ in 0..6 {
             cluster.world.run_for(2 * SECOND);
             other.write(0..8);
             let writes = join_all((0..8).map(|block| seldom.begin_write(block..block + 1)));
-            assert_eq!(cluster.wait("the unconfirmed writes", writes), [Outcome::Done; 8]);
+            assert_eq!(cluster.wait("the writes", writes), [Outcome::Done; 8]);
             seldom.verify(0..8);
         }
     }
@@ -213,7 +214,7 @@ fn unconfirmed_writes_of_a_client_that_is_still_there_are_all_answered_however_m
 fn a_forwarded_write_gets_its_turn_at_blocks_that_the_owner_s_own_client_keeps_rewriting() {
     let (cluster, volume) = shared_volume(1);
     cluster.world.adjust(|world| world.network_latency = Latency::between(2 * MILLISECOND, 3 * MILLISECOND));
-    let [near, far] = [0, 1].map(|gateway| cluster.attach(&volume, gateway));
+    let [near, far] = [0, 1].map(|gateway| cluster.share(&volume, gateway));
     let mut forwarded = pin!(far.begin_write(0..16));
     let outcome = (0..400).find_map(|turn| {
         near.leave_write(turn % 16..turn % 16 + 1);
@@ -253,7 +254,7 @@ fn a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_t
         let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
         let [older, abandoned] = [0, 0].map(|gateway| cluster.attach(&volume, gateway));
         older.write(8..16);
-        abandoned.write(0..8);
+        abandoned.write(16..24);
         cluster.world.partition_one_way("test", &Gateway(0).to_string());
         abandoned.leave_write(0..1);
         cluster.world.run_for(2 * SECOND);
@@ -261,20 +262,23 @@ fn a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_t
         cluster.world.run_for(200 * MILLISECOND);
         cluster.heal();
 
-        older.write(0..8);
+        // The older connection is closed if the abandoned write has come first.
+        if older.try_write(0..8) != Outcome::Done {
+            cluster.attach(&volume, 0).write(0..8);
+        }
         cluster.world.run_for(5 * SECOND);
-        older.verify(0..8);
+        cluster.attach(&volume, 0).verify(0..8);
     }
 }
 
 #[test]
-fn a_client_that_writes_seldom_is_not_checked_for_ever_after_another_has_come_and_gone() {
+fn a_client_that_writes_seldom_is_not_held_up_after_another_has_come_and_gone() {
     for gateway in 0..2 {
         let cluster = Cluster::new(1, Shape::roomy(4));
         let volume = cluster.create_volume("disk", 400, Policy::new(3, None).unwrap(), true);
         cluster.attach(&volume, 0).write(0..8);
         let seldom = cluster.attach(&volume, gateway);
-        cluster.attach(&volume, 0).write(0..8);
+        cluster.attach(&volume, 0).write(1..8);
         cluster.world.run_for(2 * SECOND);
         seldom.write(0..1);
 
@@ -296,4 +300,84 @@ fn a_connection_that_is_never_short_of_trims_does_not_shut_out_a_new_one() {
 
     cluster.attach(&volume, 0).verify(0..1);
     assert!(trims.into_iter().rev().nth(500).unwrap().now_or_never().is_none(), "it waited for them all");
+}
+
+#[test]
+fn the_plain_uri_closes_a_connection_only_for_bytes_that_another_has_written_since_it_was_opened() {
+    for gateway in 0..2 {
+        let (cluster, volume) = shared_volume(1);
+        let [one, other] = [gateway, 2].map(|gateway| cluster.attach(&volume, gateway));
+        for turn in 0..5000 {
+            other.write_part(8 + turn % 100, 0);
+        }
+        one.write(0..8);
+        one.write_part(8, 1);
+
+        assert_eq!(cluster.wait("a trim", one.begin_trim_part(8, 0)), Outcome::Disconnected);
+        let advises = |warning: &String| warning.contains("weir volume attach");
+        cluster.wait_until("status to explain", || cluster.status().warnings.iter().any(advises));
+        cluster.attach(&volume, gateway).trim_part(8, 0);
+        other.verify(0..108);
+    }
+}
+
+/// The old connection never hangs up. That is what a proxy makes of an abandoned one.
+#[test]
+fn one_connection_at_a_time_writes_for_an_attachment() {
+    for gateway in 0..2 {
+        let (cluster, volume) = shared_volume(1);
+        let (uri, neighbour) = (cluster.uri_of_sharer(&volume, gateway), cluster.share(&volume, gateway));
+        let connect = || cluster.connect(&volume, &uri).unwrap();
+        let old = connect();
+        old.write(0..8);
+        let outdated = connect();
+        old.write(0..8);
+        assert_eq!(outdated.try_write(8..16), Outcome::Disconnected);
+
+        let new = connect();
+        neighbour.write(0..8);
+        new.write(0..8);
+        assert_eq!(old.try_write(16..24), Outcome::Disconnected);
+        neighbour.write(0..8);
+        new.verify(0..24);
+    }
+}
+
+/// The writes wait in line at the owner, and the forwarder does not cancel them, since their client has not hung up.
+#[test]
+fn what_an_attachment_s_older_connection_has_forwarded_is_dropped_once_a_newer_one_writes() {
+    let (cluster, volume) = shared_volume(1);
+    let uri = cluster.uri_of_sharer(&volume, 1);
+    let old = cluster.connect(&volume, &uri).unwrap();
+    old.write(0..1);
+    cluster.world.adjust(|world| world.disk_latency = Latency::between(10 * MILLISECOND, 10 * MILLISECOND));
+    (0..100).for_each(|_| old.leave_write(0..1));
+    let last = old.begin_write(0..1);
+    cluster.world.run_for(MILLISECOND);
+
+    let new = cluster.connect(&volume, &uri).unwrap();
+    new.write(1..2);
+    assert_eq!(cluster.wait("the last write", last), Outcome::Disconnected);
+    new.verify(0..2);
+}
+
+#[test]
+fn a_detach_fences_one_attachment_though_its_gateway_cannot_be_told_and_spares_the_others() {
+    for gateway in 0..2 {
+        let (cluster, volume) = shared_volume(1);
+        let (uri, other) = (cluster.uri_of_sharer(&volume, gateway), cluster.share(&volume, 2));
+        let zombie = cluster.connect(&volume, &uri).unwrap();
+        [&zombie, &other].into_iter().for_each(|guest| guest.write(0..8));
+        cluster.partition(Gateway(gateway), Controller(0));
+        cluster.wait("a detach", cluster.orchestrator_of(&volume).detach_one(&uri)).unwrap();
+
+        zombie.leave_write(0..8);
+        cluster.world.run_for(SECOND);
+        other.verify(0..8);
+        other.write(0..4);
+        cluster.heal();
+        assert_eq!(zombie.try_write(0..8), Outcome::Disconnected);
+        assert!(cluster.connect(&volume, &uri).is_none());
+        other.verify(0..8);
+    }
 }

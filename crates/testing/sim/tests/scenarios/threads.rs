@@ -54,11 +54,27 @@ fn threads_come_and_go_with_the_load_and_no_client_is_disconnected_or_kept_waiti
 fn a_shared_volume_that_keeps_moving_serves_its_own_clients_and_another_gateways() {
     let cluster = cluster_with(Threads::between(1, 3).unwrap());
     let volume = &volumes(&cluster, 1, true)[0];
-    let guests = [0, 0, 1].map(|gateway| cluster.attach(volume, gateway));
+    let guests = [0, 0, 1].map(|gateway| cluster.share(volume, gateway));
     guests[0].write(0..BLOCKS);
     cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
     load(&cluster, &guests, 20 * SECOND);
     guests[2].verify(0..BLOCKS);
+}
+
+#[test]
+fn moves_between_threads_cost_the_plain_uri_no_connection_and_forget_no_write() {
+    let cluster = cluster_with(Threads::between(1, 3).unwrap());
+    let volume = &volumes(&cluster, 1, true)[0];
+    let [near, far, idle] = [0, 1, 1].map(|gateway| cluster.attach(volume, gateway));
+    near.write(0..1);
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+    for _ in 0..100 {
+        near.write(1..2);
+        far.write(2..3);
+        cluster.world.run_for(200 * MILLISECOND);
+    }
+    idle.write(3..4);
+    assert_eq!(idle.try_write(0..1), Outcome::Disconnected);
 }
 
 #[test]

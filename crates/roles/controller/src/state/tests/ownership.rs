@@ -293,12 +293,14 @@ fn once_a_newer_connection_has_written_older_ones_never_write_again() {
     let mut rig = Rig::new(&[64; 3]);
     let (first, owned) = rig.attach(copies(2));
     let second = rig.join("g1");
-    let [oldest, older, middle, newer] = [(); 4].map(|()| connect(&mut rig));
+    let [oldest, older, outdated] = [(); 3].map(|()| connect(&mut rig));
     assert!(matches!(claim_held(&mut rig, first, owned, older), Claimed::Kept));
     rig.fail_over_without_grace_period();
     rig.hear_nodes();
     assert!(matches!(rig.claim(second, owned.volume, oldest), Claimed::Refused(_)));
+    assert!(matches!(rig.claim(second, owned.volume, outdated), Claimed::Refused(_)));
 
+    let [middle, newer] = [(); 2].map(|()| connect(&mut rig));
     release(&mut rig, owned);
     let owned = rig.take_over(second, owned.volume, newer);
     assert!(matches!(claim_held(&mut rig, second, owned, middle), Claimed::Refused(_)));
