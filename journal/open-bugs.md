@@ -6,7 +6,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | L7 | A node cannot tell a slot that has rotted in its very last commit from a write that a power cut has torn. | [`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`](../crates/testing/sim/tests/scenarios/lost_log_tail.rs) |
-| W8 | A closed half is taken for a hang-up before the goodbye has been read. | [`all_writes_before_a_goodbye_are_carried_out_however_many_there_are`](../crates/weir/tests/real/malformed_nbd.rs) |
 | M4 | No cell learns which store its directory has, or how new it is, and a pending deletion names its volume only by name. | [`a_directory_that_has_gone_back_in_time_deletes_no_volume`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
 | M7 | A name that two cells have is only logged, and the directory takes a name in a cell's list for proof of its own creation. | [`a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | M9 | A store is validated without the nodes that a policy may lose, and without the gateways. Whoever then keeps its version refuses the right store. | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |

@@ -208,7 +208,6 @@ fn a_write_sent_just_before_a_polite_disconnect_is_done_and_answered() {
 }
 
 #[test]
-#[should_panic(expected = "writes before the goodbye were dropped")]
 fn all_writes_before_a_goodbye_are_carried_out_however_many_there_are() {
     const WRITES: u64 = 300;
     let cluster = cluster();
@@ -217,10 +216,7 @@ fn all_writes_before_a_goodbye_are_carried_out_however_many_there_are() {
     let writes = (0..WRITES).flat_map(|nth| request(WRITE, nth * 4096, 512, &[b'y'; 512]));
     raw.send(&Vec::from_iter(writes.chain(request(DISCONNECT, 0, 0, b""))));
     raw.0.shutdown(Shutdown::Write).unwrap();
-    for _ in 0..WRITES {
-        assert!(matches!(raw.0.peek(&mut [0]), Ok(1)), "writes before the goodbye were dropped");
-        assert_eq!(raw.errno(), 0);
-    }
+    (0..WRITES).for_each(|_| assert_eq!(raw.errno(), 0));
     raw.expect_hang_up();
 
     (0..4).for_each(|node| drop(cluster.run(&format!("node throttle n{node} --add-latency 0ms"))));

@@ -25,9 +25,8 @@ pub struct Connection {
     pub changes: Vec<Changes>,
     pub budget: Budget,
     pub pause: Pause,
-    /// Whether the client has sent a disconnect request. What it sent before that is still wanted, even if it has
-    /// closed its end.
-    pub has_sent_disconnect: Cell<bool>,
+    /// Whether the client has closed its end after a disconnect request, which the reader has yet to reach.
+    pub has_said_goodbye: Cell<bool>,
 }
 
 impl Connection {
@@ -40,7 +39,7 @@ impl Connection {
             admission,
             budget: Budget::default(),
             pause: Pause::default(),
-            has_sent_disconnect: Cell::new(false),
+            has_said_goodbye: Cell::new(false),
         }
     }
 
@@ -59,8 +58,9 @@ impl Connection {
 }
 
 impl Caller for Connection {
+    /// A closed end does not show that. See [`super::goodbye`].
     fn has_hung_up(&self) -> bool {
-        self.is_disconnected() || (!self.has_sent_disconnect.get() && self.peer_has_closed())
+        self.is_disconnected()
     }
 }
 

@@ -3,6 +3,7 @@
 
 mod block_status;
 mod connection;
+mod goodbye;
 mod requests;
 mod reservation;
 mod transfer;
