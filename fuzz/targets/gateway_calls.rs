@@ -51,7 +51,8 @@ fuzz_target!(|steps: Vec<Step>| {
         let client = Client::connect(&world.host(), NBD, "v").await.unwrap();
         client.write(0, "owned".into()).await.unwrap();
         let (link, epoch) = (Link::new(&world.host(), PEERS), Epoch(1));
-        let writer = Writer { sequence: WriteSequence { epoch, writes: 1 }, ..Writer::reading(FencingToken(0)) };
+        let writer =
+            Writer { sequence: WriteSequence { epoch, writes: 1 }, ..Writer::reading(FencingToken(0)) };
         let survey =
             Forward { volume, epoch, writer, operation: Operation::BlockStatus, offset: 0, bytes: 1 };
         link.call_with(&survey, checksummed(&[])).await.unwrap().0.expect("the models are accepted");

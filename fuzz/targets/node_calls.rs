@@ -22,8 +22,12 @@ fuzz_target!(|steps: Vec<Step>| {
         pieces: vec![(piece, Some(ADDRESS.into())); scheme.width()],
         relays: vec![ADDRESS.into()],
     };
-    let targets =
-        (0..3).map(|index| Target { index, piece: PieceId(10 + u64::from(index)), address: ADDRESS.into(), node: Default::default() });
+    let targets = (0..3).map(|index| Target {
+        index,
+        piece: PieceId(10 + u64::from(index)),
+        address: ADDRESS.into(),
+        node: Default::default(),
+    });
     let models = [
         model(&Append {
             flow: Default::default(),
