@@ -6,13 +6,12 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | L7 | A node cannot tell a slot that has rotted in its very last commit from a write that a power cut has torn. | [`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`](../crates/testing/sim/tests/scenarios/lost_log_tail.rs) |
-| M4 | No cell learns which store its directory has, or how new it is, and a pending deletion names its volume only by name. | [`a_directory_that_has_gone_back_in_time_deletes_no_volume`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
-| M7 | A name that two cells have is only logged, and the directory takes a name in a cell's list for proof of its own creation. | [`a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
+| M7 | A name that two cells have is only logged. | [`a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken`](../crates/testing/sim/tests/scenarios/directory_stores.rs) |
 | M9 | A store is validated without the nodes that a policy may lose, and without the gateways. Whoever then keeps its version refuses the right store. | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: only one checkpoint is kept, and nothing rebuilds a map from the extents' tags. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | A drain waits until its node uses nothing, and pieces of which the store has no record never go. | [`a_drain_ends_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | M15 | Only the directory's store has the quotas, while a cell goes on checking those that it had before it had a directory. | [`a_quota_outlives_the_store_of_the_directory`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
-| M16 | A gateway asks for the list of cells only once, the directory denies names before it has heard every cell, and only the directory takes off a deletion's mark. | [`a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 3 more there |
+| M16 | A gateway asks for the list of cells only once, and only the directory takes off a deletion's mark. | [`a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
 | M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
 | S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
 | S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |

@@ -1,9 +1,11 @@
 //! The calls that the directory of a cluster of several cells answers, and those that it makes to each cell's
 //! controller.
 
+use std::time::Duration;
+
 use serde::{Deserialize, Serialize};
-use weir_core::compat::ClusterVersion;
-use weir_core::{CellId, VolumeId};
+use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 
 use crate::admin::{CreateVolumes, DeleteVolumes, GrowVolume, ListCells, Outcome};
 use crate::control::{Answer, ListNames, Ping, VolumeInfo};
@@ -31,8 +33,12 @@ crate::service! {
         513: MarkForDeletion by Controller => Outcome<Marking>,
         514: CheckClone by Controller => Outcome<VolumeInfo>,
         515: CheckDeletion by Controller => Outcome<()>,
+        594: WatchCell by Controller => Answer<bool>,
     }
 }
+
+/// How often a directory sends each cell a [`WatchCell`].
+pub const WATCH_EVERY: Duration = Duration::from_secs(1);
 
 /// Finds the cell of a volume. The name may be a snapshot's, which is in the cell of its volume if it exists.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -59,6 +65,24 @@ pub struct Room {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetVolumeList {
     pub cell: CellId,
+    /// The call is refused while a directory with another store keeps calling.
+    pub directory: Added<9, DirectoryVersion>,
+}
+
+/// How far the directory's store has come. The cell records it, and so can expose an older store or another one.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct DirectoryVersion {
+    pub now: MetadataVersion,
+    /// The cell records `now` only in the place of this. So it keeps its evidence until the directory has acted on it,
+    /// however many answers are lost.
+    pub replaces: Option<MetadataVersion>,
+}
+
+/// Tells a cell that its directory is still there. The answer says whether the cell needs to be listed.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WatchCell {
+    pub gate: Gate<9>,
+    pub store: StoreId,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -68,6 +92,11 @@ pub struct VolumeList {
     pub names: Vec<String>,
     /// Those of them that are [marked for deletion](MarkForDeletion).
     pub marked: Vec<String>,
+    /// For each of the names, the number of the call that gave it. That tells a volume from any other which has had the
+    /// name, and unlike the volume's identifier it outlasts a rollback to a snapshot.
+    pub requests: Added<9, Vec<u64>>,
+    /// The version of the directory's store that the cell had on record before this call.
+    pub directory: Added<9, Option<MetadataVersion>>,
 }
 
 /// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.

@@ -4,6 +4,8 @@
 //! store had come. If one of them has seen more than this store holds, all grants, repairs and deletions stop.
 //! Their word has no proof, so an operator can dismiss it.
 
+mod directory;
+
 use std::time::Duration;
 
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
@@ -36,6 +38,10 @@ pub struct CellInfo {
     dismissed_caller: Option<(Instant, String)>,
     /// Whether a node has shown in this term that the store is the one that it knows, and is in use.
     is_known_to_a_member: bool,
+    /// When the directory that is on record last called, or else when this term began.
+    directory_called_at: Instant,
+    /// When a directory with another store was last refused.
+    directory_refused_at: Option<Instant>,
 }
 
 impl CellInfo {
@@ -56,6 +62,8 @@ impl CellInfo {
             foreign_caller: None,
             dismissed_caller: None,
             is_known_to_a_member: false,
+            directory_called_at: cx.now,
+            directory_refused_at: None,
         };
         if is_new {
             cell.save(cx);

@@ -128,9 +128,7 @@ impl Dispatcher {
             }
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
-                self.answer(to, async move |leader| {
-                    leader.read(|volume_index| volume_index.cell_of(volume_name_of(&call.name))).await
-                });
+                self.answer(to, async move |leader| leader.find_cell(volume_name_of(&call.name)).await);
             }
             DirectoryCall::ListNames(_, to) => {
                 self.answer(to, async |leader| leader.read(|volume_index| volume_index.names()).await);

@@ -4,12 +4,16 @@ use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
 use futures::lock::Mutex;
-use weir_core::CellId;
+use weir_core::compat::{Added, Gate};
+use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
-use weir_wire::directory::{CheckDeletion, Declined, GetRoom, GetVolumeList, MarkForDeletion, Marking, Room};
+use weir_wire::directory::{
+    CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList, MarkForDeletion, Marking, Room,
+    VolumeList, WATCH_EVERY, WatchCell,
+};
 use weir_wire::rpc::Call;
 
 use crate::leader::Leader;
@@ -31,6 +35,11 @@ pub struct Reconciler {
     /// Each volume list comes with a permit for one change, and voids the permit before it. So this lock is held from
     /// asking for a list until its permit has been used.
     permit_in_use: Mutex<()>,
+    /// This is there once the cell has been found to have version 9.
+    gate: Cell<Option<Gate<9>>>,
+    /// The version of the directory's store that the cell is believed to have on record. The store has been checked
+    /// against it.
+    recorded: Cell<Option<MetadataVersion>>,
     has_work: Cell<bool>,
     work_arrived: Signal,
     /// Why the last attempt failed, if it did.
@@ -43,6 +52,8 @@ impl Reconciler {
             cell,
             controllers: Controllers::new(host, controllers),
             permit_in_use: Mutex::default(),
+            gate: Cell::default(),
+            recorded: Cell::default(),
             has_work: Cell::new(false),
             work_arrived: Signal::default(),
             last_error: RefCell::default(),
@@ -113,7 +124,7 @@ impl Reconciler {
         names: &[String],
     ) -> Result<Result<Marking, String>, String> {
         let _permit_in_use = self.permit_in_use.lock().await;
-        let permit = self.ask(&GetVolumeList { cell: self.cell }, CALL_TIMEOUT).await?.permit;
+        let permit = self.list(leader).await?.permit;
         leader.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
         let call = MarkForDeletion { permit, names: names.to_vec() };
         self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(|unreachable| unreachable.to_string())
@@ -138,10 +149,45 @@ impl Reconciler {
         }
     }
 
+    /// Keeps the cell from obeying another directory, and finds out when it needs this one.
+    pub async fn watch(&self, leader: &Leader) {
+        loop {
+            leader.host.sleep(WATCH_EVERY).await;
+            let Some(gate) = self.gate.get() else { continue };
+            let call = WatchCell { gate, store: leader.metadata_version().store };
+            if matches!(self.controllers.try_each(&call, WATCH_EVERY).await, Ok(true)) {
+                self.wake();
+            }
+        }
+    }
+
+    /// Returns a list with which the cell has recorded the store's version, if the cell can.
+    async fn list(&self, leader: &Leader) -> Result<VolumeList, String> {
+        loop {
+            let doubts = leader.look(|volume_index| volume_index.doubts);
+            let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
+            let directory = self.gate.get().map(|gate| Added::new(gate, version)).unwrap_or_default();
+            let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
+            self.gate.set(Gate::open(volume_list.cluster_version).ok());
+            match volume_list.directory.get().copied() {
+                Some(seen) if directory.get().is_none() || seen != version.replaces => {
+                    leader.check_store(self.cell, seen).await.map_err(|deposed| deposed.to_string())?;
+                    self.recorded.set(seen);
+                    continue;
+                }
+                Some(_) => self.recorded.set(Some(version.now)),
+                None => {}
+            }
+            if leader.look(|volume_index| volume_index.doubts) == doubts {
+                return Ok(volume_list);
+            }
+        }
+    }
+
     async fn reconcile(&self, leader: &Leader) -> Result<(), String> {
         loop {
             let _permit_in_use = self.permit_in_use.lock().await;
-            let volume_list = self.ask(&GetVolumeList { cell: self.cell }, CALL_TIMEOUT).await?;
+            let volume_list = self.list(leader).await?;
             // The term is confirmed after the volume list, so any later leader's first list comes after this one and
             // voids its permit.
             let change_volumes =

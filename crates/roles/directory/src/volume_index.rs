@@ -12,6 +12,7 @@
 //! `There`. Snapshots' own names are not recorded.
 //!
 //! The cells have the last word on what is `There`, so a directory that has lost its store learns it all again.
+//! Its store may also be an old one, so each term hears from every cell before it gives out a name.
 //! `docs/formats/metadata.md` has the layout.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -31,7 +32,8 @@ use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
     cell: CellId,
-    /// The identifier of the call that created the volume, or None if the directory found the volume in its cell.
+    /// The number of the call that gave the volume this name, which identifies it. This is None if the directory found
+    /// the volume in a cell of version 8.
     request: Option<u64>,
     stage: Stage,
 }
@@ -82,8 +84,14 @@ pub type Change = (String, Option<Vec<u8>>);
 #[derive(Default)]
 pub struct VolumeIndex {
     entries: BTreeMap<String, Entry>,
-    /// The cells whose names are all in `entries`, each with its version as of its last volume list.
+    /// The cells that have ever been listed, each with its version as of its last volume list.
     listed_cells: BTreeMap<CellId, ClusterVersion>,
+    /// The cells whose names are all known. A new term has none, since its store may have gone back in time.
+    heard: BTreeSet<CellId>,
+    /// How often this term has found its store behind. A list that was asked for before then proves nothing.
+    pub doubts: u64,
+    /// For each cell, the names that it has although `entries` has them in another, each with the call that gave it.
+    rivals: BTreeMap<CellId, BTreeMap<String, Option<u64>>>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
     quotas: Quotas,
@@ -154,7 +162,29 @@ impl VolumeIndex {
     }
 
     pub fn has_listed(&self, cell: CellId) -> bool {
-        self.listed_cells.contains_key(&cell)
+        self.heard.contains(&cell)
+    }
+
+    /// Takes note that a cell has obeyed another store, or a later state of this one. What is pending there may have been
+    /// done or called off long ago, so it is given up. And any cell may have names that are not known here.
+    pub fn fall_behind(&mut self, cell: CellId) {
+        let pending = self.entries.iter().filter(|(_, it)| it.cell == cell && it.stage != Stage::There);
+        let given_up = pending.map(|(name, entry)| {
+            (name.clone(), (entry.stage == Stage::Going).then_some(Entry { stage: Stage::There, ..*entry }))
+        });
+        Vec::from_iter(given_up).into_iter().for_each(|(name, entry)| self.set(&name, entry));
+        self.heard.clear();
+        self.doubts += 1;
+    }
+
+    /// Fails unless the call has given every one of the names. The error for a name that nobody has is `missing`.
+    pub fn check_given(&self, request: u64, names: &[String], missing: &str) -> Result<(), String> {
+        names.iter().try_for_each(|name| match self.has_recorded(request, std::slice::from_ref(name)) {
+            Ok(true) => Ok(()),
+            Ok(false) => Err(missing.into()),
+            Err(taken) if names.len() == 1 => Err(taken),
+            Err(taken) => Err(format!("{taken}, and the others may have been made")),
+        })
     }
 
     /// Returns whether the call has been recorded already. It fails if another call has taken one of the names.
@@ -314,13 +344,18 @@ impl VolumeIndex {
     /// Updates the records from a cell's volume list, and returns what the cell has left to do. The cell must have been
     /// sent no change since it made the list.
     pub fn reconcile(&mut self, cell: CellId, volume_list: &VolumeList) -> Option<ChangeVolumes> {
-        let mut unclaimed: BTreeSet<&String> = volume_list.names.iter().collect();
+        let request_at = |index| volume_list.requests.get().and_then(|all| all.get(index)).copied();
+        let listed: BTreeMap<&String, Option<u64>> =
+            volume_list.names.iter().enumerate().map(|(index, name)| (name, request_at(index))).collect();
+        self.rivals.remove(&cell);
+        self.adopt_other_bearers(cell, &listed);
+        let mut unclaimed = listed;
         let (mut updates, mut change_volumes) = (Vec::new(), ChangeVolumes::empty(volume_list.permit));
         let mut create = BTreeMap::<u64, CreateVolumes>::new();
         let mut clone = BTreeMap::<u64, (VolumeId, CloneSnapshot)>::new();
         for (name, entry) in self.entries.iter().filter(|(_, entry)| entry.cell == cell) {
             let request = entry.request.unwrap_or_default();
-            match (&entry.stage, unclaimed.remove(name)) {
+            match (&entry.stage, unclaimed.remove(name).is_some()) {
                 (&Stage::Coming { size_bytes, policy, shared, ref tenant }, false) => {
                     let call = || CreateVolumes {
                         request,
@@ -368,15 +403,17 @@ impl VolumeIndex {
             }
         }
         updates.into_iter().for_each(|(name, entry)| self.set(&name, entry));
-        for name in unclaimed {
+        for (name, request) in unclaimed {
             match self.cell_of(name) {
-                None => self.set(name, Some(Entry { cell, request: None, stage: Stage::There })),
-                // The cell was restored from a backup, or joined with volumes of its own. Nothing is deleted.
+                None => self.set(name, Some(Entry { cell, request, stage: Stage::There })),
+                // One of the stores is an old one, or the cell joined with volumes of its own. Nothing is deleted.
                 Some(other) => {
-                    tracing::warn!(name, %cell, %other, "a volume's name is taken in another cell")
+                    tracing::warn!(name, %cell, %other, "a volume's name is taken in another cell");
+                    self.rivals.entry(cell).or_default().insert(name.clone(), request);
                 }
             }
         }
+        self.heard.insert(cell);
         if self.listed_cells.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
             self.changes.push((format!("c/{cell}"), Some(compat::encode(&volume_list.cluster_version))));
         }
@@ -388,6 +425,28 @@ impl VolumeIndex {
         };
         change_volumes.unmark = volume_list.marked.iter().filter(is_called_off).cloned().collect();
         Some(change_volumes).filter(|change_volumes| !change_volumes.is_empty())
+    }
+
+    /// Finds the names that the cell has for other volumes than the records mean. Those volumes are `There`, and what was
+    /// pending for their names is given up, since it was never meant for them.
+    fn adopt_other_bearers(&mut self, cell: CellId, listed: &BTreeMap<&String, Option<u64>>) {
+        let mut replaced = BTreeSet::new();
+        for (&name, &request) in listed.iter().filter(|(_, request)| request.is_some()) {
+            let Some(entry) = self.entries.get(name).filter(|it| it.cell == cell && it.request != request)
+            else {
+                continue;
+            };
+            // A record from version 8 may not know its volume's call, and then has only the name to go by.
+            let stage = if entry.request.is_none() { entry.stage.clone() } else { Stage::There };
+            replaced.extend(entry.request.map(|_| name));
+            self.set(name, Some(Entry { cell, request, stage }));
+        }
+        let is_misdirected = |entry: &Entry| {
+            entry.cell == cell && matches!(&entry.stage, Stage::Renaming { from } if replaced.contains(from))
+        };
+        let renames =
+            self.entries.iter().filter(|&(to, entry)| is_misdirected(entry) && !listed.contains_key(to));
+        Vec::from_iter(renames.map(|(to, _)| to.clone())).iter().for_each(|to| self.set(to, None));
     }
 
     /// Gives up what a cell has declined to do.
@@ -409,7 +468,13 @@ impl VolumeIndex {
         changed.into_iter().for_each(|(name, entry)| self.set(&name, Some(entry)));
     }
 
+    /// A name that is given up does not become free if another cell has it too.
     fn set(&mut self, name: &str, entry: Option<Entry>) {
+        let entry = entry.or_else(|| {
+            self.rivals.iter_mut().find_map(|(&cell, names)| {
+                names.remove(name).map(|request| Entry { cell, request, stage: Stage::There })
+            })
+        });
         self.changes.push((format!("n/{name}"), entry.as_ref().map(compat::encode)));
         match entry {
             Some(entry) => self.entries.insert(name.into(), entry),
@@ -512,6 +577,8 @@ mod tests {
             permit: Permit(7),
             names: names.iter().map(|&name| name.into()).collect(),
             marked: Vec::new(),
+            requests: Default::default(),
+            directory: Default::default(),
         }
     }
 

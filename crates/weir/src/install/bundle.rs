@@ -53,7 +53,7 @@ impl Service {
         match self {
             Self::Etcd => &["STORE_PEERS", "STORE_STATE"],
             Self::Controller => &["STORE"],
-            Self::Directory => &["STORE", "DIRECTORY_FLAGS"],
+            Self::Directory => &["DIRECTORY_FLAGS", "DIRECTORY_STORE"],
             Self::Node => &["CONTROLLERS"],
             Self::Gateway => &["GATEWAY_FLAGS"],
         }

@@ -15,7 +15,8 @@ impl Volumes {
         id: VolumeId,
         RenameVolume { request, from, to, .. }: &RenameVolume,
     ) {
-        self.volume_mut(id).record.request = *request;
+        let record = &mut self.volume_mut(id).record;
+        (record.request, record.named_by) = (*request, Default::default());
 
         // Hidden snapshots and clones' origins are renamed too, since they say which volume a version came from.
         let prefix = format!("{from}@");

@@ -76,6 +76,7 @@ impl Trash {
         volumes.forget_eviction(id);
         let record = &mut volumes.volume_mut(id).record;
         (record.request, record.info.name) = (call.request, call.name.clone());
+        record.named_by = Default::default();
         volumes.set_listed(id, true);
         volumes.revise(cx, sessions, id, |info| info.is_deleted = false);
         Ok(())

@@ -2,8 +2,11 @@
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
-use weir_core::{CellId, Policy, VolumeId};
-use weir_wire::directory::{ChangeVolumes, Declined, GetRoom, Marking, Permit, Room, VolumeList};
+use weir_core::compat::Added;
+use weir_core::{Policy, StoreId, VolumeId};
+use weir_wire::directory::{
+    ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, Room, VolumeList,
+};
 
 use super::ControllerState;
 
@@ -23,17 +26,25 @@ impl ControllerState {
         })
     }
 
-    pub fn get_volume_list(&mut self, cell: CellId) -> Result<VolumeList, String> {
-        self.cell.check_answers_as(&self.cx, cell)?;
+    pub fn note_directory(&mut self, store: StoreId) -> bool {
+        self.cell.note_directory(self.cx.now, store)
+    }
+
+    pub fn get_volume_list(&mut self, call: GetVolumeList) -> Result<VolumeList, String> {
+        self.cell.check_answers_as(&self.cx, call.cell)?;
+        let directory = self.cell.admit_directory(&mut self.cx, call.directory.get().copied())?;
+        let cluster_version = self.cell.cluster_version();
         self.cell.void_permit(&mut self.cx)?;
         let records = self.volumes.iter().map(|(_, volume)| &volume.record);
         let marked =
             records.filter(|record| record.is_marked_for_deletion).map(|record| record.info.name.clone());
         Ok(VolumeList {
-            cluster_version: self.cell.cluster_version(),
+            cluster_version,
             permit: self.cell.permit(),
             names: self.volumes.names(),
             marked: marked.collect(),
+            requests: Added::if_switched_on(cluster_version, self.volumes.naming_requests()),
+            directory: Added::if_switched_on(cluster_version, directory),
         })
     }
 

@@ -1,6 +1,7 @@
 //! Heads that start from a snapshot: clones and rollbacks. Neither copies any data, or needs a gateway.
 
 use weir_core::VolumeId;
+use weir_core::compat::Added;
 use weir_wire::control::VolumeInfo;
 
 use super::Versions;
@@ -15,6 +16,8 @@ pub struct Branch {
     pub info: VolumeInfo,
     /// The number of the call that creates it.
     pub request: u64,
+    /// The number of the call that gave the name, if it takes over that of an older head.
+    pub named_by: Added<9, u64>,
     /// The name of the snapshot that it counts as a clone of.
     pub origin: Option<String>,
 }
@@ -26,7 +29,7 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         extents: &Extents,
-        Branch { snapshot, info, request, origin }: Branch,
+        Branch { snapshot, info, request, named_by, origin }: Branch,
     ) {
         let (id, tree) = (info.id, &mut self.tree);
         tree.branch(snapshot, id, |span| extents.within(span).next().is_some());
@@ -35,7 +38,11 @@ impl Versions {
         let record = parent.copied_as(info, request);
         let (holding, next_extent) =
             (parent.holding.of_new_child(keeping.from), record.next_extent.max(keeping.from));
-        volumes.add_volume(cx.now, sessions, VolumeRecord { holding, next_extent, origin, ..record });
+        volumes.add_volume(
+            cx.now,
+            sessions,
+            VolumeRecord { holding, next_extent, origin, named_by, ..record },
+        );
         self.save_version(cx, volumes, id);
         self.consider_for_review(volumes, id);
     }

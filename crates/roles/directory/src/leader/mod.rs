@@ -9,10 +9,10 @@ use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
 
-use futures::future::{join_all, select};
+use futures::future::{join, join_all, select};
 use futures::lock::Mutex;
-use weir_core::CellId;
 use weir_core::compat::ClusterVersion;
+use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
@@ -65,7 +65,7 @@ impl Leader {
 
     /// Runs every cell's reconciler until the term ends.
     pub async fn run(&self) {
-        let reconcilers = join_all(self.reconcilers.iter().map(|reconciler| reconciler.serve(self)));
+        let reconcilers = join_all(self.reconcilers.iter().map(|it| join(it.serve(self), it.watch(self))));
         select(pin!(self.leadership.deposed()), reconcilers).await;
     }
 
@@ -86,6 +86,34 @@ impl Leader {
 
     async fn confirmed<T>(&self, reply: T) -> Answer<T> {
         self.leadership.confirm().await.map(|()| reply).map_err(|_| NotActive)
+    }
+
+    pub fn metadata_version(&self) -> MetadataVersion {
+        self.leadership.metadata_version()
+    }
+
+    pub fn look<T>(&self, query: impl FnOnce(&VolumeIndex) -> T) -> T {
+        query(&self.volume_index.borrow())
+    }
+
+    /// Checks the store against the version that a cell has `seen`. Once this has returned, the cell may forget that.
+    pub async fn check_store(&self, cell: CellId, seen: Option<MetadataVersion>) -> Answer<()> {
+        if seen.is_none_or(|seen| self.leadership.follows(seen)) {
+            return Ok(());
+        }
+        self.change(|volume_index| volume_index.fall_behind(cell)).await?;
+        tracing::warn!(%cell, "the cell has obeyed another store or a newer one, so all names are learned again");
+        self.reconcilers.iter().for_each(Reconciler::wake);
+        Ok(())
+    }
+
+    /// Has the caller ask again until the cells have borne out what the store says.
+    pub async fn find_cell(&self, name: &str) -> Answer<Option<CellId>> {
+        let find = |volume_index: &VolumeIndex| match volume_index.cell_of(name) {
+            Some(cell) => volume_index.has_listed(cell).then_some(Some(cell)),
+            None => self.check_knows_all_names(volume_index).ok().map(|()| None),
+        };
+        self.read(find).await?.ok_or(NotActive)
     }
 
     pub fn cluster_version(&self) -> Option<ClusterVersion> {
@@ -114,21 +142,16 @@ impl Leader {
         let admission =
             self.admit(call.tenant.as_deref(), Allocation::of(call.names.len(), call.size_bytes)).await;
         let record = |volume_index: &mut VolumeIndex| {
-            if !volume_index.has_recorded(call.request, &call.names)? {
-                let mut rooms = rooms?;
-                admission.as_ref()?;
-                for (cell, room) in &mut rooms {
-                    room.promised_bytes =
-                        room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));
-                }
-                volume_index.create(call, &spread(rooms, call.names.len(), call.size_bytes));
+            let mut rooms = rooms?;
+            admission.as_ref()?;
+            for (cell, room) in &mut rooms {
+                room.promised_bytes = room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));
             }
+            volume_index.create(call, &spread(rooms, call.names.len(), call.size_bytes));
             Ok(())
         };
-        match self.change(record).await? {
-            Ok(()) => self.wait_for_cells(&call.names, "created").await,
-            refused => Ok(refused),
-        }
+        let too_late = "a volume has been deleted or given up while it was being created";
+        self.give_names(call.request, &call.names, "created", too_late.into(), record).await
     }
 
     pub async fn clone_snapshot(&self, call: &CloneSnapshot) -> Outcome<()> {
@@ -167,17 +190,26 @@ impl Leader {
         record: impl FnOnce(&mut VolumeIndex) -> Result<(), String>,
     ) -> Outcome<()> {
         let record = |volume_index: &mut VolumeIndex| {
-            if volume_index.has_recorded(request, names)? { Ok(()) } else { record(volume_index) }
+            if volume_index.has_recorded(request, names)? {
+                return Ok(());
+            }
+            self.check_knows_all_names(volume_index).and_then(|()| record(volume_index))
         };
         let outcome = match self.change(record).await? {
             Ok(()) => self.wait_for_cells(names, verb).await?,
             refused => refused,
         };
-        let exist = self.read(|volume_index| volume_index.has_recorded(request, names) == Ok(true)).await?;
-        Ok(outcome.and_then(|()| exist.then_some(()).ok_or(too_late)))
+        let given = self.read(|volume_index| volume_index.check_given(request, names, &too_late)).await?;
+        Ok(outcome.and(given))
     }
 
     pub async fn delete(&self, DeleteVolumes { names, force, seen }: &DeleteVolumes) -> Outcome<()> {
+        let is_known = |index: &VolumeIndex| {
+            names.iter().all(|name| index.cell_of(name).is_some_and(|cell| index.has_listed(cell)))
+        };
+        if let Err(unheard) = self.learn_names_until(is_known).await {
+            return self.confirmed(Err(unheard)).await;
+        }
         let targets = self.volume_index.borrow().identify(names);
         let recorded = match force {
             true => self.record_forced_deletion(names, seen).await?,
@@ -225,11 +257,19 @@ impl Leader {
     }
 
     async fn learn_all_names(&self) -> Result<(), String> {
-        let unlisted = || {
-            self.reconcilers.iter().find(|reconciler| !self.volume_index.borrow().has_listed(reconciler.cell))
-        };
-        let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| unlisted().is_none())).await;
-        unlisted().map_or(Ok(()), |reconciler| {
+        self.learn_names_until(|_| false).await
+    }
+
+    /// Waits until every cell has been listed, or enough of them.
+    async fn learn_names_until(&self, is_enough: impl Fn(&VolumeIndex) -> bool) -> Result<(), String> {
+        let check = || self.look(|it| if is_enough(it) { Ok(()) } else { self.check_knows_all_names(it) });
+        let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| check().is_ok())).await;
+        check()
+    }
+
+    fn check_knows_all_names(&self, volume_index: &VolumeIndex) -> Result<(), String> {
+        let unlisted = self.reconcilers.iter().find(|reconciler| !volume_index.has_listed(reconciler.cell));
+        unlisted.map_or(Ok(()), |reconciler| {
             Err(format!(
                 "the directory has yet to learn which names are taken in {}",
                 reconciler.describe_error()

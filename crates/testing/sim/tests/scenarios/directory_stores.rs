@@ -92,9 +92,7 @@ fn start_gateway_while_the_cells_are(cluster: &Cluster, cells: &[usize]) {
     cluster.heal();
 }
 
-// M4: nothing checks the directory's store, and a pending deletion names its volume only by name.
 #[test]
-#[should_panic(expected = "volumes that are left")]
 fn a_directory_that_has_gone_back_in_time_deletes_no_volume() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 1));
@@ -113,9 +111,7 @@ fn a_directory_that_has_gone_back_in_time_deletes_no_volume() {
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes that are left");
 }
 
-// M4: the directory gives out names while a cell is down, if its old store had once listed that cell.
 #[test]
-#[should_panic(expected = "volumes of one name")]
 fn a_directory_that_has_gone_back_in_time_gives_no_name_out_twice() {
     let cluster = two_cells();
     assert!(create(&cluster, "first", 0));
@@ -132,9 +128,7 @@ fn a_directory_that_has_gone_back_in_time_gives_no_name_out_twice() {
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
 }
 
-// M4: a cell obeys any directory, whatever its store.
 #[test]
-#[should_panic(expected = "volumes of one name")]
 fn directories_with_different_stores_give_no_name_out_twice() {
     let cluster = two_cells();
     start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
@@ -142,6 +136,44 @@ fn directories_with_different_stores_give_no_name_out_twice() {
     assert!(create(&cluster, "db", 0));
     create_at(&cluster, Directory(1), "db", 1);
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
+    assert!(cluster.status().warnings.iter().any(|warning| warning.contains("A second directory")));
+}
+
+#[test]
+fn directories_with_different_stores_that_take_turns_give_no_name_out_twice() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "first", 0));
+    cluster.process(Directory(0)).pause();
+    let second = start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
+    cluster.wait_until("the second to be obeyed", || create_at(&cluster, Directory(1), "db", 0));
+    second.crash();
+    cluster.process(Directory(0)).resume();
+    cluster.wait_until("the first to be obeyed", || {
+        create(&cluster, "db", 1);
+        create(&cluster, "last", 1)
+    });
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
+}
+
+/// Only the version of the store can tell, since the volume is the very one that the deletion was recorded for.
+#[test]
+fn a_directory_that_has_gone_back_in_time_does_not_repeat_a_deletion_that_was_called_off() {
+    let cluster = two_cells();
+    let volume = cluster.create_volume("db", 8, copies(2), false);
+    let snapshot = cluster.snapshot(&volume, "s");
+    cluster.process(Controller(cluster.report_on(&volume).info.id.cell.0.into())).crash();
+    begin_deletion(&cluster, &["db"], true);
+    cluster.world.run_for(20 * SECOND);
+    let old = cluster.stores[DIRECTORY].image();
+    cluster.heal();
+    cluster.world.run_for(20 * SECOND);
+    cluster.delete_snapshot(&snapshot);
+
+    cluster.process(Directory(0)).crash();
+    cluster.stores[DIRECTORY].replace(old);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes that are left");
 }
 
 /// Restores cell 0 from a backup that was taken just before `change`.
@@ -170,9 +202,7 @@ fn a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken() {
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
 }
 
-// M7: the directory takes a name in a cell's list for proof that its own creation was carried out.
 #[test]
-#[should_panic(expected = "an old volume is handed out as new")]
 fn a_volume_that_is_created_after_a_restore_is_a_new_one() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
@@ -253,9 +283,7 @@ fn a_gateway_finds_the_volumes_of_a_cell_that_was_added_while_the_directory_is_d
     assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
 }
 
-// M16: the directory says that a name is unknown before it has heard from every cell.
 #[test]
-#[should_panic(expected = "the volume is denied")]
 fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_is_down() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 1));

@@ -23,6 +23,7 @@ impl ControllerState {
             .chain(self.cell.turned_away(self.cx.now))
             .collect();
         warnings.extend(self.witness_warnings());
+        warnings.extend(self.cell.directory_warnings(&self.cx));
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);

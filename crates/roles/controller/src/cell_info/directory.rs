@@ -1,0 +1,63 @@
+//! Which directory the cell obeys.
+//!
+//! The cell records how far the directory's store has come, and shows that to each directory that lists it. It obeys one
+//! store at a time. Names stay unique whenever that changes, since the newcomer learns of it and lists every cell again.
+//! The wait below only keeps two directories from taking turns.
+
+use std::time::Duration;
+
+use weir_core::compat::Added;
+use weir_core::{MetadataVersion, StoreId};
+use weir_host::Instant;
+use weir_wire::directory::{DirectoryVersion, WATCH_EVERY};
+
+use super::{CALLER_COUNTS_FOR, CellInfo};
+use crate::context::Context;
+
+/// A directory that has been silent for this long may be replaced by one with another store.
+const REPLACED_AFTER: Duration = WATCH_EVERY.saturating_mul(4);
+
+impl CellInfo {
+    /// Records the version of a directory that lists the cell, and returns the one that was on record.
+    pub fn admit_directory(
+        &mut self,
+        cx: &mut Context,
+        caller: Option<DirectoryVersion>,
+    ) -> Result<Option<MetadataVersion>, String> {
+        let recorded = self.record.directory.get().copied();
+        let Some(caller) = caller else { return Ok(recorded) };
+        let is_another = recorded.is_some_and(|recorded| recorded.store != caller.now.store);
+        if is_another && cx.now - self.directory_called_at < REPLACED_AFTER {
+            self.directory_refused_at = Some(cx.now);
+            return Err("it obeys a directory that has another metadata store".into());
+        }
+        if caller.replaces == recorded {
+            self.directory_refused_at.take_if(|_| is_another);
+            self.directory_called_at = cx.now;
+            self.record.directory = Added::if_switched_on(self.cluster_version(), caller.now);
+            self.save(cx);
+        }
+        Ok(recorded)
+    }
+
+    /// Notes that a directory is there, and returns whether it should list the cell.
+    pub fn note_directory(&mut self, now: Instant, store: StoreId) -> bool {
+        let is_obeyed = self.record.directory.get().is_some_and(|recorded| recorded.store == store);
+        if is_obeyed {
+            self.directory_called_at = now;
+        }
+        !is_obeyed
+    }
+
+    pub fn directory_warnings(&self, cx: &Context) -> Vec<String> {
+        let mut warnings = Vec::new();
+        if self.directory_refused_at.is_some_and(|at| cx.now - at < CALLER_COUNTS_FOR) {
+            warnings.push(
+                "A second directory is turned away: it has another metadata store than the one that this cell obeys. \
+                 Give all directory processes the same store."
+                    .into(),
+            );
+        }
+        warnings
+    }
+}

@@ -1,0 +1,26 @@
+# A directory with an old store, or with two (M4)
+
+**How it showed.** An independent review put back a copy of the directory's store from a moment when a deletion was pending. The directory deleted the attached volume that
+had the name by then. With another copy it gave a name to a second volume while the first one's cell was down. And the units gave directory processes in different cells
+different stores, so that one command made two volumes.
+
+**Cause.** No cell learned which store its directory had, or how new it was. A pending deletion named its volume only by name. And a store's record that a cell had once been
+listed counted as knowing that cell's names.
+
+**Fix.**
+
+- Each term hears from every cell before it gives out or denies a name. This needs no new format.
+- A cell records the directory's metadata version with each volume list. A directory that finds itself behind gives up what it has pending there, and hears every cell again.
+  The cell replaces its record only when the directory quotes it, so a lost answer cannot erase the evidence.
+- A volume list gives each name's request number, and what is pending acts only on the volume that has the recorded one. The volume's own identifier would not do, since a
+  rollback to a snapshot changes it without the directory. So a rollback now keeps the number.
+- A cell refuses another store while its directory calls, which that does every second. Names stay unique without this wait, which only stops two from taking turns.
+- The unit has a `DIRECTORY_STORE`, without which no bundle is made.
+
+**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs), those that begin with `a_directory_that_has_gone_back_in_time`, and
+`directories_with_different_stores_give_no_name_out_twice`.
+
+**Cost.** If the directory restarts or fails over while a cell is down, no name is given and none of that cell's volumes is deleted until the cell is back, and a client that asks
+for an unknown name waits. Letting a quorum of cells vouch for the store would not help a cluster of two. A directory that has lost its store waits 4 s. Each cell gets one small
+call a second. Version 9 adds that call, and fields to the volume list and to the records of cells and volumes. Until `weir upgrade finish`, only the first point holds:
+an old store can still carry out an old deletion, and a second store is still obeyed.
