@@ -22,7 +22,7 @@ def move(cluster, names):
 
 @trial()
 async def addresses(cluster, load, faults, rounds):
-    """Nodes and gateways come back at each other's addresses, at times after a blackout."""
+    """Nodes and gateways come back at each other's addresses, at times after a blackout, and some nodes only later."""
     await load.start()
     for _ in rounds():
         await asyncio.sleep(2)
@@ -33,9 +33,14 @@ async def addresses(cluster, load, faults, rounds):
             await cluster.stop(*dead)
             for names in filter(None, [nodes, gateways]):
                 move(cluster, names)
+            # The address that is on record for a late node is meanwhile another's.
+            late = nodes[:cluster.random.randint(0, cluster.tolerance)]
             for name in cluster.random.sample(dead, len(dead)):
-                cluster.start(name)
-                await asyncio.sleep(cluster.random.choice([0, 0, 0.3]))
+                if name not in late:
+                    cluster.start(name)
+                    await asyncio.sleep(cluster.random.choice([0, 0, 0.3]))
+            await asyncio.sleep(12 if late else 0)
+            cluster.start(*late)
         await cluster.whole()
 
 
