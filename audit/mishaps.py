@@ -24,17 +24,22 @@ def move(cluster, names):
 async def addresses(cluster, load, faults, rounds):
     """Nodes and gateways come back at each other's addresses, at times after a blackout, and some nodes only later."""
     await load.start()
-    for _ in rounds():
+    for number, _ in enumerate(rounds()):
         await asyncio.sleep(2)
         nodes = cluster.random.sample(cluster.nodes, cluster.random.choice([2, 3, 5, len(cluster.nodes)]))
+        # The address that is on record for a late node is meanwhile another's.
+        late = nodes[:cluster.random.randint(0, cluster.tolerance)]
+        if number % 2 == 0:
+            # All the nodes of a new extent are late, and others answer at their addresses.
+            late = cluster.random.choice([on for _, _, on in cluster.extents["extents"] if len(on) <= 3][-5:])
+            others = cluster.random.sample([node for node in cluster.nodes if node not in late], len(late))
+            nodes = [node for pair in zip(late, others) for node in pair]
         gateways = cluster.random.sample(cluster.gateways, cluster.random.choice([0, 0, 2, 3]))
         dead = cluster.random.choice([nodes + gateways, nodes + cluster.gateways, nodes + gateways + cluster.controllers, cluster.everyone])
         with faults.fault(f"move {nodes + gateways} to each other's addresses, and restart", dead, [2, 25]):
             await cluster.stop(*dead)
             for names in filter(None, [nodes, gateways]):
                 move(cluster, names)
-            # The address that is on record for a late node is meanwhile another's.
-            late = nodes[:cluster.random.randint(0, cluster.tolerance)]
             for name in cluster.random.sample(dead, len(dead)):
                 if name not in late:
                     cluster.start(name)
@@ -117,13 +122,14 @@ async def outage(cluster, load, faults, rounds):
     for node in cluster.nodes:
         await cluster.insist(f"disk add {node} {DATA / node}/flash/second --flash --size 12MiB", done_if="already")
     await load.start()
-    for _ in rounds():
+    for number, _ in enumerate(rounds()):
         await asyncio.sleep(2)
-        nodes = cluster.random.sample(cluster.nodes, cluster.random.choice([cluster.tolerance, 4, len(cluster.nodes)]))
+        nodes = cluster.random.sample(cluster.nodes, cluster.random.choice([cluster.tolerance, 4, 8]) if number else 8)
         dead = cluster.random.choice([[], [], cluster.gateways, cluster.gateways + nodes])
         with faults.fault(f"no disk takes writes, and then {dead} restart, on", nodes, [2, 26]):
-            limit(nodes, 0)
-            await asyncio.sleep(cluster.random.choice([3, 14, 20]))
+            # A full file system still takes writes to the labels, at the start of each disk.
+            limit(nodes, cluster.random.choice([0, 1 << 16]) if number else 1 << 16)
+            await asyncio.sleep(cluster.random.choice([3, 14, 20]) if number else 20)
             await cluster.stop(*dead)
             cluster.start(*dead)
             limit(nodes, resource.RLIM_INFINITY)

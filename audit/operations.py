@@ -4,8 +4,9 @@ import asyncio
 import signal
 
 from cluster import CLIENTS, MIB
+from faults import has_stored
 from load import BLOCK, READS, Guest
-from nbd import Connection, numbers
+from nbd import Connection, encode, numbers
 from trials import trial
 
 
@@ -94,7 +95,23 @@ async def policy(cluster, load, faults, rounds):
         stripe = cluster.random.choice(["none", f"4+{copies - 1}"])
         await cluster.insist(f"volume policy {name} --copies {copies} --stripe {stripe} --wait")
 
+    async def count_copies():
+        """The first write after the command is looked for on the nodes' disks, before any conversion can have copied it."""
+        await cluster.insist("volume policy counted --copies 2 --stripe none --wait")
+        await counted.request("write", 0, BLOCK)
+        await cluster.insist("volume policy counted --copies 3")
+        event = await counted.request("write", 0, BLOCK)
+        with faults.fault("pause", cluster.nodes):
+            cluster.send(signal.SIGSTOP, *cluster.nodes)
+            holders = [node for node in cluster.nodes if await asyncio.to_thread(has_stored, node, encode(event["id"], 0, 512, 512))]
+            cluster.send(signal.SIGCONT, *cluster.nodes)
+        cluster.expect(1, len(holders) >= 3, f"write {event['id']} came after a change to 3 copies, and is only on {holders}")
+        await cluster.insist("volume policy counted --copies 3 --wait")
+
+    load.guests["counted"] = [counted := Guest(cluster, await load.create("counted", MIB))]
     for _ in rounds():
+        for _ in range(3):
+            await count_copies()
         await asyncio.gather(*(change(name, 2) for name in load.bases))
         await asyncio.sleep(cluster.random.choice([0.5, 5]))
         await asyncio.gather(load.take(), faults.storm(cluster.random.randint(0, 2), 1), *(change(name, 3) for name in load.bases))
