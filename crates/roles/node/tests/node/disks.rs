@@ -249,6 +249,30 @@ fn a_spindle_with_a_part_that_takes_no_writes_stays_out_of_service_until_that_pa
     assert_eq!((state_of(&rig, SPINDLE), whole_pieces(&rig).len()), (DiskState::Active, 17));
 }
 
+/// The write that failed began in the page in which a destaged slot ends. Only the journal had a copy of that slot.
+#[test]
+fn a_power_cut_during_the_check_of_a_spindle_costs_no_destaged_slot_although_the_flash_has_died() {
+    for seed in 0..60 {
+        let mut rig = Rig::small(seed);
+        rig.append(1, 20, 0..10).unwrap();
+        rig.world.run_for(120 * SECOND);
+        let with_end = |drive: Drive| Some((*drive.find(needle(1, 9).as_bytes()).first()?, drive));
+        let (offset, spindle) = rig.drives("slow").into_iter().find_map(with_end).unwrap();
+        spindle.refuse_writes_to(offset + (16 << 10)..offset + (20 << 10));
+        rig.append(1, 20, 10..20).unwrap();
+        rig.world.run_for(120 * SECOND);
+        rig.flash().fail();
+        spindle.refuse_writes_to(0..0);
+        // What the check writes now stays in the drive's cache, so the power cut finds it under way.
+        spindle.set_faults(DiskFaults { sync_failure_rate: 1.0, ..DiskFaults::default() });
+        rig.world.run_for(3 * SECOND);
+        rig.process.lose_power();
+        spindle.set_faults(DiskFaults::default());
+        rig.restart();
+        assert_eq!(rig.read(1, 0..10), Ok(()), "seed {seed}");
+    }
+}
+
 /// Linux gives it a new device, and the one that is open stays dead.
 #[test]
 fn a_disk_that_drops_off_its_bus_and_returns_is_used_again_but_a_blank_one_is_not() {
