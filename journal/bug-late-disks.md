@@ -33,3 +33,16 @@ of its flags. No format or protocol changed.
 
 **What was rejected.** Not creating the file of `PATH=SIZE` would have left block devices, and files that an earlier start had made. Using the blank disk beside the missing one
 would put acknowledged data on the root file system, where the mount then hides it.
+
+## When all disks of several nodes are blank
+
+**An independent review** let all nodes start on blank files while the controller and a gateway ran on. They joined as empty nodes and acknowledged writes. Once they
+started on their own disks, every copy of those writes was hidden, and reads failed with "the data has been lost". It found no way to get old bytes.
+
+**The fix.** A node that comes back on other disks is *in doubt* while one of its extents cannot be read without the former disks of such nodes (`membership/blank_disks.rs`).
+It serves what it has, and takes no new piece, until the disks return, those extents are deleted, or an operator gives `weir node resume`. The tests are in `scenarios/unmounted_nodes.rs`.
+
+**The cost.** After a real loss of all disks of more nodes than a policy survives, those nodes need that command. A node's record has a new field from version 9. Before that, a failover ends the doubt.
+
+**What remains.** Nodes whose former disks have no last copy are not doubted, as in a cell that holds next to nothing, or with two blank nodes and 3 copies, whose writes still have a third.
+Doubting every blank node would end that, and also the promise that an empty node rejoins by itself. An expected failure shows it.

@@ -41,7 +41,7 @@ pub enum Command {
         #[arg(long = "for", default_value = "30m", value_name = "DURATION", value_parser = humantime::parse_duration)]
         period: Duration,
     },
-    /// Take a node back into service, ending its maintenance or its drain, or undoing `forget`
+    /// Take a node back into service, ending its maintenance, its drain or a doubt of its disks, or undoing `forget`
     Resume { name: String },
     /// Give a node up for good, with everything on it
     Forget {

@@ -44,8 +44,8 @@ impl Membership {
         Ok(Some(id))
     }
 
-    /// Ends its drain and its maintenance. What has moved off it stays where it is. A node that has been forgotten is
-    /// taken back while some layout still names it, since it may have what no other has.
+    /// Ends its drain, its maintenance and any doubt of its disks. What has moved off it stays where it is. A node that
+    /// has been forgotten is taken back while some layout still names it, since it may have what no other has.
     pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, String> {
         let id = self.named(name)?;
         let is_empty = self[id].pieces.is_empty();
@@ -54,6 +54,7 @@ impl Membership {
             return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
+        self.node_mut(id).forget_swap();
         self.save_node(cx, id);
         Ok(id)
     }

@@ -143,6 +143,7 @@ impl ControllerState {
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
+        self.review_doubts();
         self.measure_members();
         self.space.note_fault(self.cx.now);
         self.review_validation();

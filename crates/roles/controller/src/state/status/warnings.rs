@@ -61,6 +61,14 @@ impl ControllerState {
                 self.volumes_of(repairs.critical()),
             ));
         }
+        let in_doubt = list(self.nodes.iter().filter(|(_, it)| it.swap.is_in_doubt).map(|(_, it)| it.name()));
+        if !in_doubt.is_empty() {
+            warnings.push(format!(
+                "{in_doubt} came back on other disks, and their former disks have the last copies of data. They take \
+                 no new data, which a late mount would hide. Start them on their own disks, or if those are gone \
+                 for good, give `weir node resume` for each."
+            ));
+        }
         let inconsistent = self.scrubbing.inconsistent();
         if !inconsistent.is_empty() {
             warnings.push(format!(
