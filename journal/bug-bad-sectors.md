@@ -13,3 +13,5 @@ as damaged, and is no longer waited for. Slots that fail when they are read toge
 **The cost.** None.
 
 **What was rejected.** Moving the slot as zeros also ends the wait, but destroys a slot that might be read on a later try.
+
+**An independent review** read how recovery rejects a copy that it cannot read, and found nothing.

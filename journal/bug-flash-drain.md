@@ -13,3 +13,5 @@ under that lock too, and a removal names the device whose journal it gives up.
 
 **The cost.** One more write to each table. While a spindle is out of service with records that it lacks, the drain waits until the spindle returns, is removed,
 or has had those pieces rebuilt. No format or protocol changed.
+
+**An independent review** read the order of the writes, and the two callers under the commit lock, and found nothing.

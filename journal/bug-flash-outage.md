@@ -17,3 +17,5 @@ controller rebuilds and deletes them, which empties the journal. Adding flash at
 slots that share a page with a destaged one cannot leave it, and the node waits for `weir disk remove`. Status says that it takes no new data. No format or protocol changed.
 
 **What was not done.** Copying the slots to the spare would end that wait, but needs a second way to start a journal, which must itself survive a crash.
+
+**An independent review** read the move for a device that recovers meanwhile, for a start on the old journal alone, and for the check of a spindle whose journal has died. Only the last [did harm](bug-unwritable-region.md).

@@ -17,3 +17,5 @@ ask the next controller.
 given. A cluster that was made from another's backup has the same store, and is not told apart.
 
 **What failed.** Nothing was tried and given up.
+
+**An independent review** read the fix, and found nothing new. The links of the directory and of commands still name no store, so they take another cluster's controller at a dead one's address for their own.

@@ -11,3 +11,5 @@ since the failure. It moves only a journal that [holds nothing](bug-flash-outage
 **The tests.** `flash_whose_writes_hang_fails_although_it_answers_reads` and `the_journal_moves_to_other_flash_when_its_own_hangs`.
 
 **The cost.** A device that takes over 30 s for a sync is now failed even if it serves reads meanwhile. It is used again once the sync ends. Until the hang is noticed, that node still holds up what is sent to it.
+
+**An independent review** looked for a write of a stopped store that could land after those of the next, and found that the device stays failed until it has ended.

@@ -9,3 +9,5 @@
 **The tests.** `a_volume_with_three_copies_serves_without_one_node_although_the_spindles_of_the_others_came_late`, and `a_node_vouches_for_its_pieces_although_its_spindles_came_one_by_one`.
 
 **The cost.** The membership grows by up to 1.2 KB. Its format is the same, and the old release merely shortens the list. A node that restarts 128 times while an extent stays open still cannot vouch for it, and the volume then waits.
+
+**An independent review** read the reopening for disks that are found together or one by one, and found nothing.

@@ -10,3 +10,5 @@ when it opens them. Backups are written with that mode too.
 **The test.** `disks_locks_the_store_and_its_backups_are_private_and_older_ones_become_so`.
 
 **The cost.** Whoever copies these files as another user needs root now. Older backups keep their mode, and so does a file whose mode the role may not change, which it logs. A user who had a file open before keeps that descriptor.
+
+**An independent review** read each place that creates such a file, and found nothing.

@@ -12,3 +12,5 @@ A blank disk there is [left alone](bug-late-disks.md).
 **The cost.** The node reads its disks again, under a new incarnation.
 
 **What was rejected.** Simply opening the path waits 5 s for the node's own lock whenever the disk is really dead, and holds up the operator's commands meanwhile.
+
+**An independent review** read the fix for a blank disk, or another node's, at the path, and found that neither is written.

@@ -19,3 +19,8 @@ counts as silent. Every objector is recorded, so dismissing one does not dismiss
 **Cost.** A new call, and two fields in the cell's record. Both need version 9, so a cell that is stopped at version 8 still needs a restore.
 
 **What failed.** Nothing was tried and given up. Not believing a lone objector was rejected: after a short rollback, one node may be the only one that knows.
+
+**An independent review** read the calls that a node may make or answer, and found no way past the three guards, or past a dismissal. It found another way to the same harm, which is still open.
+The worker of a job need only say that it has built the new pieces, and the old ones are deleted on every node. `a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_deleted`
+shows it, and is expected to fail. Asking the targets whether they have the pieces would not do, since the worker can write them with any bytes and right checksums. A second node
+would have to read both the old pieces and the new, which doubles the reads of every job, and was not tried.

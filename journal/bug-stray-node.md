@@ -12,3 +12,5 @@ that the stray is only turned away, and status names it. An empty or wrong store
 **Cost.** None in formats. A stray still holds up a new term until its first own node has called, and a cell that has never had a volume.
 
 **What failed.** Nothing was tried and given up.
+
+**An independent review** read the fix for an empty or wrong store on which a new node registers first, and found that the true nodes are then only turned away, with their pieces kept.

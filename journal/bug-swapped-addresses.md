@@ -20,3 +20,5 @@ address only once that one is suspect, which has ended the jobs that write to it
 fields from version 9. At version 8, a node that takes another's address waits up to 1.5 s, or 4 s after a failover.
 
 **What failed.** An independent review tried naming the incarnation in `Fence` alone. That cured the takeover, and neither cleaning nor reads.
+
+**An independent review** read the fix for relayed links, for jobs at version 8, and for a node that holds on to another's address, and found nothing.

@@ -24,3 +24,5 @@ record has a new field from version 9. Before that, old disks that turn up under
 them. An inventory with orphans costs one lookup for each orphan and node.
 
 **What failed.** Nothing was tried and given up.
+
+**An independent review** read the fix for disks that return after blank ones, for two records with the same disks, and for one node's claim to another's disks, and found nothing. [Blank disks](bug-late-disks.md) under a node's own name did lose writes.

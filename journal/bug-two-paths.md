@@ -12,3 +12,5 @@ from the next start on, but with `--overwrite` it was then formatted, which eras
 **The tests.** `a_disk_that_is_given_by_two_paths_is_used_once` and `a_second_path_to_a_disk_in_service_is_not_added_even_with_leave_to_overwrite`.
 
 **The cost.** A node's first start takes one read and one write longer for each disk. A true copy of a member must be erased by hand before it can be added. No format or protocol changed.
+
+**An independent review** read the three ways in which a device joins (a start, `weir disk add` and the search for missing disks), and found none that formats a member through a second path.
