@@ -1,6 +1,7 @@
 //! The calls that the directory of a cluster of several cells answers, and those that it makes to each cell's
 //! controller.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -97,6 +98,16 @@ pub struct VolumeList {
     pub requests: Added<9, Vec<u64>>,
     /// The version of the directory's store that the cell had on record before this call.
     pub directory: Added<9, Option<MetadataVersion>>,
+    pub unsettled: Added<9, Unsettled>,
+}
+
+/// The names that a cell answers no lookup for, because they may mean a volume in another cell.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Unsettled {
+    /// The cell has been restored from a backup, and the directory has yet to check its names. This covers all of them.
+    pub is_restored: bool,
+    /// Another cell has these too.
+    pub shared: BTreeSet<String>,
 }
 
 /// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.
@@ -115,18 +126,21 @@ pub struct ChangeVolumes {
     pub delete: Vec<String>,
     /// These were marked for a deletion that has been called off.
     pub unmark: Vec<String>,
+    /// This replaces what the cell has on record.
+    pub unsettled: Added<9, Unsettled>,
 }
 
 impl ChangeVolumes {
     /// Returns one that asks for nothing.
     pub fn empty(permit: Permit) -> Self {
-        let (create, clone, rename, undelete, delete, unmark) = Default::default();
-        Self { permit, create, clone, rename, undelete, delete, unmark }
+        let (create, clone, rename, undelete, delete, unmark, unsettled) = Default::default();
+        Self { permit, create, clone, rename, undelete, delete, unmark, unsettled }
     }
 
     pub fn is_empty(&self) -> bool {
-        let Self { permit: _, create, clone, rename, undelete, delete, unmark } = self;
+        let Self { permit: _, create, clone, rename, undelete, delete, unmark, unsettled } = self;
         [create.len(), clone.len(), rename.len(), undelete.len(), delete.len(), unmark.len()] == [0; 6]
+            && unsettled.get().is_none()
     }
 }
 

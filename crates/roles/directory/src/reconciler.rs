@@ -11,17 +11,18 @@ use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList, MarkForDeletion, Marking, Room,
-    VolumeList, WATCH_EVERY, WatchCell,
+    ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList, MarkForDeletion,
+    Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
 use weir_wire::rpc::Call;
 
 use crate::leader::Leader;
+use crate::volume_index::VolumeIndex;
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
-/// A cell's volumes are listed this often even if nothing has changed, to find out whether the cell has been restored
-/// from a backup.
+/// A cell's volumes are listed this often even if nothing has changed, to find out whether a cell of version 8 has been
+/// restored from a backup.
 const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
 
 pub enum NoRoom {
@@ -155,7 +156,9 @@ impl Reconciler {
             leader.host.sleep(WATCH_EVERY).await;
             let Some(gate) = self.gate.get() else { continue };
             let call = WatchCell { gate, store: leader.metadata_version().store };
-            if matches!(self.controllers.try_each(&call, WATCH_EVERY).await, Ok(true)) {
+            let is_wanted = matches!(self.controllers.try_each(&call, WATCH_EVERY).await, Ok(true));
+            // Another cell's list may have shown that this one shares a name, or no longer does.
+            if is_wanted || leader.look(|index| index.unsettled_due(self.cell, leader.cells()).is_some()) {
                 self.wake();
             }
         }
@@ -190,11 +193,16 @@ impl Reconciler {
             let volume_list = self.list(leader).await?;
             // The term is confirmed after the volume list, so any later leader's first list comes after this one and
             // voids its permit.
-            let change_volumes =
-                leader.change(|volume_index| volume_index.reconcile(self.cell, &volume_list)).await;
-            let Some(change_volumes) = change_volumes.map_err(|deposed| deposed.to_string())? else {
-                return Ok(());
+            let step = |volume_index: &mut VolumeIndex| {
+                let changes = volume_index.reconcile(self.cell, &volume_list);
+                let mut changes = changes.unwrap_or_else(|| ChangeVolumes::empty(volume_list.permit));
+                volume_index.settle_names(self.cell, leader.cells(), &volume_list, &mut changes);
+                changes
             };
+            let change_volumes = leader.change(step).await.map_err(|deposed| deposed.to_string())?;
+            if change_volumes.is_empty() {
+                return Ok(());
+            }
             let declined = self.ask(&change_volumes, CALL_TIMEOUT).await?;
             if declined != Declined::default() {
                 leader

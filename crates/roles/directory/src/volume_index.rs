@@ -15,6 +15,8 @@
 //! Its store may also be an old one, so each term hears from every cell before it gives out a name.
 //! `docs/formats/metadata.md` has the layout.
 
+mod shared_names;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use serde::{Deserialize, Serialize};
@@ -23,7 +25,7 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{ChangeVolumes, Declined, VolumeList};
+use weir_wire::directory::{ChangeVolumes, Declined, Unsettled, VolumeList};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
@@ -92,6 +94,8 @@ pub struct VolumeIndex {
     pub doubts: u64,
     /// For each cell, the names that it has although `entries` has them in another, each with the call that gave it.
     rivals: BTreeMap<CellId, BTreeMap<String, Option<u64>>>,
+    /// What each cell of version 9 had on record at its last volume list.
+    unsettled: BTreeMap<CellId, Unsettled>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
     quotas: Quotas,
@@ -579,6 +583,7 @@ mod tests {
             marked: Vec::new(),
             requests: Default::default(),
             directory: Default::default(),
+            unsettled: Default::default(),
         }
     }
 

@@ -1,4 +1,4 @@
-//! Which directory the cell obeys.
+//! Which directory the cell obeys, and which of its names that has yet to settle.
 //!
 //! The cell records how far the directory's store has come, and shows that to each directory that lists it. It obeys one
 //! store at a time. Names stay unique whenever that changes, since the newcomer learns of it and lists every cell again.
@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_core::compat::Added;
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
-use weir_wire::directory::{DirectoryVersion, WATCH_EVERY};
+use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY};
 
 use super::{CALLER_COUNTS_FOR, CellInfo};
 use crate::context::Context;
@@ -46,7 +46,22 @@ impl CellInfo {
         if is_obeyed {
             self.directory_called_at = now;
         }
-        !is_obeyed
+        !is_obeyed || self.record.unsettled.get().is_some_and(|unsettled| unsettled.is_restored)
+    }
+
+    /// A cell that stands alone has all its names to itself.
+    pub fn unsettled(&self, cx: &Context) -> Option<&Unsettled> {
+        self.record.unsettled.get().filter(|_| cx.config.has_directory)
+    }
+
+    pub fn set_unsettled(&mut self, cx: &mut Context, unsettled: Unsettled) {
+        self.record.unsettled = Added::if_switched_on(self.cluster_version(), unsettled);
+        self.save(cx);
+    }
+
+    /// Whether the name cannot mean a volume in another cell, if this one has it.
+    pub fn is_settled(&self, cx: &Context, name: &str) -> bool {
+        self.unsettled(cx).is_none_or(|unsettled| !unsettled.is_restored && !unsettled.shared.contains(name))
     }
 
     pub fn directory_warnings(&self, cx: &Context) -> Vec<String> {
@@ -57,6 +72,21 @@ impl CellInfo {
                  Give all directory processes the same store."
                     .into(),
             );
+        }
+        let Some(Unsettled { is_restored, shared }) = self.unsettled(cx) else { return warnings };
+        if *is_restored {
+            warnings.push(
+                "This cell has been restored, and opens no volume until the directory has compared its names with \
+                 those of every other cell. Start the directory, and any cell that is down."
+                    .into(),
+            );
+        }
+        if let Some(name) = shared.first() {
+            warnings.push(format!(
+                "{} of this cell's names, such as '{name}', are also those of volumes in another cell, so no client can \
+                 open them. `weir volume rename` renames one of the two volumes, and leaves the name to the other.",
+                shared.len()
+            ));
         }
         warnings
     }

@@ -45,17 +45,24 @@ impl ControllerState {
             marked: marked.collect(),
             requests: Added::if_switched_on(cluster_version, self.volumes.naming_requests()),
             directory: Added::if_switched_on(cluster_version, directory),
+            unsettled: Added::if_switched_on(
+                cluster_version,
+                self.cell.unsettled(&self.cx).cloned().unwrap_or_default(),
+            ),
         })
     }
 
     pub fn change_volumes(
         &mut self,
-        ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark }: ChangeVolumes,
+        ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark, unsettled }: ChangeVolumes,
     ) -> Result<Declined, String> {
         if !self.cx.config.has_directory || permit != self.cell.permit() {
             return Err("there has been another volume list".into());
         }
         self.cell.void_permit(&mut self.cx)?;
+        if let Some(unsettled) = unsettled.get() {
+            self.cell.set_unsettled(&mut self.cx, unsettled.clone());
+        }
         self.volumes
             .find_volumes(&unmark)?
             .into_iter()

@@ -2,6 +2,7 @@
 
 use weir_core::{Epoch, NodeId, VolumeId};
 use weir_wire::control::Lookup;
+use weir_wire::snapshots::volume_name_of;
 
 use super::ControllerState;
 use crate::membership::SaveTicket;
@@ -51,6 +52,7 @@ impl ControllerState {
         let volume = self.volumes.named(&call.name).map(|volume| volume.record.info.id);
         self.is_validated()
             && self.nodes.has_heard_any_node()
+            && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
     }
 

@@ -92,6 +92,10 @@ impl Leader {
         self.leadership.metadata_version()
     }
 
+    pub fn cells(&self) -> usize {
+        self.reconcilers.len()
+    }
+
     pub fn look<T>(&self, query: impl FnOnce(&VolumeIndex) -> T) -> T {
         query(&self.volume_index.borrow())
     }

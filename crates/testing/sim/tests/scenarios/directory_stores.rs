@@ -8,7 +8,8 @@ use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, ListVolumes};
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, GetStatus, ListVolumes};
+use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList};
 use weir_wire::names::RenameVolume;
 use weir_wire::tenants::{SetQuota, TenantQuota};
 use weir_world::Process;
@@ -188,9 +189,7 @@ fn restore_from_before(cluster: &Cluster, change: impl FnOnce()) {
     cluster.world.run_for(15 * SECOND);
 }
 
-// M7: a name that two cells have is only logged, and a gateway trusts any cell that has it.
 #[test]
-#[should_panic(expected = "volumes of one name")]
 fn a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
@@ -200,6 +199,58 @@ fn a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken() {
     });
     cluster.world.run_for(600 * SECOND);
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
+    let cell_of = |name| cluster.ask_front(&FindCell { name: String::from(name) });
+    assert_eq!(["db", "db.restored-1"].map(cell_of), [Some(CellId(1)), Some(CellId(0))]);
+    assert_eq!(["db", "db.restored-1"].map(|name| opens(&cluster, name)), [Some(true); 2]);
+}
+
+fn warns_of(cluster: &Cluster, cell: usize, words: &str) -> bool {
+    cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|warning| warning.contains(words))
+}
+
+#[test]
+fn a_restored_cell_serves_no_name_until_the_directory_has_heard_every_cell() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    let backup = cluster.stores[0].image();
+    begin_deletion(&cluster, &["db"], true);
+    cluster.wait_until("the name to be free", || create(&cluster, "db", 1));
+    cluster.stop_gateway(0);
+    [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    // This directory meets the restored volume first, and knows of no other.
+    cluster.stores[DIRECTORY].replace(Default::default());
+    [Controller(0), Directory(0), Gateway(0)].into_iter().for_each(|it| cluster.ensure_running(it));
+    assert_eq!(opens(&cluster, "db"), None);
+    assert!(warns_of(&cluster, 0, "has been restored"));
+
+    cluster.heal();
+    cluster.wait_until("the old volume to be renamed", || volumes_named(&cluster, "db") == 1);
+    assert_eq!(cluster.ask_cell(1, &ListVolumes)[0].info.name, "db");
+    assert_eq!(opens(&cluster, "db"), Some(true));
+}
+
+#[test]
+fn neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    cluster.process(Directory(0)).crash();
+    let list = GetVolumeList { cell: CellId(1), directory: Default::default() };
+    let permit = cluster.ask_cell(1, &list).unwrap().permit;
+    let create = vec![creation(&cluster, "db", 1)];
+    cluster.ask_cell(1, &ChangeVolumes { create, ..ChangeVolumes::empty(permit) }).unwrap();
+    cluster.heal();
+    cluster
+        .wait_until("both cells to say so", || (0..2).all(|cell| warns_of(&cluster, cell, "such as 'db'")));
+    cluster.process(Directory(0)).crash();
+    assert_eq!(opens(&cluster, "db"), None);
+
+    cluster.heal();
+    let rename = RenameVolume { request: 1, from: "db".into(), to: "other".into(), seen: Default::default() };
+    cluster.ask_front(&rename).unwrap();
+    assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
+    assert!(!(0..2).any(|cell| warns_of(&cluster, cell, "such as")));
 }
 
 #[test]

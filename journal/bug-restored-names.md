@@ -1,0 +1,21 @@
+# A restored cell brings back old names (M7)
+
+**How it showed.** An independent review restored one cell after a name had been deleted there and used again in another. While the directory was away for a moment, a
+gateway found the old volume, and went on serving it. And after a restore that undid a rename, `weir volume create` reported the old volume as the new one.
+
+**Cause.** The directory noticed a restore only at its next volume list, up to 300 s later, and only logged a name that two cells had. A gateway trusts any cell that has the
+name. And the directory took a name in a list for proof that its own creation had been carried out.
+
+**Fix.** The cell stops answering, so that no gateway has to choose.
+
+- A restore marks the cell, which then answers no lookup. The directory [calls every second](bug-old-directory-store.md), and lifts the mark once it has heard every cell.
+  It renames the restored volumes whose names another cell has.
+- If two cells that were not restored have a name, both record that and answer no lookup for it, until an operator has renamed or deleted one volume. Status says so.
+- A creation, clone, rename or undeletion succeeds only if the cell lists the name with that call's request number.
+
+**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs), those that begin with `a_restored_cell`,
+`a_volume_that_is_created_after_a_restore_is_a_new_one` and `neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed`.
+
+**Cost.** A restored cell serves nothing while the directory is down, or has yet to hear some cell in its term. Version 9 adds a field to the cell's record, to the volume list
+and to the directory's changes. None of this holds in a cell of version 8, which includes one that is restored from a backup of that version. Where two cells that were not restored have a name, as 0.1.0 could leave them,
+each serves it until the directory has told it, which takes up to a second after both have been listed. Clients that are connected by then stay so.
