@@ -16,7 +16,7 @@ and with 3 copies, when two disks had rotted or gone back while the third node t
 | Once every copy had answered or been forgotten, the longest was the end, even if none could know | `find_end` needs an intact copy. The others are asked again twice a second, in case their disks return |
 | The log was cut at any slot that no copy could supply | Only if an intact copy ends before that slot |
 | A node took a rotten slot at its journal's end for a torn one, and called the copy intact | It marks the piece as damaged if a later frame of the same start confirms the slot's frame, or if the checksum is off by one bit (`node/catalog/rot`) |
-| A silent third copy was passed over after 3 s | Only once its node is lost, or its disk has been away for as long |
+| A silent third copy was passed over after 3 s | Only once the two others have been back for `rebuild_after` |
 | `node forget` gave up a last copy without a word, and for good | It is refused without `--lose-data`, and `node resume` undoes it |
 
 `weir volume accept-loss` is the way out. It names the volume by identifier, is kept in the volume's record, and covers only the extents that
@@ -35,8 +35,20 @@ remembered only 8 starts, and now remembers 128. And a node that had given up a 
 - **Availability.** After a blackout that one node or disk does not survive, a volume with 3 copies that was being written waits for `rebuild_after`, which is ten minutes by default, or for `node forget` or `disk remove`. It used to serve after 10 s.
 - Beyond the tolerance a volume waits even if its doubtful extent was empty, or is whole.
 - **Formats.** Version 9 has two new calls, and a field each in a volume's record, the cell's settings and `ForgetNode`. The rule itself works at version 8, but a loss can be accepted only after `upgrade finish`.
-  Until then a missing disk is waited for for ten minutes, and a node with a last copy can be forgotten once it is lost, since it might otherwise block the upgrade.
+  Until then a third copy is waited for for ten minutes, whatever `rebuild_after` is, and a node with a last copy can be forgotten once it is lost, since it might otherwise block the upgrade.
 - A node's membership grows by up to 1.2 KB. Writes are as fast as before.
+
+## What an independent review of the fix found
+
+| Fault | Mended by | Test |
+|---|---|---|
+| After a long outage all three nodes were lost, so the third was passed over the moment that two had returned, and old bytes were served | The wait counts from the others' return. A gateway that has just started counts from its own start, which can cost another `rebuild_after` | `two_disks_that_go_back_lose_nothing_when_the_third_node_is_slow_to_boot_after_a_long_outage` |
+| A third node that only the controller could reach was waited for for ever | Every kind of silence counts | `a_volume_with_three_copies_serves_when_every_node_returns_but_no_gateway_can_reach_one` |
+| An acceptance given as the disks returned stayed in force, and a later loss was served in silence | It ends when the owner next opens or seals an extent. If that owner fails before its checkpoint, the command is needed again | `an_acceptance_that_was_not_needed_covers_no_later_loss` |
+| Version 8 skips no sequence number, so a frame that was torn before one of its starts passed for rotten, and could call for an operator | A new incarnation in the journal counts as a start too | `a_frame_is_confirmed_only_by_the_incarnation_that_wrote_it` |
+
+Third nodes with hung, failed, blank or unwritable disks were all passed over in time. Two seeds that waited for a blank or a foreign disk had only lacked the simulator's `disk add`.
+By reading alone: a tear in a sector that differs in one bit from what lay there counts as rot, which can call for an operator but loses nothing.
 
 ## What could not be kept
 

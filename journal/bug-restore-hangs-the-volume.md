@@ -10,3 +10,5 @@ Nobody can tell which blocks were written there, so no block can be served as it
 
 If the extent with the checkpoint's own summary is gone, requests get errors too, but there is nothing to go on from, since only one checkpoint is kept. Rebuilding the map from the tags of all extents was not tried,
 so that part is open: `the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted` is expected to fail.
+
+An independent review of the fix found that an acceptance could outlive its occasion, which is [mended](bug-guessed-log-end.md). It read the replay for slots left out unasked, and found none.

@@ -11,3 +11,5 @@ has been up ever since and would remember having deleted it. With no other copy,
 
 **What it cost.** A busy log keeps an empty extent ready. If its nodes have restarted, or the cell is still at version 8, that volume needs the command after a restore although
 it has lost nothing. A cell that was stopped in good order has no open extents. The answer to a fence has a new field in version 9.
+
+An independent review read the fix against nodes of version 8, backups that version 8 restored, and deletions that a node has forgotten, and found no fault.

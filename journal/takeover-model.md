@@ -24,7 +24,7 @@ those slots their full count some other way. Acknowledged slots are safe either 
 ## A blackout, and one node stays away
 
 After a power cut no copy is a witness, so a successor needed an answer from every copy. In an audit even 3-copy volumes then waited for an
-operator. Now, once the node is lost, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
+operator. Now, once it has been silent for `rebuild_after` since the others returned, **two intact copies** settle the end (`presume_end`). A copy is intact if its node has
 the disks that it had, and knows of no damage. At first they did so after 3 s, which [lost writes](bug-guessed-log-end.md).
 
 A second audit brought every node back but for one disk, and the volume waited again, since the node was up. A node's answer that the disk has failed now counts as

@@ -51,7 +51,6 @@ impl Volumes {
     pub fn set_checkpoint(&mut self, commit: Commit) {
         let volume = self.volume_mut(commit.volume);
         volume.is_recovering_log = false;
-        volume.loss_reported_at = None;
         volume.record.committed = Some(commit.serial);
         volume.record.checkpoint = commit.checkpoint;
         volume.record.stored_bytes = commit.stored_bytes;

@@ -1,12 +1,12 @@
 //! An operator's acceptance that writes at the end of a volume's log are gone.
 //!
-//! It is given only to a volume that is waiting for it. Otherwise it would be a standing permission to lose writes in
-//! silence.
+//! It is given only to a volume that is waiting for it, and ends with that wait. Otherwise it would be a standing
+//! permission to lose writes in silence.
 
 use std::time::Duration;
 
-use weir_core::ExtentNumber;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, ClusterVersion};
+use weir_core::{ExtentNumber, VolumeId};
 use weir_host::Instant;
 use weir_wire::loss::{AcceptLoss, ReportLoss};
 
@@ -24,6 +24,19 @@ impl Volumes {
         let below = volume.record.accepted_loss.get().map_or(ExtentNumber(0), |accepted| accepted.below);
         volume.loss_reported_at = (report.extent >= below).then_some(now);
         below
+    }
+
+    /// Call this when the owner opens or seals an extent, which it does only after its replay. It may not have needed
+    /// the acceptance, if the disks have returned.
+    pub fn end_loss(&mut self, cx: &mut Context, version: ClusterVersion, id: VolumeId) {
+        let volume = self.volume_mut(id);
+        volume.loss_reported_at = None;
+        if let Some(&accepted) = volume.record.accepted_loss.get().filter(|it| it.below > ExtentNumber(0)) {
+            // The call's number stays, so that a late repeat is still known as one.
+            let used_up = AcceptedLoss { below: ExtentNumber(0), ..accepted };
+            volume.record.accepted_loss = Added::if_switched_on(version, used_up);
+            self.save_volume(cx, id);
+        }
     }
 
     pub fn accept_loss(&mut self, cx: &mut Context, call: AcceptLoss) -> Result<(), String> {

@@ -4,17 +4,19 @@
 //! may have been, and the piece must then not vouch for its length.
 //!
 //! A frame was whole once if the same incarnation went on to write a frame that confirms it. Each start skips a
-//! sequence number, so that it confirms no frame that was torn. In the last commit before a start, only a single flipped
-//! bit can be told from a tear, which spoils whole sectors.
+//! sequence number, so that it confirms no frame that was torn. A start of version 8 did not, and shows only by the new
+//! incarnation in its first frame. In the last commit before a start, only a single flipped bit can be told from a tear,
+//! which spoils whole sectors.
 
 use rustc_hash::FxHashMap;
-use weir_core::PieceId;
+use weir_core::{Incarnation, PieceId};
 
 use crate::format::{Mismatch, ScannedFrame};
 
 #[derive(Default)]
 pub(super) struct Rot {
     last_sequence: u64,
+    incarnation: Option<Incarnation>,
     unconfirmed: Vec<ScannedFrame>,
     confirmed_slots: FxHashMap<PieceId, u32>,
     spoiled: FxHashMap<(PieceId, u32), Mismatch>,
@@ -23,9 +25,11 @@ pub(super) struct Rot {
 impl Rot {
     /// Frames must be noted in the order in which they were written.
     pub fn note(&mut self, frame: ScannedFrame) {
-        if frame.sequence != self.last_sequence + 1 {
+        let is_new_incarnation = self.incarnation.zip(frame.incarnation).is_some_and(|(old, new)| old != new);
+        if frame.sequence != self.last_sequence + 1 || is_new_incarnation {
             self.unconfirmed.clear();
         }
+        self.incarnation = frame.incarnation.or(self.incarnation);
         self.last_sequence = frame.sequence;
         let confirmed = self.unconfirmed.extract_if(.., |earlier| earlier.sequence < frame.first_unconfirmed);
         for run in confirmed.flat_map(|earlier| earlier.runs) {
@@ -40,5 +44,26 @@ impl Rot {
     pub fn has_shortened(&self, piece: PieceId, length: u32) -> bool {
         self.confirmed_slots.get(&piece).is_some_and(|&slots| slots > length)
             || self.spoiled.get(&(piece, length)).is_some_and(|mismatch| mismatch.is_of_one_bit())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::format::Run;
+
+    /// The frames have no gap between them, as version 8 writes them.
+    #[test]
+    fn a_frame_is_confirmed_only_by_the_incarnation_that_wrote_it() {
+        for (later, is_confirmed) in [(1, true), (2, false)] {
+            let (mut rot, piece) = (Rot::default(), PieceId(7));
+            let torn = vec![Run { piece, first: 0, slots: 5 }];
+            let frames = [(Some(1), vec![]), (None, torn), (Some(later), vec![]), (None, vec![])];
+            for (sequence, (incarnation, runs)) in (1..).zip(frames) {
+                let (incarnation, spoiled) = (incarnation.map(Incarnation), Vec::new());
+                rot.note(ScannedFrame { sequence, first_unconfirmed: sequence, incarnation, runs, spoiled });
+            }
+            assert_eq!(rot.has_shortened(piece, 4), is_confirmed);
+        }
     }
 }

@@ -4,9 +4,9 @@
 //! a large segment is full, a summary of its frames is written too, which spares recovery from reading its slots.
 
 use serde::{Deserialize, Serialize};
-use weir_core::PieceId;
 use weir_core::compat::UnknownFormat;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
+use weir_core::{Incarnation, PieceId};
 use weir_device::PAGE_BYTES;
 
 use super::frame::{SLOT_ALIGNMENT, counter};
@@ -105,6 +105,8 @@ pub struct SegmentContents {
 pub struct ScannedFrame {
     pub sequence: u64,
     pub first_unconfirmed: u64,
+    /// The incarnation that wrote it, if it has a membership that says so.
+    pub incarnation: Option<Incarnation>,
     pub runs: Vec<Run>,
     pub spoiled: Vec<(PieceId, u32, Mismatch)>,
 }
@@ -137,6 +139,8 @@ impl SegmentContents {
             let mut slots = bytes[slots_offset..].chunks_exact(SLOT_BYTES);
             let (sequence, first_unconfirmed, runs) =
                 (header.sequence, header.first_unconfirmed, header.runs.clone());
+            let incarnation =
+                header.membership.as_ref().and_then(|it| it.intact_incarnations.first()).copied();
             let mut spoiled = Vec::new();
             let is_intact = |piece, index| {
                 let Some(mismatch) = slots.next().map(|slot| salt.mismatch(piece, index, slot)) else {
@@ -148,7 +152,7 @@ impl SegmentContents {
             let address = Address::at(geometry.segment_offset(segment) + slots_offset as u64);
             offset += prefix.frame_bytes();
             contents.add(header, address, offset, is_intact);
-            scanned.push(ScannedFrame { sequence, first_unconfirmed, runs, spoiled });
+            scanned.push(ScannedFrame { sequence, first_unconfirmed, incarnation, runs, spoiled });
         }
         Ok((contents, scanned))
     }

@@ -77,6 +77,23 @@ fn a_volume_with_three_copies_serves_once_the_absent_node_is_lost_and_loses_noth
     }
 }
 
+/// The controller still hears from the node, which is therefore never lost.
+#[test]
+fn a_volume_with_three_copies_serves_when_every_node_returns_but_no_gateway_can_reach_one() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss(1) });
+    let (volume, homes) = black_out_under_load(&cluster, 3);
+    let (cut_off, machines) = (Node(homes[0]), cluster.shape.machines());
+    for other in machines.iter().filter(|&&it| it != cut_off && !matches!(it, Machine::Controller(_))) {
+        cluster.world.partition(&cut_off.to_string(), &other.to_string());
+    }
+    let powered_on = cluster.world.elapsed();
+    power_on_all_but(&cluster, homes[0]);
+    cluster.ensure_running(cut_off);
+    cluster.attach(&volume, 0).verify(0..64);
+    let waited = cluster.world.elapsed() - powered_on;
+    assert!((LOST_AFTER..LOST_AFTER + 12 * SECOND).contains(&waited), "{waited:?}");
+}
+
 /// Each owner is asked for the volume long before it could have waited out the absence by itself.
 #[test]
 fn a_client_that_keeps_changing_gateways_is_served_after_a_blackout_without_a_node_or_its_journal() {

@@ -72,14 +72,18 @@ impl Stage {
         (offset..offset + count).for_each(|offset| drive.flip_bit(offset));
     }
 
-    /// Empties the nodes of all copies, and returns what their disks held. They first confirm the metadata store, or
-    /// that would be waited for, and no takeover would begin.
-    fn destroy_all_copies(&self) -> Vec<DrivesImage> {
+    /// Starts all but the gateways. Without the nodes' word for the metadata store, no takeover would begin.
+    fn confirm_the_store(&self) {
         let machines = self.cluster.shape.machines().into_iter();
         machines
             .filter(|machine| !matches!(machine, Gateway(_)))
             .for_each(|it| self.cluster.ensure_running(it));
         self.cluster.world.run_for(10 * SECOND);
+    }
+
+    /// Empties the nodes of all copies, and returns what their disks held.
+    fn destroy_all_copies(&self) -> Vec<DrivesImage> {
+        self.confirm_the_store();
         let own = self.homes.iter().map(|&node| self.cluster.image_of(node)).collect();
         self.homes.iter().for_each(|&node| self.cluster.destroy(node));
         own
@@ -185,6 +189,24 @@ fn two_disks_that_go_back_lose_nothing_when_the_third_node_is_slow_to_boot() {
     }
 }
 
+/// The controller and the gateways have been back for long, so all three nodes are lost when the first two return.
+#[test]
+fn two_disks_that_go_back_lose_nothing_when_the_third_node_is_slow_to_boot_after_a_long_outage() {
+    for seed in 0..4 {
+        let stage = black_out_after_a_write(seed, 3);
+        (0..2).for_each(|copy| stage.cluster.roll_back(stage.homes[copy], &stage.images[copy]));
+        stage.confirm_the_store();
+        stage.homes.iter().for_each(|&node| stage.cluster.process(Node(node)).lose_power());
+        stage.power_on_all_but(&stage.homes);
+        stage.cluster.world.run_for(stage.cluster.shape.rebuild_after);
+        assert_eq!(stage.read(), None, "seed {seed}");
+        stage.power_on_all_but(&[stage.homes[2]]);
+        assert_eq!(stage.read(), None, "seed {seed}");
+        stage.cluster.heal();
+        assert_eq!(stage.read(), Some(NEW), "seed {seed}");
+    }
+}
+
 /// L7: no node can tell this from a write that the power cut has torn, which must not cost the volume anything.
 #[test]
 #[should_panic(expected = "the bytes from before an acknowledged write were read")]
@@ -232,6 +254,34 @@ fn an_accepted_loss_outlasts_a_blackout_and_covers_no_later_one() {
     // This is a late repeat.
     stage.accept_loss(1).unwrap();
     assert_eq!(stage.read(), None);
+}
+
+/// The command comes just before or just after the disks return. Either way the volume loses nothing, and no permission
+/// may be left over.
+#[test]
+fn an_acceptance_that_was_not_needed_covers_no_later_loss() {
+    for (seed, is_in_time) in (0..8).zip([false, true].into_iter().cycle()) {
+        let stage = black_out_after_a_write(seed, 2);
+        let Stage { cluster, homes, .. } = &stage;
+        let own = stage.destroy_all_copies();
+        stage.power_on_all_but(&[]);
+        stage.await_advice();
+        if is_in_time {
+            (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).crash());
+            stage.accept_loss(1).unwrap();
+        }
+        homes.iter().zip(&own).for_each(|(&node, image)| cluster.roll_back(node, image));
+        cluster.heal();
+        assert_eq!(stage.read(), Some(NEW), "seed {seed}");
+        if !is_in_time {
+            assert!(stage.accept_loss(1).is_err_and(|why| why.contains("is not waiting")), "seed {seed}");
+        }
+
+        cluster.black_out();
+        stage.destroy_all_copies();
+        stage.power_on_all_but(&[]);
+        assert_eq!(stage.read(), None, "seed {seed}");
+    }
 }
 
 #[test]
