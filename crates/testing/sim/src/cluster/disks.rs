@@ -89,10 +89,6 @@ impl Cluster {
                 let action = match state {
                     DiskState::Active => continue,
                     DiskState::Draining => DiskAction::Resume,
-                    // A partial rollback can leave a disk from before the node was wiped, which must be formatted.
-                    DiskState::Failed(why) if why.contains("belongs to another node") => {
-                        DiskAction::Add { tier: tier_of(&path), file_bytes: None, overwrite: true }
-                    }
                     DiskState::Failed(_) | DiskState::Missing => addition_of(&path),
                 };
                 let _perhaps_away = self.command_disk(Machine::number_in(&node.name), &path, action);
