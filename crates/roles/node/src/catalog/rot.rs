@@ -25,7 +25,7 @@ pub(super) struct Rot {
 impl Rot {
     /// Frames must be noted in the order in which they were written.
     pub fn note(&mut self, frame: ScannedFrame) {
-        let is_new_incarnation = self.incarnation.zip(frame.incarnation).is_some_and(|(old, new)| old != new);
+        let is_new_incarnation = frame.incarnation.is_some() && frame.incarnation != self.incarnation;
         if frame.sequence != self.last_sequence + 1 || is_new_incarnation {
             self.unconfirmed.clear();
         }
@@ -52,13 +52,13 @@ mod tests {
     use super::*;
     use crate::format::Run;
 
-    /// The frames have no gap between them, as version 8 writes them.
+    /// The frames have no gap between them, as version 8 writes them. The earlier membership may have been freed.
     #[test]
     fn a_frame_is_confirmed_only_by_the_incarnation_that_wrote_it() {
-        for (later, is_confirmed) in [(1, true), (2, false)] {
+        for (earlier, later, is_confirmed) in [(Some(1), 1, true), (Some(1), 2, false), (None, 2, false)] {
             let (mut rot, piece) = (Rot::default(), PieceId(7));
             let torn = vec![Run { piece, first: 0, slots: 5 }];
-            let frames = [(Some(1), vec![]), (None, torn), (Some(later), vec![]), (None, vec![])];
+            let frames = [(earlier, vec![]), (None, torn), (Some(later), vec![]), (None, vec![])];
             for (sequence, (incarnation, runs)) in (1..).zip(frames) {
                 let (incarnation, spoiled) = (incarnation.map(Incarnation), Vec::new());
                 rot.note(ScannedFrame { sequence, first_unconfirmed: sequence, incarnation, runs, spoiled });

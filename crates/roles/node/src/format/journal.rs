@@ -4,7 +4,7 @@
 //! a large segment is full, a summary of its frames is written too, which spares recovery from reading its slots.
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::UnknownFormat;
+use weir_core::compat::{Gate, UnknownFormat};
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{Incarnation, PieceId};
 use weir_device::PAGE_BYTES;
@@ -105,7 +105,7 @@ pub struct SegmentContents {
 pub struct ScannedFrame {
     pub sequence: u64,
     pub first_unconfirmed: u64,
-    /// The incarnation that wrote it, if it has a membership that says so.
+    /// The incarnation that wrote it, if it has a membership that says so, and if version 8 may have written it.
     pub incarnation: Option<Incarnation>,
     pub runs: Vec<Run>,
     pub spoiled: Vec<(PieceId, u32, Mismatch)>,
@@ -139,8 +139,10 @@ impl SegmentContents {
             let mut slots = bytes[slots_offset..].chunks_exact(SLOT_BYTES);
             let (sequence, first_unconfirmed, runs) =
                 (header.sequence, header.first_unconfirmed, header.runs.clone());
-            let incarnation =
-                header.membership.as_ref().and_then(|it| it.intact_incarnations.first()).copied();
+            let may_be_old =
+                Gate::<9>::open(header.metadata_versions.metadata_versions.cluster_version).is_err();
+            let membership = header.membership.as_ref().filter(|_| may_be_old);
+            let incarnation = membership.and_then(|it| it.intact_incarnations.first()).copied();
             let mut spoiled = Vec::new();
             let is_intact = |piece, index| {
                 let Some(mismatch) = slots.next().map(|slot| salt.mismatch(piece, index, slot)) else {
