@@ -154,7 +154,9 @@ fn a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_
         guest.verify(0..64);
         guest.write(8..16);
         let waited = cluster.world.elapsed() - powered_on;
-        assert!(waited < LOST_AFTER + 12 * SECOND, "seed {seed}: {waited:?}");
+        // The copy need not be on the spindle that is away, but it cannot be vouched for without the journal.
+        let least = if path.starts_with("flash") { LOST_AFTER } else { Duration::ZERO };
+        assert!((least..LOST_AFTER + 12 * SECOND).contains(&waited), "seed {seed}: {waited:?}");
 
         drive.revive();
         cluster.black_out();
