@@ -16,3 +16,5 @@ again. With several cells, the cell leaves the undeletion out of the directory's
 still returns at once, so that a dead gateway cannot delay it.
 
 **What was rejected.** A lowest fencing token in the volume's info would have needed version 9, and would not have stopped an owner that had not heard of it.
+
+**An independent review** read this for late and repeated notifications, for handshakes that span the deletion, and for a purge or a failover during the eviction. It found nothing.

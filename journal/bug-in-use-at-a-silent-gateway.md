@@ -21,3 +21,8 @@ looked up twice. A gateway that stops or leaves a cell says so with a new call, 
 
 **What was rejected.** The owner could count a gateway that has lately forwarded as a client. That misses an idle client, and refuses a deletion just after
 a client has left. Waiting in the handshake for a session broke the rule that clients wait while a store is refused, so that wait comes after the handshake.
+
+**An independent review** found three ways to have no minute at all, since only a claim in this term counted: a failover at any earlier time, a client that had
+sent nothing, and a client whose gateway had handed the volume over. Each renewal now names the volumes that have clients at the gateway and are not owned there,
+in a field of version 9. The tests are `what_a_missing_gateway_served_is_in_use_although_an_earlier_leader_had_its_claim` and the one after it.
+A failover after the gateway has fallen silent still ends the minute, which is an [open bug](open-bugs.md).

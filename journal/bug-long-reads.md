@@ -18,3 +18,5 @@ reads that are pieced together during cleaning, but passed before too: on a volu
 **Cost.** None that is known. With real processes, the reads that used to fail after 30 s took 3 to 10 s.
 
 **What was not enough.** Splitting a failed read in halves ended it, but reads took up to 75 s.
+
+**An independent review** read this for torn blocks and stale answers, and found none. A block comes whole from one slot, and the lease and the epoch are checked after the last attempt.

@@ -21,3 +21,5 @@ owner hand over at once would be simpler, but would pause the clients of a healt
 
 **What stays as it was.** The pages of the map that were stored before the change are converted with the old data. Until then, losing two nodes can still
 hide a new write by taking the page that leads to it.
+
+**An independent review** read this for an extent that is opened during the change, a lapsed owner, a failover, and a deletion or a rollback during the wait. It found nothing.

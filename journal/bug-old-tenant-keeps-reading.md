@@ -22,3 +22,5 @@ writes to the old tenant. `a_backup_from_before_a_change_of_tenant_brings_back_n
 **The cost.** A silent gateway anywhere in the cell holds the change up for 7 s, in which neither tenant can open the volume, and it then loses all its connections
 in the cell. The volume changes epoch, so an operator's client that is writing may have to connect again. The volume's record has a new field in version 9. Before that is switched on, a failover calls the change off if the command is
 gone too, and the volume stays the old tenant's. A gateway that still runs version 8 keeps its faults.
+
+**An independent review** tried commits of 1.3 s, and read this for snapshots, clones, renames, rollbacks and deletions during the change. It found no way for the old tenant to read on.

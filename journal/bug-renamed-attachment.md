@@ -10,3 +10,5 @@ if the volume has been renamed a second time between the two questions.
 **Test.** `the_uri_of_a_renamed_volume_is_accepted_however_long_a_commit_takes`.
 
 **Cost.** While any cell is down, a client whose attachment has ended waits in its handshake instead of being refused.
+
+**An independent review** read this, and saw one gap, which is part of the [open bug M16](open-bugs.md): a gateway asks only the cells that it has heard of.

@@ -24,3 +24,6 @@ The last victim has `a_migration_that_writes_just_before_it_is_aborted_is_not_re
 
 **The cost.** A gateway that has been away for longer than its lease loses all its connections in the cell if anything was deleted, rolled back or evicted
 meanwhile, because the controller cannot know which volumes its clients have open. No format has changed.
+
+**An independent review** tried a purge under an owner that was cut off, with a failover on top, and found no client that outlasted it. That is now a test.
+It read the races of a poll with lookups, moves between threads and a gateway's departure, and found nothing.

@@ -10,3 +10,5 @@ said so for ever. Any other change since, such as a cap or a policy, was missing
 **Test.** `the_client_of_an_undeleted_volume_stays_connected_when_the_volume_changes_threads`.
 
 **Cost.** None.
+
+**An independent review** read this for records that arrive out of order, and for a gateway that learns of the deletion only from an eviction. It found nothing.

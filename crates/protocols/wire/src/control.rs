@@ -238,6 +238,8 @@ pub struct Renew {
     /// The volumes that have been used since the last such report. It is sent about once a second.
     pub activity: Vec<Activity>,
     pub shut_outs: Vec<ShutOuts>,
+    /// The volumes that have clients at the gateway, and that it does not own.
+    pub used_from_afar: Added<9, Vec<VolumeId>>,
 }
 
 impl Renew {
@@ -254,6 +256,7 @@ impl Renew {
             waits: Vec::new(),
             activity: Vec::new(),
             shut_outs: Vec::new(),
+            used_from_afar: Added::default(),
         }
     }
 }

@@ -51,6 +51,7 @@ impl Session {
                     waits,
                     activity,
                     shut_outs: Vec::new(),
+                    used_from_afar: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);

@@ -30,7 +30,8 @@ impl Session {
 }
 
 impl Sessions {
-    /// A gateway claims a volume for the first request of a client, even if it then only forwards.
+    /// A gateway claims a volume for the first request of a client, even if it then only forwards. Its renewals name
+    /// such volumes too, since a client may be idle, and a claim may have been released or made to an earlier leader.
     pub fn note_claim(&mut self, id: SessionId, volume: VolumeId) {
         self.all.entry(id).and_modify(|session| _ = session.claimed.insert(volume));
     }

@@ -26,6 +26,11 @@ impl ControllerState {
         });
         let lease = self.sessions.renew_lease(&mut self.cx, &self.nodes, &renew, revives)?;
         self.sessions.note_report(self.cx.now, &mut self.counters, &mut self.latencies, &mut renew);
+        for &volume in renew.used_from_afar.get().into_iter().flatten() {
+            if self.volumes.get(volume).is_some() {
+                self.sessions.note_claim(id, volume);
+            }
+        }
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
                 self.volumes.set_garbage(volume, garbage);

@@ -4,6 +4,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join_all;
+use weir_core::compat::Added;
 use weir_core::{CellId, VolumeId};
 use weir_wire::control::{Notification, Renew, VolumeInfo};
 use weir_wire::writers::{OpenClient, ShutOuts, Whom};
@@ -20,9 +21,11 @@ impl Dispatcher {
         let mut blank = renew.clone();
         let parts = self.call_all(async move |shard| {
             shard.report(cell, &mut blank, everything, metered);
-            blank
+            (blank, shard.used_from_afar(cell))
         });
-        for part in parts.await {
+        let mut used_from_afar = Vec::new();
+        for (part, used) in parts.await {
+            used_from_afar.extend(used);
             let Renew {
                 garbage,
                 dying,
@@ -34,6 +37,7 @@ impl Dispatcher {
                 cursor: _,
                 counters: _,
                 latencies: _,
+                used_from_afar: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);
@@ -45,6 +49,11 @@ impl Dispatcher {
                     renew.waits.push(wait);
                 }
             }
+        }
+        if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space
+            && !used_from_afar.is_empty()
+        {
+            renew.used_from_afar = Added::if_switched_on(settings.cluster_version, used_from_afar);
         }
         renew.shut_outs.sort_by_key(|report| report.last_age);
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);

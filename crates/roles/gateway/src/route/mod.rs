@@ -28,7 +28,7 @@ use permit::{Openings, Permits, WritePermit};
 pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
-use weir_core::{Epoch, SessionId};
+use weir_core::{Epoch, SessionId, VolumeId};
 use weir_host::{Backoff, Host, Instant, Signal};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::Operation;
@@ -150,6 +150,11 @@ impl Route {
 
     fn has_clients(&self) -> bool {
         self.clients.borrow().iter().any(|client| !client.is_disconnected())
+    }
+
+    /// Returns the volume if it has clients here, and is not owned here.
+    pub fn used_from_afar(&self) -> Option<VolumeId> {
+        (self.owned().is_none() && self.has_clients()).then_some(self.info.id)
     }
 
     pub fn open_clients(&self) -> Vec<OpenClient> {

@@ -7,6 +7,7 @@ use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
 use weir_wire::admin::{DeleteVolumes, EvictClients, ListClients};
+use weir_wire::names::PurgeVolumes;
 use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
 use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
@@ -321,4 +322,83 @@ fn a_backup_from_before_a_change_of_tenant_brings_back_nothing_that_the_new_tena
     let read = cluster.wait("a read", plain_client(&cluster, 0, "disk").read(0, 4096));
     assert_eq!(cluster.volumes()[0].info.tenant, None);
     assert!(!read.is_ok_and(|bytes| bytes == vec![2; 4096]), "the old tenant can read the new one's write");
+}
+
+fn is_deletion_refused_for_g1(cluster: &Cluster) -> bool {
+    cluster.ask(&deletion(false)).is_err_and(|why| why.contains("waiting for g1"))
+}
+
+#[test]
+fn what_a_missing_gateway_served_is_in_use_although_an_earlier_leader_had_its_claim() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let (_volume, guest) = used_through_g1(&cluster);
+    cluster.restart(Controller(0));
+    cluster.world.run_for(20 * SECOND);
+    guest.write(0..8);
+    cluster.partition(Gateway(1), Controller(0));
+    cluster.world.run_for(10 * SECOND);
+    assert!(is_deletion_refused_for_g1(&cluster), "the volume was deleted under its guest");
+}
+
+#[test]
+fn a_volume_is_in_use_by_a_missing_gateway_s_client_that_has_sent_nothing_or_whose_volume_has_moved() {
+    let outcomes = [false, true].map(|has_written| {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let volume = replicated(&cluster, 3, BLOCKS);
+        let client = plain_client(&cluster, 1, "disk");
+        if has_written {
+            cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+        }
+        cluster
+            .wait("a write", plain_client(&cluster, 0, &volume.name).write(0, vec![2; 4096].into()))
+            .unwrap();
+        cluster.world.run_for(SECOND);
+        cluster.partition(Gateway(1), Controller(0));
+        cluster.world.run_for(10 * SECOND);
+        is_deletion_refused_for_g1(&cluster)
+    });
+    assert_eq!(outcomes, [true; 2], "the volume was deleted under its client");
+}
+
+// L11: only the leader remembers a session that has ended.
+#[test]
+#[should_panic(expected = "the volume was deleted under its guest")]
+fn what_a_missing_gateway_served_is_still_in_use_after_a_failover() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let (_volume, _guest) = used_through_g1(&cluster);
+    cluster.partition(Gateway(1), Controller(0));
+    cluster.world.run_for(10 * SECOND);
+    assert!(is_deletion_refused_for_g1(&cluster));
+    cluster.restart(Controller(0));
+    cluster.world.run_for(10 * SECOND);
+    assert!(is_deletion_refused_for_g1(&cluster), "the volume was deleted under its guest");
+}
+
+#[test]
+fn no_client_outlasts_the_purge_of_a_volume_whose_owner_was_cut_off_and_a_failover() {
+    for (shared, away) in [(false, SECOND), (true, SECOND), (true, 10 * SECOND)] {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let create = |name| cluster.create_volume(name, BLOCKS, Policy::new(3, None).unwrap(), shared);
+        let volumes = vec![cluster.report_on(&create("disk")).info.id];
+        // This keeps the owner's session from being ended for want of volumes.
+        cluster.attach(&create("other"), 0).write(0..8);
+        let at_owner = plain_client(&cluster, 0, "disk");
+        cluster.wait("a write", at_owner.write(0, vec![1; 4096].into())).unwrap();
+        let elsewhere = plain_client(&cluster, 1, "disk");
+        cluster.wait("a read", elsewhere.read(0, 4096)).unwrap();
+        cluster.world.run_for(30 * SECOND);
+
+        cluster.partition(Gateway(0), Controller(0));
+        cluster.world.run_for(SECOND);
+        cluster.ask(&deletion(true)).unwrap();
+        cluster.ask(&PurgeVolumes { volumes }).unwrap();
+        cluster.world.run_for(away);
+        cluster.restart(Controller(0));
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        assert_eq!(
+            [elsewhere, at_owner].map(|it| cluster.wait("a read", it.read(0, 4096)).is_ok()),
+            [false; 2]
+        );
+    }
 }
