@@ -19,3 +19,7 @@ answer, but not a name that changes hands while one call is under way.
 deletion or a rename waits up to 15 s for a cell that is down before it is recorded, and is refused if all cells are down or version 9 is not switched on.
 
 **Left as it is.** A repeated `create`, `clone` or `undelete` whose result has been deleted meanwhile is carried out again. That destroys nothing.
+
+**An independent review** found that `delete` said "Deleted" of a volume that had been rolled back and renamed while its prompt waited. It now looks again after the
+prompt, before its first try (`a_volume_that_is_rolled_back_and_renamed_while_the_prompt_waits_is_not_reported_as_deleted`). That also tells apart two volumes that
+the directory has learnt from one cell. Both mistakes remain possible if all of that happens while the call itself is being tried.

@@ -85,14 +85,24 @@ impl<'a> Sighting<'a> {
         let check = async || {
             for (cell, ids) in self.cells.iter().filter(|_| self.seen.get().is_none()) {
                 let Some(ids) = ids else { continue };
-                let now = identify(cell, &Vec::from_iter(ids.keys().cloned())).await?;
-                for (name, id) in ids {
-                    ensure!(now.get(name) == Some(id), no_longer_the_same(name));
-                }
+                check_same(ids, &identify_again(cell, ids).await?)?;
             }
             Ok(())
         };
         asked.ask_while(call, check).await?.map_err(Error::msg)
+    }
+
+    /// Fails if a cell says that one of the names has lost its volume. Call this after a wait, before the first try:
+    /// afterwards, what somebody else has done may look like that try's work.
+    pub async fn check_unchanged(&self) -> Result<()> {
+        for (cell, ids) in &self.cells {
+            if let Some(ids) = ids
+                && let Ok(now) = identify_again(cell, ids).await
+            {
+                check_same(ids, &now)?;
+            }
+        }
+        Ok(())
     }
 
     /// Whether the volumes are all known to have been deleted.
@@ -113,6 +123,17 @@ impl<'a> Sighting<'a> {
 
 fn id_of(ids: &Identifiers, name: &str) -> Result<VolumeId> {
     ids.get(name).copied().with_context(|| format!("there is no volume '{name}'"))
+}
+
+fn check_same(before: &Identifiers, now: &Identifiers) -> Result<()> {
+    before.iter().try_for_each(|(name, id)| {
+        ensure!(now.get(name) == Some(id), no_longer_the_same(name));
+        Ok(())
+    })
+}
+
+async fn identify_again(cell: &Client, before: &Identifiers) -> Result<Identifiers> {
+    identify(cell, &Vec::from_iter(before.keys().cloned())).await
 }
 
 /// Returns the identifiers of those of the names that exist.

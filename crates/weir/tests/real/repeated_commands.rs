@@ -1,7 +1,11 @@
 //! Commands whose answer is lost, and which are therefore repeated, and commands whose answer is held up.
 
-use std::io::{self, Read, Write};
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read, Write};
 use std::net::{Shutdown, TcpListener, TcpStream};
+use std::os::fd::FromRawFd;
+use std::process::Stdio;
+use std::ptr::{null, null_mut};
 use std::thread;
 
 use crate::support::{Cluster, items, spec, succeed, weir};
@@ -74,4 +78,34 @@ fn a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached
     let output = aborting.join().unwrap();
     assert!(has_written && !output.status.success(), "{output:?}");
     assert!(String::from_utf8_lossy(&output.stderr).contains("too late"), "{output:?}");
+}
+
+/// Returns the keyboard of a new terminal, and what a program reads it from.
+fn terminal() -> (File, File) {
+    let (mut keyboard, mut input) = (0, 0);
+    // SAFETY: the pointers are valid or allowed to be null, and nobody else owns the new descriptors.
+    unsafe {
+        assert_eq!(libc::openpty(&mut keyboard, &mut input, null_mut(), null(), null()), 0);
+        (File::from_raw_fd(keyboard), File::from_raw_fd(input))
+    }
+}
+
+#[test]
+fn a_volume_that_is_rolled_back_and_renamed_while_the_prompt_waits_is_not_reported_as_deleted() {
+    let cluster = Cluster::start(&spec("", &[128; 4]));
+    cluster.run("volume create db --size 8MiB --stripe none");
+    let (mut keyboard, input) = terminal();
+    let mut command = cluster.command("volume delete db --purge");
+    let mut deleting = command.stdin(input).stdout(Stdio::piped()).stderr(Stdio::piped()).spawn().unwrap();
+    let mut errors = BufReader::new(deleting.stderr.take().unwrap());
+    errors.skip_until(b'?').unwrap();
+
+    cluster.run("snapshot create db@a");
+    cluster.run("snapshot rollback db@a --yes");
+    cluster.run("volume rename db kept");
+    keyboard.write_all(b"y\n").unwrap();
+
+    let (why, output) = (io::read_to_string(errors).unwrap(), deleting.wait_with_output().unwrap());
+    assert_eq!(names(&cluster), ["kept"]);
+    assert!(!output.status.success() && why.contains("since this command began"), "{why} {output:?}");
 }

@@ -37,6 +37,7 @@ impl Delete {
         let cells = client.by_cell(&names).await?;
         let what = format!("{} ({})", count(names.len(), "volume"), some_of(&names));
         consent.obtain(&format!("delete {what} with all the data"))?;
+        sighting.check_unchanged().await?;
         let call = DeleteVolumes { names: names.clone(), force, seen: sighting.seen() };
         if let Err(refusal) = sighting.order(client, &call).await {
             // A call that was repeated finds its own work done.
