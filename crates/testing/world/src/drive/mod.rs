@@ -190,7 +190,7 @@ impl Drive {
         self.0.presence.set(Presence::Unmounted);
     }
 
-    /// Every write that touches these bytes fails, in the place of any earlier such range.
+    /// Every write that would change these bytes fails, in the place of any earlier such range.
     pub fn refuse_writes_to(&self, bytes: Range<u64>) {
         self.0.unwritable.replace(bytes);
     }

@@ -98,7 +98,9 @@ impl Handle {
     fn store(&self, offset: u64, data: &[u8]) -> io::Result<()> {
         let (kernel, faults) = (&self.drive.0.kernel, self.drive.0.faults.get());
         let unwritable = self.drive.0.unwritable.borrow().clone();
-        if unwritable.start < offset + data.len() as u64 && offset < unwritable.end {
+        let bad = unwritable.start.max(offset)..unwritable.end.min(offset + data.len() as u64);
+        let place = (bad.start - offset) as usize..bad.end.saturating_sub(offset) as usize;
+        if !bad.is_empty() && self.contents.borrow().read(bad.start, place.len())[..] != data[place] {
             return Err(device_error());
         }
         let used_bytes = self.drive.used_bytes();
