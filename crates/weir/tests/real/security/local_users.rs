@@ -4,7 +4,7 @@ use std::fs::{self, Permissions};
 use std::os::unix::fs::PermissionsExt;
 use std::path::PathBuf;
 
-use crate::support::{Cluster, items, spec, succeed};
+use crate::support::{Cluster, eventually, items, spec, succeed};
 
 #[test]
 fn disks_locks_the_store_and_its_backups_are_private_and_older_ones_become_so() {
@@ -13,15 +13,15 @@ fn disks_locks_the_store_and_its_backups_are_private_and_older_ones_become_so() 
     let store = fs::read_dir(cluster.directory("c0")).unwrap().map(|entry| entry.unwrap().path());
     let others = ["n0/slow/spindle-0", "n0/flash/journal", "run/g0.lock", "run/lock"];
     let files: Vec<_> = others.iter().map(|name| cluster.path("cluster").join(name)).chain(store).collect();
-    let assert_private = |path: &PathBuf| {
-        assert_eq!(fs::metadata(path).unwrap().permissions().mode() & 0o777, 0o600, "{}", path.display());
-    };
+    let mode_of = |path: &PathBuf| fs::metadata(path).unwrap().permissions().mode() & 0o777;
+    let assert_private = |path: &PathBuf| assert_eq!(mode_of(path), 0o600, "{}", path.display());
     files.iter().chain([&cluster.path("backup")]).for_each(assert_private);
 
     cluster.run("down");
     files.iter().for_each(|path| fs::set_permissions(path, Permissions::from_mode(0o644)).unwrap());
     cluster.run("up --detach");
-    files.iter().for_each(assert_private);
+    // That may return before a node has opened its disks.
+    eventually("all files are private again", || files.iter().all(|path| mode_of(path) == 0o600));
 }
 
 /// A guest that knew a device's identity could write blocks that pass for the frames of its journal.
