@@ -13,3 +13,8 @@ Without a quorum a command gets no answer, and says in the end that its outcome 
 **Tests.** `scenarios/confirmed_changes.rs`.
 
 **Cost.** A command takes one more commit and a sync on three nodes, and a grant waits for a node's sync or heartbeat. With two of four nodes away, or two of three, no command is confirmed until one is back or forgotten.
+
+**An independent review of the fix** undid two more changes unnoticed. The wait for a migration's first write never began, because it watched a revision which that write does not raise. It now watches the holder.
+An eviction was answered as a query, although it ends the sessions of silent gateways, so an evicted client wrote again. It is now a command, and needs a quorum like any other. Both have tests in the same file.
+
+The review also found that a lost node whose disks had failed stayed a witness while its process ran, so one more death stopped a cell of four. It is now excused as a dead one is (`failed_witnesses.rs`).

@@ -12,3 +12,5 @@ It answers status half a second late, so that the right leader is first, and an 
 **Cost.** A new cell of several controllers answers only status while all of its nodes are being turned away.
 
 **What is left.** Status does not name the mistaken controller.
+
+**An independent review** read the fix against the calls that have been added since, and found none that a mistaken controller answers with a change or a listing of volumes.

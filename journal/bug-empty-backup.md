@@ -9,3 +9,5 @@
 **Test.** `a_backup_does_not_replace_one_of_a_store_that_has_been_lost_or_has_gone_back`.
 
 **Cost.** A backup reads the file that it replaces. A backup of such a store to a new file still succeeds, because that is how a rollback is accepted.
+
+**An independent review** replaced a backup that the last release had made, after a failover to this one. That is allowed, as it should be.

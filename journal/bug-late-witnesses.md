@@ -15,4 +15,15 @@ If two of four nodes are dead, a new node is repaired onto at once, but nothing 
 
 **What failed.** Giving a new node no piece at all until its place was saved stopped that repair too.
 
-**What is left.** A node that loses its journal, or whose disks go back, still counts as heard.
+**An independent review of the fix** had old data served in two more ways, and found two waits that did not end. Each has a test in `late_witnesses.rs` or `failed_witnesses.rs`, or among the state's tests.
+
+- A node that started without its flash counted as heard, though its spindles get a version only later. It now counts as unheard, as an empty one does. So if as many nodes as a volume has copies
+  lose their flash in a blackout, the cell waits until it is back, or until `weir disk remove` gives it up. Flash that had failed before holds nothing up.
+- A volume went from 3 copies to 2, and was written, before that change was saved. The old store then did not wait for two nodes. No extent is now opened until the change is saved, and a new volume with 2 copies is hidden until then too.
+- At version 8, `node forget` refused a node with a last copy until it was lost, and a store that is not validated declares none lost. It is now enough that it has been away for that long.
+- Only the first node of a failure domain was ever asked to save. If its disks had failed, writes waited for ever after a failover, and status did not say why. All are now asked from the next tick on.
+
+**What is left.** A node whose disks go back still counts as heard, and an expected failure shows it. Nothing tells it from a node that never had the extent, and waiting for one more node would let one dead node stop 2 copies.
+
+Small cells can need an operator within their volumes' tolerance. A cell of four domains with a 3-copy volume goes on counting a node that was lost long ago, and one that is down to three domains waits for two of them.
+Status names the nodes, and forgetting them ends the wait.

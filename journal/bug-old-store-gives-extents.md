@@ -19,3 +19,7 @@ copies now stops attached volumes too. See [late witnesses](bug-late-witnesses.m
 Closing that would put a sync on three nodes before every extent, or make each failover wait for every gateway.
 
 The random seeds now put in an old store and then the right one. They found that its listings denied snapshots which existed, so those wait for validation too.
+
+**An independent review of the fix** read every call for a way round the validation, and ran old nodes and gateways under this controller, and the reverse. An old store still confirmed a gateway's release of a volume. The right one then
+named an owner that had given it up, and reads through other gateways waited for ever, as a random seed showed. A release now waits for validation. Also, the clock of deleted volumes
+ran on while the cell took no commands, so one was purged that nobody could have brought back. It now stands still (`time_in_which_no_volume_can_be_undeleted_does_not_count`).

@@ -10,3 +10,5 @@ that has volumes and another identity than the backup.
 **Test.** `a_backup_of_another_cell_or_cluster_is_not_restored_over_a_store`.
 
 **Cost.** Restoring any cell but 0 now needs `--cell`, even with `--dir`. Another cluster's store must be deleted by hand first.
+
+**An independent review** read the checks, and restored over a store that the last release had made. It found nothing wrong.

@@ -15,3 +15,5 @@ node only echoes its version, which the leader needs in order to know that a hea
 
 **What is left.** A store that lacks nothing confirmed is validated while a node or a gateway that has seen a little more is away. It must be, or one dead node would stop the cell. When they return, both stores are refused
 until the one that has served is restored, and status says that it has served. An expected failure shows this. A full fix needs a way to tell a node that what it has seen did not matter.
+
+**An independent review** started a gateway of 0.1.0 beside an old store under this controller. That gateway still keeps the store's version, and then refuses the right one. So the gateways' part needs them upgraded.

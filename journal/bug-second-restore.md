@@ -10,3 +10,5 @@ repeating the restore gets past them.
 **Test.** `peers_accept_any_restore_after_that_of_a_backup_of_a_restored_store`.
 
 **Cost.** None.
+
+**An independent review** restored one backup three times at version 8, with this release and the last in turn, under nodes of the last. Each restore was accepted.

@@ -61,3 +61,8 @@ Two of the last 22 runs of the first hunt failed.
   wait until it is saved, and end if the launcher does first. Saving after each would still have left one.
 - At a load of four times the cores, Chromium once idled for 18 minutes in a test of the dashboard, with no connection to the server open. The cause inside it was not found.
   It now gets three minutes, and one more start if it has not ended. A page that is wrong still fails at once.
+
+## The simulator's tests that depend on the moment
+
+`a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room` missed one block in 3 of 210 other runs, and always block 1800. A gateway halves its read counts once a minute, going round its table,
+and a count of one becomes none. By calculation it reaches that block's set 35.1 s after the start, which is just when the test's node is found dead. So the cache does as it should, and a change of timing can fail the test.

@@ -63,7 +63,7 @@ impl Membership {
     /// nobody knows that they will return.
     pub fn check_has_no_last_copy(
         &self,
-        now: Instant,
+        cx: &Context,
         cell: &CellInfo,
         extents: &Extents,
         name: &str,
@@ -73,18 +73,21 @@ impl Membership {
         // A command cannot insist before version 9 is on, and a dead node of the old release keeps it from being
         // switched on.
         let can_insist = Gate::<9>::open(cell.cluster_version()).is_ok();
-        if node.is_up() || node.record.forgotten || (node.record.lost && !can_insist) {
+        // A store that has not been validated declares no node lost, and this command is what ends that wait.
+        let is_given_up = node.record.lost
+            || !self.is_store_validated(cx.now, cell) && node.downtime >= cx.config.rebuild_after;
+        if node.is_up() || node.record.forgotten || (is_given_up && !can_insist) {
             return Ok(());
         }
         let needs_node = |extent: &&ExtentId| {
             let extent = &extents[*extent];
             let others =
-                extent.layout.pieces().iter().filter(|&&piece| self.may_stand_in(now, extent, piece));
+                extent.layout.pieces().iter().filter(|&&piece| self.may_stand_in(cx.now, extent, piece));
             others.count() < extent.layout.scheme().data_pieces()
         };
         let or_else = match can_insist {
             true => "add --lose-data to give that up",
-            false => "wait until it is lost",
+            false => "wait until it has been away for long enough to be lost",
         };
         match node.pieces.values().filter(needs_node).count() {
             0 => Ok(()),

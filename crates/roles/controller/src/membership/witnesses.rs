@@ -32,7 +32,8 @@ pub enum Standing {
     Witness,
     /// It was lost or drained, and has witnessed nothing since.
     Excused,
-    /// It came back without these disks before it had been heard, so what they knew of the store is unknown.
+    /// It came back without these disks before it had been heard, so what they knew of the store is unknown. If they
+    /// are the ones that its record names, it lacks only their flash.
     Emptied(DiskId),
 }
 
@@ -116,11 +117,13 @@ impl Membership {
     /// Has witnesses save a metadata version from after all that has been decided so far.
     pub fn ask_to_save(&mut self, cx: &mut Context, cell: &CellInfo) -> SaveTicket {
         self.last_ticket.0 += 1;
-        self.call_witnesses(cx, cell, self.witness_quorum() + SPARE_WITNESSES);
+        self.call_witnesses(cx, cell, Some(self.witness_quorum() + SPARE_WITNESSES));
         self.last_ticket
     }
 
-    fn call_witnesses(&mut self, cx: &mut Context, cell: &CellInfo, most: usize) {
+    /// Asks one node in each of `most` failure domains. Without a limit it asks every node, since the first of a domain
+    /// may be one that cannot save.
+    fn call_witnesses(&mut self, cx: &mut Context, cell: &CellInfo, most: Option<usize>) {
         if self.is_saved(self.last_ticket) || !self.is_store_validated(cx.now, cell) {
             return;
         }
@@ -130,9 +133,9 @@ impl Membership {
             node.is_witness()
                 && node.answers(cx.now)
                 && node.seat.asked < ticket
-                && domains.insert(&node.domain)
+                && (most.is_none() || domains.insert(&node.domain))
         });
-        for id in at_hand.map(|(id, _)| id).take(most).collect::<Vec<_>>() {
+        for id in at_hand.map(|(id, _)| id).take(most.unwrap_or(usize::MAX)).collect::<Vec<_>>() {
             self.node_mut(id).seat.asked = ticket;
             cx.send(id, NodeCommand::SaveMetadataVersion(ticket));
         }
@@ -164,7 +167,7 @@ impl Membership {
 
     /// Asks again for what is not saved, and lets nodes become witnesses.
     pub fn watch_witnesses(&mut self, cx: &mut Context, cell: &CellInfo) {
-        self.call_witnesses(cx, cell, usize::MAX);
+        self.call_witnesses(cx, cell, None);
         self.ids().for_each(|id| self.seat_if_back(cx, cell, id));
         self.ids().for_each(|id| self.record_standing(cx, cell, id));
     }
@@ -196,7 +199,8 @@ impl Membership {
     /// that whichever return can go on.
     pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo, volumes: &Volumes) {
         let has_left = |node: &Node| {
-            node.record.lost && !node.answers(cx.now) || node.record.draining && node.pieces.is_empty()
+            node.record.lost && (!node.answers(cx.now) || node.trouble.is_some())
+                || node.record.draining && node.pieces.is_empty()
         };
         let is_due = |node: &Node| has_left(node) && node.is_witness() && !node.is_awaited;
         let Some((id, _)) = self.iter().find(|(_, node)| is_due(node)) else { return };

@@ -88,6 +88,11 @@ impl Trash {
         self.volumes.remove(&(purged_at, id));
     }
 
+    /// Leaves the time since the clock was last read uncounted.
+    pub fn stand_still(&mut self, now: Instant) {
+        self.read_at = now;
+    }
+
     /// Advances the clock, and returns the volumes that are due to be purged.
     pub fn expired(&mut self, cx: &mut Context) -> Vec<VolumeId> {
         self.advance(cx.now);

@@ -56,6 +56,19 @@ impl Commands<'_> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
+        self.answer_when_saved(to, Result::is_ok, take);
+    }
+
+    /// Does the same for any kind of reply, from which `may_have_changed` tells whether there is something to save.
+    pub fn answer_when_saved<C, T: 'static, F>(
+        &self,
+        to: Responder<C>,
+        may_have_changed: fn(&T) -> bool,
+        take: impl FnOnce(Rc<Leader>) -> F,
+    ) where
+        C: Call<Reply = Answer<T>>,
+        F: Future<Output = Answer<T>> + 'static,
+    {
         self.answer_query(to, |leader| {
             // A refusal would be untrue if the right store had carried out an earlier try.
             if !leader.decide(|state| state.takes_commands()) {
@@ -64,7 +77,7 @@ impl Commands<'_> {
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
-                if outcome.is_ok() && !is_saved_within(&leader, HOLD_FOR_WITNESSES).await? {
+                if may_have_changed(&outcome) && !is_saved_within(&leader, HOLD_FOR_WITNESSES).await? {
                     return Err(NotActive);
                 }
                 Ok(outcome)

@@ -94,9 +94,12 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             ready(Ok(()))
         }),
         ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim(leader, call)),
+        // A gateway says this only until it is answered, so the right store would never hear of it.
         ControlCall::Release(call, to) => dispatcher.answer(to, |leader| {
-            leader.decide(|state| state.release(call));
-            leader.confirmed(())
+            once(leader, ControllerState::is_validated, move |leader| {
+                leader.decide(|state| state.release(call));
+                leader.confirmed(())
+            })
         }),
         ControlCall::AskForHandOver(call, to) => dispatcher.answer(to, |leader| {
             leader.decide(|state| state.ask_for_hand_over(call));
@@ -104,8 +107,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
         }),
         ControlCall::Open(call, to) => {
             let (volume, epoch) = (call.volume, call.epoch);
-            let is_ready =
-                move |state: &ControllerState| state.answers_owner(volume, epoch) && state.may_open_extents();
+            let is_ready = move |state: &ControllerState| {
+                state.answers_owner(volume, epoch)
+                    && state.may_open_extents()
+                    && state.is_volume_saved(volume)
+            };
             dispatcher.answer(to, |leader| once(leader, is_ready, |leader| open(leader, call)));
         }
         ControlCall::Seal(call, to) => {

@@ -101,14 +101,15 @@ impl ControllerState {
     }
 
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
-        let attachments = |state: &Self| {
-            state.volumes.get(claim.volume).map(|volume| volume.record.writers.attachments.revision)
+        let holder = |state: &Self| {
+            let volume = state.volumes.get(claim.volume)?;
+            volume.record.writers.attachments.holder.as_ref().map(|holder| holder.id)
         };
-        let before = attachments(self);
+        let before = holder(self);
         let claimed = self.answer_claim(claim);
         // A migration's first write ends the old attachment, which must never write again.
-        if attachments(self) != before {
-            self.hide_until_saved(claim.volume);
+        if holder(self) != before {
+            self.hide_until_saved([claim.volume]);
         }
         claimed
     }

@@ -56,10 +56,10 @@ impl ControllerState {
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
     }
 
-    /// Clients must not act on a change to the volume before it is saved, since their writes would be lost with it.
-    pub(super) fn hide_until_saved(&mut self, volume: VolumeId) {
+    /// Clients must not act on a change to a volume before it is saved, since their writes would be lost with it.
+    pub(super) fn hide_until_saved(&mut self, volumes: impl IntoIterator<Item = VolumeId>) {
         let ticket = self.ask_to_save();
-        self.unsaved_volumes.insert(volume, ticket);
+        self.unsaved_volumes.extend(volumes.into_iter().map(|volume| (volume, ticket)));
     }
 
     pub fn is_volume_saved(&self, volume: VolumeId) -> bool {

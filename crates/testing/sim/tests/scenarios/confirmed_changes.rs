@@ -11,8 +11,9 @@ use weir_metastore::store::Image;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::{AttachMode, ForgetNode, GrowVolume, UNSAVED};
+use weir_wire::admin::{AttachMode, EvictClients, ForgetNode, GrowVolume, UNSAVED};
 use weir_wire::snapshots::ListSnapshots;
+use weir_wire::writers::Whom;
 
 use crate::SECOND;
 
@@ -91,6 +92,44 @@ fn an_attachment_that_was_ended_a_second_before_the_blackout_never_writes_again(
         black_out_and_roll_back(cluster, old)
             && connect(cluster, 0, &ended.export)
                 .is_some_and(|client| cluster.wait("a write", client.write(0, block())).is_ok())
+    });
+}
+
+/// The gateway has an extent open already, so the write itself tells no node of the change.
+#[test]
+fn an_attachment_that_a_migration_s_first_write_has_ended_never_writes_again() {
+    check("the source of a migration wrote again", |cluster, volume, wait| {
+        let attach =
+            |mode| cluster.wait("an attachment", cluster.orchestrator_of(volume).attach(0, mode)).unwrap();
+        let (source, target) = (attach(AttachMode::Exclusive), attach(AttachMode::Migrate));
+        let [old_client, new_client] = [&source, &target].map(|it| connect(cluster, 0, &it.export).unwrap());
+        cluster.world.run_for(10 * SECOND + wait);
+        cluster.wait("a write", old_client.write(0, block())).unwrap();
+        let old = cluster.stores[0].image();
+        cluster.wait("a write", new_client.write(0, block())).unwrap();
+        black_out_and_roll_back(cluster, old)
+            && connect(cluster, 0, &source.export)
+                .is_some_and(|client| cluster.wait("a write", client.write(0, block())).is_ok())
+    });
+}
+
+#[test]
+fn a_client_that_was_evicted_while_its_gateway_slept_never_writes_again() {
+    check("an evicted client wrote again", |cluster, volume, wait| {
+        let client = connect(cluster, 0, "disk").unwrap();
+        cluster.wait("a write", client.write(0, block())).unwrap();
+        cluster.world.run_for(30 * SECOND);
+        cluster.process(Gateway(0)).pause();
+        cluster.world.run_for(8 * SECOND + wait);
+        let old = cluster.stores[0].image();
+        let volumes = vec![cluster.report_on(volume).info.id];
+        let left = cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) });
+        assert!(left.silent_gateways.is_empty());
+        let others = cluster.shape.machines().into_iter().filter(|&machine| machine != Gateway(0));
+        others.for_each(|machine| cluster.process(machine).lose_power());
+        cluster.stores[0].replace(old);
+        cluster.heal();
+        matches!(cluster.world.try_block_on(30 * SECOND, client.write(0, block())), Some(Ok(_)))
     });
 }
 

@@ -5,11 +5,14 @@ use std::rc::Rc;
 
 use weir_core::Policy;
 use weir_metastore::store::Image;
-use weir_sim::Machine::{Controller, Node};
+use weir_nbd::Client;
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::{MaintainNode, ResumeNode};
+use weir_wire::admin::{ChangePolicy, CreateVolumes, ExtentReport, MaintainNode, ResumeNode};
+use weir_wire::disk::DiskAction;
+use weir_world::Drive;
 
-use crate::{SECOND, is_read_within};
+use crate::{SECOND, is_read_within, replicated};
 
 const NODES: usize = 7;
 
@@ -37,6 +40,15 @@ fn power_on_all_but(cluster: &Cluster, away: &[usize]) {
     cluster.world.run_for(SECOND / 100);
 }
 
+fn holders_of_new_extents(cluster: &Cluster, known: &[ExtentReport]) -> Vec<usize> {
+    let new = cluster.extents().into_iter().filter(|extent| known.iter().all(|old| old.id != extent.id));
+    let mut holders: Vec<usize> =
+        new.flat_map(|extent| extent.nodes).map(|name| name[1..].parse().unwrap()).collect();
+    holders.sort_unstable();
+    holders.dedup();
+    holders
+}
+
 /// Overwrites the volume in a new extent that the store then forgets, and returns the nodes that have it.
 fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: impl FnOnce()) -> Vec<usize> {
     let guest = cluster.attach(volume, 0);
@@ -46,11 +58,7 @@ fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: imp
     let (old, known) = (cluster.stores[0].image(), cluster.extents());
     just_before();
     guest.write(0..8);
-    let new = cluster.extents().into_iter().filter(|extent| known.iter().all(|old| old.id != extent.id));
-    let mut holders: Vec<usize> =
-        new.flat_map(|extent| extent.nodes).map(|name| name[1..].parse().unwrap()).collect();
-    holders.sort_unstable();
-    holders.dedup();
+    let holders = holders_of_new_extents(cluster, &known);
     black_out_and_roll_back(cluster, old);
     holders
 }
@@ -122,4 +130,96 @@ fn nodes_that_started_on_empty_disks_are_heard_once_their_own_return() {
     homes.iter().zip(&own).for_each(|(&node, image)| cluster.roll_back(node, image));
     cluster.heal();
     assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND));
+}
+
+/// The old store takes the volume to have 3 copies, and so does not wait for two nodes.
+#[test]
+fn nothing_is_written_with_fewer_copies_before_the_new_policy_is_saved() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
+        let volume = replicated(&cluster, 3, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        hold_up_heartbeats(&cluster);
+        let (old, known) = (cluster.stores[0].image(), cluster.extents());
+        let policy = Policy::new(2, None).unwrap();
+        let change = ChangePolicy { name: volume.name.clone(), policy, seen: Default::default() };
+        assert_eq!(cluster.try_ask(&change), None);
+        cluster.world.try_block_on(SECOND / 2, guest.begin_write(0..8));
+        let holders = holders_of_new_extents(&cluster, &known);
+        black_out_and_roll_back(&cluster, old);
+        power_on_all_but(&cluster, &holders);
+        is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    }
+}
+
+#[test]
+fn nor_to_a_new_volume_with_fewer_copies_than_any_other_before_that_is_saved() {
+    let cluster = Cluster::new(1, Shape::roomy(NODES));
+    cluster.attach(&replicated(&cluster, 3, 8), 0).write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    hold_up_heartbeats(&cluster);
+    let create = CreateVolumes {
+        request: 1,
+        names: vec!["new".into()],
+        size_bytes: 1 << 20,
+        policy: Policy::new(2, None).unwrap(),
+        shared: false,
+        tenant: None,
+        cell: None,
+    };
+    assert_eq!(cluster.try_ask(&create), None);
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    let connected = cluster.world.try_block_on(SECOND, Client::connect(&host, &address, "new"));
+    assert!(!matches!(connected, Some(Ok(_))));
+}
+
+#[test]
+fn a_node_that_starts_without_its_journal_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served() {
+    let faults: [fn(&Drive); 3] = [Drive::unplug, Drive::fail, Drive::wipe];
+    for (seed, fault) in (0..6).zip(faults.iter().cycle()) {
+        let (cluster, volume) = cluster_with_a_volume(seed);
+        let holders = lose_the_last_extent(&cluster, &volume, || ());
+        cluster.drives_of(holders[0], "flash").iter().for_each(fault);
+        power_on_all_but(&cluster, &holders[1..2]);
+        is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    }
+}
+
+#[test]
+fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_given_up() {
+    for are_given_up in [false, true] {
+        let (cluster, volume) = cluster_with_a_volume(1);
+        cluster.attach(&volume, 0).write(0..8);
+        let nodes: Vec<_> =
+            (0..NODES).filter(|node| !cluster.first_extent_nodes().contains(node)).take(2).collect();
+        cluster.black_out();
+        nodes.iter().flat_map(|&node| cluster.drives_of(node, "flash")).for_each(|drive| drive.unplug());
+        power_on_all_but(&cluster, &[]);
+        assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
+        cluster.restart(Controller(0));
+        assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
+        assert!(cluster.status().warnings[0].contains("give it up with `weir disk remove`"));
+
+        match are_given_up {
+            true => cluster.command_disk(nodes[0], "flash/journal", DiskAction::Remove).unwrap(),
+            false => cluster.heal_disks(nodes[0]),
+        }
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND));
+    }
+}
+
+// M3: nothing tells such a node from one that never had the extent.
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served() {
+    let (cluster, volume) = cluster_with_a_volume(1);
+    let mut images = Vec::new();
+    let holders = lose_the_last_extent(&cluster, &volume, || {
+        images.extend((0..NODES).map(|node| cluster.image_of(node)))
+    });
+    cluster.roll_back(holders[0], &images[holders[0]]);
+    power_on_all_but(&cluster, &holders[1..2]);
+    is_read_within(&cluster, &volume, 1, 15 * SECOND);
 }

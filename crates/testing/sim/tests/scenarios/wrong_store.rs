@@ -1,10 +1,12 @@
 //! An old or empty store is put in by mistake. It gives out nothing, so putting the right one back is all that it takes.
 
+use weir_core::{Epoch, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::admin::{DrainNode, ListVolumes};
+use weir_wire::control::Release;
 use weir_wire::rpc::Link;
 
 use crate::{MILLISECOND, SECOND, is_read_within, replicated};
@@ -75,6 +77,7 @@ fn a_store_that_no_node_has_validated_finds_no_volume_and_takes_no_command() {
     assert!(cluster.try_attach(&volume, 0, 20 * SECOND).is_none());
     assert_eq!(cluster.try_ask(&DrainNode { name: Node(0).to_string() }), None);
     assert!(cluster.status().nodes.iter().all(|node| !node.draining));
+    assert_eq!(cluster.try_ask(&Release { volume: VolumeId::default(), epoch: Epoch(1) }), None);
 }
 
 #[test]

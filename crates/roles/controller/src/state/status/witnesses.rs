@@ -46,6 +46,14 @@ impl ControllerState {
                 list(silent.into_iter().map(Node::name))
             );
         }
+        let (flashless, emptied): (Vec<_>, Vec<_>) =
+            emptied.into_iter().partition(|node| node.has_returned_without_flash());
+        if !flashless.is_empty() {
+            warning += &format!(
+                " Only the missing flash of {} could tell. Bring it back, or give it up with `weir disk remove`.",
+                list(flashless.into_iter().map(Node::name))
+            );
+        }
         if !emptied.is_empty() {
             warning += &format!(
                 " Only the former disks of {} could tell. Mount them. If they are gone, forget such a node, erase it and start it again.",

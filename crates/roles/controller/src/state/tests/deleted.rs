@@ -102,3 +102,16 @@ fn a_full_cell_says_what_deleted_volumes_hold_and_purging_frees_it_at_once() {
     rig.run(3.0);
     assert_eq!(rig.pieces_on_disks(), 0);
 }
+
+#[test]
+fn time_in_which_no_volume_can_be_undeleted_does_not_count() {
+    let (mut rig, _, owned) = rig();
+    delete(&mut rig);
+    (0..3).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.run(120.0);
+    assert!(!rig.cell.takes_commands());
+    (0..3).for_each(|node| rig.restart(node));
+    rig.run(10.0);
+    undelete(&mut rig, 1, owned.volume, "v").unwrap();
+}

@@ -148,3 +148,18 @@ fn a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_dele
     rig.run(5.0);
     assert!(rig.pieces_on_disks() >= 2, "the copies on other nodes were deleted");
 }
+
+/// Version 8 has no `--lose-data`, and a store that is not validated declares no node lost.
+#[test]
+fn at_version_8_a_term_that_waits_for_dead_nodes_with_last_copies_can_still_forget_them() {
+    let mut rig = filled();
+    go_back_to_version_8(&mut rig);
+    (0..3).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    rig.run(4.5);
+    assert!(rig.cell.forget_node("n0", false).unwrap_err().contains("the last copy"));
+    rig.run(60.0);
+    ["n0", "n1"].into_iter().for_each(|name| rig.cell.forget_node(name, false).unwrap());
+    rig.run(1.0);
+    assert!(rig.cell.is_validated());
+}
