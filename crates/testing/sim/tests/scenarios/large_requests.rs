@@ -3,7 +3,7 @@
 use weir_core::Policy;
 use weir_sim::{Cluster, Outcome, Shape};
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
 #[test]
 fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
@@ -33,6 +33,12 @@ fn a_write_that_is_still_being_received_does_not_land_on_that_of_a_new_connectio
 
     let new = cluster.attach(&volume, 0);
     new.write(0..1);
+    // While the earlier write is unanswered, the history would allow it to land.
+    let reader = plain_client(&cluster, 0, "disk");
+    let first_bytes = || cluster.wait("a read", reader.read(0, 512)).unwrap();
+    let acknowledged = first_bytes();
     assert_eq!(cluster.wait("the earlier write", earlier), Outcome::Disconnected);
+    cluster.world.run_for(SECOND);
+    assert_eq!(first_bytes(), acknowledged);
     new.verify(0..48);
 }
