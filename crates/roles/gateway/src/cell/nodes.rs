@@ -5,11 +5,16 @@ use std::cell::RefCell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
+use futures::StreamExt;
+use futures::future::ready;
+use futures::stream::FuturesUnordered;
 use rand::seq::IndexedRandom;
 use rustc_hash::FxHashMap;
 use weir_core::{Labels, NodeId, StoreId};
 use weir_host::{Host, Signal};
 use weir_wire::control::NodeView;
+use weir_wire::node::Probe;
 use weir_wire::rpc::{Relays, Role};
 use weir_wire::status::NodeState;
 
@@ -27,6 +32,7 @@ const IMMEDIATE_HEDGE_SHARE: f32 = 0.01;
 const MOST_HUNG_DISKS: usize = 2;
 const STUCK_REMEMBERED_FOR: Duration = Duration::from_secs(1);
 const RELAYS_TRIED: usize = 3;
+const IN_REACH_WITHIN: Duration = Duration::from_secs(1);
 
 pub struct Nodes {
     host: Host,
@@ -82,6 +88,14 @@ impl Nodes {
         Relays::new(Role::Node, move || {
             possible.borrow().choose_multiple(&mut host.rng(), RELAYS_TRIED).cloned().collect()
         })
+    }
+
+    /// Finds out whether any node answers this gateway.
+    pub async fn is_any_in_reach(&self) -> bool {
+        let probe = |node: &Rc<Node>| node.call(&Probe::Read, Bytes::new());
+        let probes: FuturesUnordered<_> =
+            self.known.borrow().values().filter(|node| node.is_up()).map(probe).collect();
+        self.host.timeout(IN_REACH_WITHIN, probes.any(|answer| ready(answer.is_ok()))).await.unwrap_or(false)
     }
 
     /// Returns a warning for status, if some nodes can be reached only through others.

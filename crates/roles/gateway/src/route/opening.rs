@@ -18,6 +18,7 @@ use super::{Owner, Route};
 use crate::volume::{Caller, IoError};
 
 /// An owner that cannot be called this many times is asked to hand over, if that is all that the connection needs.
+/// That may cost its writer the connection, so a gateway that reaches no node either takes the fault for its own.
 const FAILURES_BEFORE_HAND_OVER: u32 = 2;
 
 /// Shows that a connection was opened in the proper way. Without it a connection cannot write.
@@ -114,10 +115,12 @@ impl Route {
                     if let Some(gate) =
                         gate.filter(|_| writers_epoch.is_some() && failures >= FAILURES_BEFORE_HAND_OVER)
                     {
-                        self.cell
-                            .controllers
-                            .call(&AskForHandOver { gate, volume: self.info.id, epoch })
-                            .await;
+                        if self.cell.nodes.is_any_in_reach().await {
+                            let call = AskForHandOver { gate, volume: self.info.id, epoch };
+                            self.cell.controllers.call(&call).await;
+                        } else {
+                            failures = 0;
+                        }
                     }
                     self.forget_owner(epoch);
                 }

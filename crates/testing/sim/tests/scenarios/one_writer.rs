@@ -197,6 +197,20 @@ fn a_new_connection_takes_over_from_a_gateway_that_only_the_controller_reaches()
     cluster.wait_until("a write", || cluster.attach(&volume, 1).try_write(0..8) == Outcome::Done);
 }
 
+/// The same silence, but this time the fault is with the gateway of the new connection.
+#[test]
+fn a_handshake_at_a_gateway_that_reaches_only_the_controller_takes_nothing_from_the_writer() {
+    let (cluster, volume) = one_volume(1);
+    let writer = cluster.attach(&volume, 0);
+    writer.write(0..8);
+    let others = cluster.shape.machines().into_iter().filter(|other| !matches!(other, Controller(_)));
+    others.for_each(|other| cluster.partition(Gateway(1), other));
+
+    let _reader = cluster.attach(&volume, 1);
+    assert_eq!(cluster.report_on(&volume).owner.unwrap(), "g0");
+    writer.write(0..8);
+}
+
 #[test]
 fn status_warns_of_two_clients_that_take_turns() {
     for other in 0..2 {
