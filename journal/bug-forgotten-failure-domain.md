@@ -21,3 +21,5 @@ node, and they are moved only once one with the flag leads. If such a leader has
 with a warning, and hold up conversions as any degraded extent does. Add racks, or lower the level, give the volume a policy that fits, and raise it again.
 
 **Rejected.** Refusing to lead with another flag would turn a forgotten flag into an outage. Guessing the level from where the pieces are could be wrong on a small cell.
+
+**An independent review** read it for standbys that depose each other without end, a level that is lowered unasked, and a repair that drops the better piece, and found none.

@@ -11,3 +11,6 @@ reads what is left in the socket, and goes on if a goodbye is among those reques
 **Test.** `all_writes_before_a_goodbye_are_carried_out_however_many_there_are`.
 
 **Cost.** What a closed socket's buffer held is kept in the gateway's memory instead, outside its budgets, until those requests have had their turn.
+
+**An independent review** read it against the rules for late writes and against a revoked key, and found no wrong answer. A revoked client whose goodbye has been read
+already is disconnected at its next reply. The memory is bounded only by the kernel's limit for a socket, times the tenant's connections, and is listed with [S3](open-bugs.md).

@@ -25,3 +25,9 @@ The seeds excuse nothing now, and have slow links and attachments of shared volu
 
 **What was not kept.** A trial with the last sequence that the gateway happened to have heard, and the last 4,096 writes, was safe, but closed most connections at their first write.
 Asking the owner in every handshake made a mere opening claim a volume that nobody owned, so the lookup now says when there is nobody to ask.
+
+**An independent review** read the rules against forwarding, moves between threads, unaligned writes, a lookup that finds no owner, and an owner of the old release, and found no write that breaks them.
+The rule for an attachment assumes that two gateways of one name do not serve at once.
+
+**Still open.** One attachment's abandoned write can land on a later write of *another* attachment, as the audit has seen. The owner cannot tell it from an overwrite that is meant.
+The only cure is the rule of the plain URI, which closes a connection at each such overwrite. The test is `an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`.

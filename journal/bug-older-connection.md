@@ -8,7 +8,7 @@ The abandoned write arrived, made its connection the writer, and replaced the ac
 **The fix.** A connection takes over only if no other has written since it was opened, unless its attachment was made with `--migrate`. Its handshake tells the owner, whose writer must
 claim again before its next write. Each claim is recorded, and shuts out all other connections so far. [The rule](../docs/one-writer.md#how-weir-knows).
 
-**The tests.** The last two in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/one_writer.rs)
+**The tests.** The two that begin `a_first_write` in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/one_writer.rs)
 `the_death_of_a_writer_s_gateway_does_not_hide_whether_it_wrote_after_a_connection_was_opened` and its two neighbours. The seeds' clients go back to older connections.
 
 **What it cost.**
@@ -21,3 +21,12 @@ claim again before its next write. Each claim is recorded, and shuts out all oth
 
 **What was not kept.** Counting writes at the owner, as for a shared volume, loses the count with the owner, and would close the next connection after every failover.
 A handshake that waited without limit was hung up on after 60 s while the store was in doubt, so it now ends after 15 s without the right to write.
+
+**An independent review** went through failovers between lookup and handshake, moves between threads, restarts and migrations, and found two things.
+
+- A mere handshake at a gateway that reached only the controller made a healthy owner hand over. Its writer was disconnected, and the volume went to the gateway that could not serve it.
+  A gateway now asks for that only if some node answers it: `a_handshake_at_a_gateway_that_reaches_only_the_controller_takes_nothing_from_the_writer`.
+- **Still open.** The held-up first write of a `--migrate` target lands on what a resumed source has written, unless the migration was aborted first. A gateway sees the same as in a migration
+  that succeeds: the target connects, the source writes, and the target writes. So the only cure is to close every target's connection once, which would give an I/O error to a QEMU with no `reconnect-delay`.
+
+In the simulator, a client that reconnected without pause kept the writer waiting for at most 8 ms, and for 1.5 s when the leading controller lost power.

@@ -6,6 +6,8 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | L3 | Nodes on blank files cannot be told from nodes with new disks, which rejoin unasked. They are [doubted](bug-late-disks.md) only if data is lost with their former disks. | [`nodes_that_held_nothing_and_start_on_blank_files_acknowledge_nothing_that_their_mounts_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
+| W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
+| W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | L7 | A node cannot tell a slot that has rotted in its very last commit from a write that a power cut has torn. | [`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`](../crates/testing/sim/tests/scenarios/lost_log_tail.rs) |
 | L11 | What is left of it: a gateway that is silent may be dead for good, and only the leader remembers what it was serving. See [the rest](bug-in-use-at-a-silent-gateway.md). | [`what_a_missing_gateway_served_is_still_in_use_after_a_failover`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |
 | M3 | What is left of it: a node whose disks have gone back looks like one that never had the last extent, so it counts as heard. | [`a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
@@ -16,7 +18,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M16 | A gateway asks for the list of cells only once, and only the directory takes off a deletion's mark. | [`a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
 | M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
 | S2 | What is left of it: nobody checks the work of a job before the pieces that it replaces are deleted. See [the rest](bug-rogue-node.md). | [`a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_deleted`](../crates/roles/controller/src/state/tests/identity.rs) |
-| S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
+| S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive, nor what is read from a closed socket in search of a goodbye. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
 | S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | S5 | What is left of it: a device keeps the identity that marks its frames, and the old release showed it and drew it from a weak generator. See [the rest](bug-forged-frames.md). | [`a_guest_that_knows_a_devices_identity_cannot_forge_its_frames`](../crates/roles/node/tests/node/formats.rs) |
 | S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 2 more there |

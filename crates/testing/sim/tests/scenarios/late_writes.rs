@@ -9,9 +9,10 @@ use std::time::Duration;
 use weir_core::Policy;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments};
 use weir_world::{Conditions, Latency};
 
-use crate::{MILLISECOND, SECOND};
+use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
 /// Returns a shared volume and three gateways, of which the first is its owner.
 fn shared_volume(seed: u64) -> (Cluster, Rc<Volume>) {
@@ -172,4 +173,58 @@ fn a_first_write_that_a_partition_held_up_does_not_land_on_what_an_older_connect
         cluster.world.run_for(10 * SECOND);
         cluster.read_back(&volume, 0);
     }
+}
+
+/// The target of a migration dies with its first write on the way, and the source is resumed.
+fn resume_the_source_of_a_migration(is_aborted_first: bool) {
+    for gateway in 0..2 {
+        let cluster = Cluster::new(1, Shape::roomy(4));
+        let volume = replicated(&cluster, 3, 8);
+        let connect = |gateway, mode| {
+            let uri = cluster.wait("an attachment", cluster.orchestrator_of(&volume).attach(gateway, mode));
+            plain_client(&cluster, gateway, &uri.unwrap().export)
+        };
+        let (source, target) = (connect(0, AttachMode::Exclusive), connect(gateway, AttachMode::Migrate));
+        cluster.wait("a write", source.write(0, vec![1; 512].into())).unwrap();
+        over_a_slow_link(&cluster, 5 * SECOND, || drop(target.write(0, vec![2; 512].into())));
+        over_a_slow_link(&cluster, 10 * SECOND, || drop(target));
+
+        if is_aborted_first {
+            let report = cluster.report_on(&volume);
+            let (revision, change) = (report.attachments.revision, AttachmentChange::AbortMigration);
+            cluster.ask(&ChangeAttachments { volume: report.info.id, revision, change }).unwrap();
+        }
+        cluster.wait("a write", source.write(0, vec![3; 512].into())).unwrap();
+        cluster.world.run_for(15 * SECOND);
+        let read = cluster.wait("a read", plain_client(&cluster, 0, &volume.name).read(0, 1)).unwrap();
+        assert_eq!(read[0], 3, "the target's write has landed late");
+    }
+}
+
+#[test]
+fn the_first_write_of_a_migration_that_was_aborted_does_not_land_on_the_source_s() {
+    resume_the_source_of_a_migration(true);
+}
+
+// W2: the target of a migration may take over whatever has been written since it connected.
+#[test]
+#[should_panic(expected = "the target's write has landed late")]
+fn the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s() {
+    resume_the_source_of_a_migration(false);
+}
+
+// W1: attachments overwrite each other freely, and nothing shows that one has given up on a write.
+#[test]
+#[should_panic(expected = "the other attachment's write has landed late")]
+fn an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment() {
+    let (cluster, volume) = shared_volume(1);
+    let connect = |gateway| plain_client(&cluster, gateway, &cluster.uri_of_sharer(&volume, gateway).export);
+    let (hasty, other) = (connect(0), connect(1));
+    over_a_slow_link(&cluster, 5 * SECOND, || drop(hasty.write(0, vec![1; 512].into())));
+    over_a_slow_link(&cluster, 10 * SECOND, || drop(hasty));
+
+    cluster.wait("a write", other.write(0, vec![2; 512].into())).unwrap();
+    cluster.world.run_for(15 * SECOND);
+    let read = cluster.wait("a read", other.read(0, 1)).unwrap();
+    assert_eq!(read[0], 2, "the other attachment's write has landed late");
 }
