@@ -23,6 +23,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S5 | What is left of it: a device keeps the identity that marks its frames, and the old release showed it and drew it from a weak generator. See [the rest](bug-forged-frames.md). | [`a_guest_that_knows_a_devices_identity_cannot_forge_its_frames`](../crates/roles/node/tests/node/formats.rs) |
 | S7 | A list is taken without a check of its signature or its number, and etcd reads only the first in a file. | [`a_damaged_list_shuts_nobody_out`](../crates/weir/tests/real/security/revocation.rs), and 2 more there |
 | S8 | A term's count of fencing tokens has no bound, and runs into the next term's range. | [`tokens_rise_through_a_failover_however_many_were_issued`](../crates/roles/controller/src/state/tests/fencing_tokens.rs) |
+| P15 | [The check of the promises](promise-check.md) found it. A forwarded write that may have arrived is not sent again, since it could be applied twice. | [`a_client_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs) |
+| P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
+| P25 | The fix for L3 takes no blank disk for a replacement, however long the real one stays away. | [`a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |
 | H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | H3 | A trim of a shared block frees nothing, yet takes a slot or a leaf from the reserves. | [`trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 2 more there |

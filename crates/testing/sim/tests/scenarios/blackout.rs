@@ -30,8 +30,38 @@ fn power_on_all_but(cluster: &Cluster, node: usize) {
     cluster.world.run_for(10 * MILLISECOND);
 }
 
+fn is_read_within(cluster: &Cluster, volume: &Rc<Volume>, limit: Duration) -> bool {
+    let deadline = cluster.world.elapsed() + limit;
+    cluster.try_attach(volume, 0, limit).is_some_and(|guest| {
+        let left = deadline.saturating_sub(cluster.world.elapsed());
+        cluster.world.try_block_on(left, guest.begin_read(0..1)) == Some(Outcome::Done)
+    })
+}
+
 fn shape_with_slow_loss(controllers: usize) -> Shape {
     Shape { controllers, rebuild_after: 600 * SECOND, ..Shape::roomy(5) }
+}
+
+// P16: two disks that have gone back cannot be told from a write that was never made, so the third node is waited for.
+#[test]
+#[should_panic(expected = "it is not served within 15 s")]
+fn a_volume_with_three_copies_serves_within_fifteen_seconds_unaided() {
+    let cluster = Cluster::new(0, shape_with_slow_loss(1));
+    let (volume, homes) = black_out_under_load(&cluster, 3);
+    power_on_all_but(&cluster, homes[0]);
+    assert!(is_read_within(&cluster, &volume, 15 * SECOND), "it is not served within 15 s");
+}
+
+// P25: a blank disk may only stand in for one that is late, so it is not used until an operator adds it.
+#[test]
+#[should_panic(expected = "it waits for an operator")]
+fn a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device() {
+    let cluster = Cluster::new(0, Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss(1) });
+    let (volume, homes) = black_out_under_load(&cluster, 2);
+    cluster.drives_of(homes[0], "flash").iter().for_each(|drive| drive.wipe());
+    power_on_all_but(&cluster, homes[0]);
+    cluster.ensure_running(Node(homes[0]));
+    assert!(is_read_within(&cluster, &volume, 6 * LOST_AFTER), "it waits for an operator");
 }
 
 /// Until then the node may only be slow to boot, and may have writes that both other disks have lost unnoticed.

@@ -381,3 +381,21 @@ fn a_detach_fences_one_attachment_though_its_gateway_cannot_be_told_and_spares_t
         other.verify(0..8);
     }
 }
+
+// P15: a forwarded write that may have arrived is not sent again, since it could then be applied twice.
+#[test]
+#[should_panic(expected = "a client of a healthy gateway was disconnected")]
+fn a_client_keeps_its_connection_when_the_owner_dies_under_its_write() {
+    let (cluster, volume) = shared_volume(1);
+    let guest = cluster.share(&volume, 1);
+    guest.write(0..8);
+    cluster.process(Gateway(0)).pause();
+    let write = guest.begin_write(0..8);
+    cluster.world.run_for(10 * MILLISECOND);
+    cluster.process(Gateway(0)).crash();
+    assert_eq!(
+        cluster.wait("the write", write),
+        Outcome::Done,
+        "a client of a healthy gateway was disconnected"
+    );
+}
