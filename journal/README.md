@@ -99,3 +99,53 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [audit](audit.md): an independent attempt to break each promise
 - [review](review.md): the code as a newcomer reads it, and tests that were changed after they failed
 - [flakes](flakes.md): tests that failed now and then, and the races behind them
+- [promise-check](promise-check.md): each promise, and whether a real cluster kept it through faults
+
+## Bugs
+
+An independent review found most of these at 6ad5a2e, and gave them their labels. [open-bugs](open-bugs.md) has those that are not fixed, or only in part.
+
+- [bug-swapped-disks](bug-swapped-disks.md) (L1): disks that started under another name were erased
+- [bug-swapped-addresses](bug-swapped-addresses.md) (L2): nodes at each other's addresses were taken for one another
+- [bug-late-disks](bug-late-disks.md) (L3): disks that came late turned writes into zeros
+- [bug-flash-outage](bug-flash-outage.md) (L4): an outage of ten seconds threw the journal away
+- [bug-old-policy-for-new-writes](bug-old-policy-for-new-writes.md) (L5): new writes and a pending snapshot kept the old policy
+- [bug-forgotten-failure-domain](bug-forgotten-failure-domain.md) (L6): a controller without `--failure-domain` put both copies in one rack
+- [bug-guessed-log-end](bug-guessed-log-end.md) (L7): a takeover guessed where the log ended
+- [bug-foreign-owner](bug-foreign-owner.md) (L8): a gateway of another cluster was taken for a volume's owner
+- [bug-flash-drain](bug-flash-drain.md) (L9): a crash during a flash drain lost the last writes
+- [bug-repeated-commands](bug-repeated-commands.md) (L10): a repeated command acted on a second volume
+- [bug-in-use-at-a-silent-gateway](bug-in-use-at-a-silent-gateway.md) (L11): a volume in use was deleted or rolled back without --force
+- [bug-two-paths](bug-two-paths.md) (L12): one disk was used as two
+- [bug-late-write-on-shared-volume](bug-late-write-on-shared-volume.md) (W1): on a shared volume, an abandoned write replaced an acknowledged one
+- [bug-older-connection](bug-older-connection.md) (W2): an abandoned write landed if its client went back to an older connection
+- [bug-rollback-and-old-owner](bug-rollback-and-old-owner.md) (W3): a gateway that slept through a rollback served the old volume
+- [bug-long-reads](bug-long-reads.md) (W4): a long read of a healthy volume said that the data was lost
+- [bug-clients-outlast-deletion](bug-clients-outlast-deletion.md) (W5): clients from before a forced deletion wrote again after an undelete
+- [bug-renamed-attachment](bug-renamed-attachment.md) (W6): while the store was slow, a renamed volume's VM was told that it did not exist
+- [bug-undeleted-volume-moves](bug-undeleted-volume-moves.md) (W7): an undeleted volume's clients were disconnected when it changed threads
+- [bug-goodbye-drops-writes](bug-goodbye-drops-writes.md) (W8): writes before a goodbye were dropped if there were more than 128
+- [bug-old-store-gives-extents](bug-old-store-gives-extents.md) (M1): an old store gave out extents before it was exposed
+- [bug-confirmed-changes-undone](bug-confirmed-changes-undone.md) (M2): a small rollback undid confirmed commands
+- [bug-late-witnesses](bug-late-witnesses.md) (M3): old data was served when the nodes that knew better were late
+- [bug-old-directory-store](bug-old-directory-store.md) (M4): a directory with an old store, or with two
+- [bug-restore-serves-old-bytes](bug-restore-serves-old-bytes.md) (M5): after a restore, writes from before the backup read as older bytes
+- [bug-restore-into-wrong-cell](bug-restore-into-wrong-cell.md) (M6): a restore wiped another cell's metadata
+- [bug-restored-names](bug-restored-names.md) (M7): a restored cell brings back old names
+- [bug-empty-backup](bug-empty-backup.md) (M8): a backup of a lost store replaced the last good one
+- [bug-right-store-refused](bug-right-store-refused.md) (M9): after a wrong store, the right one was refused
+- [bug-stray-node](bug-stray-node.md) (M10): one stray node of another cell stopped all writes and repairs
+- [bug-controller-on-empty-store](bug-controller-on-empty-store.md) (M11): one controller on the wrong store answered for the cell
+- [bug-restore-hangs-the-volume](bug-restore-hangs-the-volume.md) (M12): after a restore, one encoded extent hung its whole volume
+- [bug-second-restore](bug-second-restore.md) (M13): a second restore was refused as a rollback
+- [bug-old-tenant-keeps-reading](bug-old-tenant-keeps-reading.md) (S1): the old tenant read what the new one wrote
+- [bug-rogue-node](bug-rogue-node.md) (S2): one node's key could delete every piece, or stop the cell until a restore
+- [bug-forged-frames](bug-forged-frames.md) (S5): a guest could forge a node's journal frames
+- [bug-private-files](bug-private-files.md) (S6): any local user could read tenants' data
+- [bug-restless-client](bug-restless-client.md) (H6): after a blackout, a client that kept changing gateways was never served
+- [bug-replugged-disks](bug-replugged-disks.md) (R5): a disk that dropped off its bus was never used again
+- [bug-unwritable-region](bug-unwritable-region.md) (R6): a spindle with an unwritable part stopped its whole node
+- [bug-hung-writes](bug-hung-writes.md) (R7): flash whose writes hung stayed in service
+- [bug-late-spindles](bug-late-spindles.md) (R8): late spindles made a volume wait for a dead node
+- [bug-bad-sectors](bug-bad-sectors.md) (R9): two bad sectors on flash kept a node from starting
+- [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
