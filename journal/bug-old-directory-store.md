@@ -24,3 +24,12 @@ listed counted as knowing that cell's names.
 for an unknown name waits. Letting a quorum of cells vouch for the store would not help a cluster of two. A directory that has lost its store waits 4 s. Each cell gets one small
 call a second. Version 9 adds that call, and fields to the volume list and to the records of cells and volumes. Until `weir upgrade finish`, only the first point holds:
 an old store can still carry out an old deletion, and a second store is still obeyed.
+
+**An independent review** read the fix for failovers, restores, endless lists and records of version 8, and found two wrong answers, which are fixed.
+
+- A rollback at version 8 changes a volume's request number. So the first list at version 9 gave up that volume's deletion, and the command reported success.
+  It now fails, and succeeds when it is given again: `a_deletion_of_a_volume_that_was_rolled_back_at_version_8_succeeds_only_if_it_is_carried_out`.
+- A directory that had lost its store still told a command that a volume in a cell that was down did not exist. It now says which cell it has yet to hear:
+  `a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_is_down`.
+
+What is left at version 8 is [still open](open-bugs.md).

@@ -19,3 +19,6 @@ name. And the directory took a name in a list for proof that its own creation ha
 **Cost.** A restored cell serves nothing while the directory is down, or has yet to hear some cell in its term. Version 9 adds a field to the cell's record, to the volume list
 and to the directory's changes. None of this holds in a cell of version 8, which includes one that is restored from a backup of that version. Where two cells that were not restored have a name, as 0.1.0 could leave them,
 each serves it until the directory has told it, which takes up to a second after both have been listed. Clients that are connected by then stay so.
+
+**An independent review** read the fix for a restore that drops what is pending, and found none: a restored cell remembers an earlier version of the directory's store,
+which that follows. It showed that the second before both cells have been told is real, and that is [still open](open-bugs.md).

@@ -98,6 +98,8 @@ pub struct VolumeIndex {
     unsettled: BTreeMap<CellId, Unsettled>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
+    /// The names whose last deletion this term has given up, because the cell seemed to have another volume by that name.
+    called_off: BTreeSet<String>,
     quotas: Quotas,
     pub changes: Vec<Change>,
 }
@@ -149,6 +151,12 @@ impl VolumeIndex {
                 .is_some_and(|entry| entry.request == *request && entry.stage == Stage::There)
         };
         volumes.iter().find(remains).map(|(name, _)| name.clone())
+    }
+
+    pub fn check_not_called_off(&self, names: &[String]) -> Result<(), String> {
+        names.iter().find(|&name| self.called_off.contains(name)).map_or(Ok(()), |name| {
+            Err(format!("volume '{name}' was not deleted: it has been rolled back, or is another volume now"))
+        })
     }
 
     /// Returns the version that every cell is known to have switched on. There is none until a cell has been heard.
@@ -334,6 +342,7 @@ impl VolumeIndex {
             return Err(format!("there is no volume '{name}'"));
         }
         for name in names {
+            self.called_off.remove(name);
             self.set(name, Some(Entry { stage: Stage::Going, ..self.entries[name] }));
         }
         Ok(())
@@ -442,6 +451,9 @@ impl VolumeIndex {
             };
             // A record from version 8 may not know its volume's call, and then has only the name to go by.
             let stage = if entry.request.is_none() { entry.stage.clone() } else { Stage::There };
+            if entry.stage == Stage::Going && stage == Stage::There {
+                self.called_off.insert(name.clone());
+            }
             replaced.extend(entry.request.map(|_| name));
             self.set(name, Some(Entry { cell, request, stage }));
         }

@@ -225,7 +225,8 @@ impl Leader {
         };
         let spared = self.read(|volume_index| volume_index.first_not_deleted(&targets)).await?;
         let reason = |name| Err(format!("volume '{name}' has a snapshot, so it was not deleted"));
-        Ok(outcome.and_then(|()| spared.map_or(Ok(()), reason)))
+        let carried_out = self.look(|volume_index| volume_index.check_not_called_off(names));
+        Ok(outcome.and(carried_out).and_then(|()| spared.map_or(Ok(()), reason)))
     }
 
     /// Records a deletion even while a cell is down. If a volume there turns out to have a snapshot, it is kept.

@@ -13,6 +13,10 @@ use crate::volume_index::VolumeIndex;
 
 impl Leader {
     pub async fn find_bearers(&self, names: &[String]) -> Outcome<Vec<Bearer>> {
+        let is_known = |index: &VolumeIndex| names.iter().all(|name| index.cell_of(name).is_some());
+        if let Err(unheard) = self.learn_names_until(is_known).await {
+            return self.confirmed(Err(unheard)).await;
+        }
         self.read(|volume_index| {
             let find = |name: &String| {
                 volume_index.bearer_of(name).ok_or_else(|| format!("there is no volume '{name}'"))

@@ -1,9 +1,11 @@
 //! Whatever becomes of the directory's store or of a cell's, a name leads to one volume, and quotas hold.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::CellId;
-use weir_metastore::MemoryStore;
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_metastore::{MemoryStore, Overwrite};
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
@@ -11,7 +13,9 @@ use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, GetStatus, ListVolumes};
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList};
 use weir_wire::names::RenameVolume;
+use weir_wire::seen::FindBearers;
 use weir_wire::tenants::{SetQuota, TenantQuota};
+use weir_wire::upgrade::SwitchOn;
 use weir_world::Process;
 
 use crate::{SECOND, copies};
@@ -93,9 +97,51 @@ fn start_gateway_while_the_cells_are(cluster: &Cluster, cells: &[usize]) {
     cluster.heal();
 }
 
+fn two_cells_at_version_8() -> Cluster {
+    let cluster = two_cells();
+    [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
+    let host = cluster.world.host();
+    for store in cluster.stores[..DIRECTORY].iter().map(|store| store.connect(&host, "test")) {
+        cluster.wait("the cell's record to be changed", async {
+            let mut backup = weir_metastore::backup(&host, store.clone()).await.unwrap().unwrap();
+            // The cluster's version follows the record's format and the cell's number.
+            backup.records.get_mut(&b"cell"[..]).unwrap()[2] = 8;
+            weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO).await.unwrap();
+        });
+    }
+    cluster.heal();
+    cluster.world.run_for(15 * SECOND);
+    cluster
+}
+
+#[test]
+fn a_deletion_of_a_volume_that_was_rolled_back_at_version_8_succeeds_only_if_it_is_carried_out() {
+    let cluster = two_cells_at_version_8();
+    let volume = cluster.create_volume("db", 8, copies(2), false);
+    let snapshot = cluster.snapshot(&volume, "s");
+    cluster.roll_back_to(&snapshot);
+    cluster.delete_snapshot(&snapshot);
+    let cell = cluster.report_on(&volume).info.id.cell;
+    cluster.ask_cell(cell.0.into(), &SwitchOn { version: 9, cell: Some(cell) }).unwrap();
+
+    let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
+    cluster.ask_front(&deletion).or_else(|_| cluster.ask_front(&deletion)).unwrap();
+    assert_eq!(volumes_named(&cluster, "db"), 0, "volumes that are left");
+}
+
 #[test]
 fn a_directory_that_has_gone_back_in_time_deletes_no_volume() {
-    let cluster = two_cells();
+    put_back_a_store_with_a_pending_deletion(two_cells());
+}
+
+// M4: a cell of version 8 can neither record the directory's store nor tell which call gave a name.
+#[test]
+#[should_panic(expected = "volumes that are left")]
+fn a_directory_that_has_gone_back_in_time_deletes_no_volume_at_version_8() {
+    put_back_a_store_with_a_pending_deletion(two_cells_at_version_8());
+}
+
+fn put_back_a_store_with_a_pending_deletion(cluster: Cluster) {
     assert!(create(&cluster, "db", 1));
     cluster.process(Controller(1)).crash();
     begin_deletion(&cluster, &["db"], true);
@@ -231,8 +277,8 @@ fn a_restored_cell_serves_no_name_until_the_directory_has_heard_every_cell() {
     assert_eq!(opens(&cluster, "db"), Some(true));
 }
 
-#[test]
-fn neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed() {
+/// Gives both cells a volume `db` behind the directory's back, as release 0.1.0 could.
+fn two_cells_that_share_a_name() -> Cluster {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
     cluster.process(Directory(0)).crash();
@@ -241,6 +287,22 @@ fn neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed
     let create = vec![creation(&cluster, "db", 1)];
     cluster.ask_cell(1, &ChangeVolumes { create, ..ChangeVolumes::empty(permit) }).unwrap();
     cluster.heal();
+    cluster
+}
+
+// M7: a cell serves a name until the directory has told it that another cell has the name too.
+#[test]
+#[should_panic(expected = "whether the volume is opened")]
+fn neither_of_two_volumes_that_share_a_name_is_served_once_one_cell_says_so() {
+    let cluster = two_cells_that_share_a_name();
+    cluster.wait_until("a cell to say so", || (0..2).any(|cell| warns_of(&cluster, cell, "such as 'db'")));
+    cluster.process(Directory(0)).crash();
+    assert_eq!(opens(&cluster, "db"), None, "whether the volume is opened");
+}
+
+#[test]
+fn neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed() {
+    let cluster = two_cells_that_share_a_name();
     cluster
         .wait_until("both cells to say so", || (0..2).all(|cell| warns_of(&cluster, cell, "such as 'db'")));
     cluster.process(Directory(0)).crash();
@@ -343,6 +405,11 @@ fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_
     cluster.ensure_running(Directory(0));
     cluster.world.run_for(10 * SECOND);
     assert_ne!(opens(&cluster, "db"), Some(false), "the volume is denied");
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let (directory, call) =
+        (client_of(&cluster, Directory(0)), FindBearers { gate, names: vec!["db".into()] });
+    let refusal = cluster.wait("an answer", directory.try_once(&call, 15 * SECOND)).unwrap().unwrap_err();
+    assert!(refusal.contains("yet to learn"), "{refusal}");
 }
 
 // M16: only the directory takes off the mark of a deletion.
