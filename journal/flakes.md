@@ -60,7 +60,7 @@ Two of the last 22 runs of the first hunt failed.
 - A launcher that got SIGKILL between starting processes and saving `processes.json` left them running and unlisted. They now
   wait until it is saved, and end if the launcher does first. Saving after each would still have left one.
 - At a load of four times the cores, Chromium once idled for 18 minutes in a test of the dashboard, with no connection to the server open. The cause inside it was not found.
-  It now gets three minutes, and one more start if it has not ended. A page that is wrong still fails at once.
+  The test now fails after five minutes instead of hanging. A second start was tried, and an independent review found that it could hide a fault of the server.
 
 ## The simulator's tests that depend on the moment
 

@@ -7,34 +7,20 @@ use weir_wire::status::{NodeState, Status};
 
 use crate::rig::{HOSTILE, active, serve, status};
 
-const BROWSER_SECONDS: &str = "180";
-/// The exit status of `timeout` when its time is up.
-const TIMED_OUT: i32 = 124;
-
 /// Returns the page, once its scripts have run.
 fn browse(name: &str, health_report: HealthReport) -> String {
-    let address = serve(move || health_report.clone());
-    let run = |_| {
-        let profile = tempfile::tempdir().unwrap();
-        Command::new("timeout")
-            .args(["--kill-after=10", BROWSER_SECONDS, "chromium"])
-            .args([
-                "--headless",
-                "--no-sandbox",
-                "--disable-gpu",
-                "--no-proxy-server",
-                "--window-size=1400,860",
-            ])
-            .args(["--virtual-time-budget=1000", "--dump-dom"])
-            .arg(format!("--user-data-dir={}", profile.path().display()))
-            .arg(format!("--screenshot={}/dashboard-{name}.png", env!("CARGO_TARGET_TMPDIR")))
-            .arg(format!("http://{address}/"))
-            .output()
-            .unwrap()
-    };
-    // On an overloaded machine Chromium has been seen to idle for ever, with no request to the server outstanding.
-    let output = (0..2).map(run).find(|it| it.status.code() != Some(TIMED_OUT)).expect("Chromium ends");
-    assert!(output.status.success(), "{}", String::from_utf8_lossy(&output.stderr));
+    let (address, profile) = (serve(move || health_report.clone()), tempfile::tempdir().unwrap());
+    // On an overloaded machine Chromium has been seen to idle for ever, which must fail this test and not hang all of them.
+    let output = Command::new("timeout")
+        .args(["--kill-after=10", "300", "chromium"])
+        .args(["--headless", "--no-sandbox", "--disable-gpu", "--no-proxy-server", "--window-size=1400,860"])
+        .args(["--virtual-time-budget=1000", "--dump-dom"])
+        .arg(format!("--user-data-dir={}", profile.path().display()))
+        .arg(format!("--screenshot={}/dashboard-{name}.png", env!("CARGO_TARGET_TMPDIR")))
+        .arg(format!("http://{address}/"))
+        .output()
+        .unwrap();
+    assert!(output.status.success(), "{}: {}", output.status, String::from_utf8_lossy(&output.stderr));
     String::from_utf8(output.stdout).unwrap()
 }
 
