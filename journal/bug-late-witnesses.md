@@ -5,7 +5,7 @@
 **Cause.** The wait had a time limit, counted an empty node as having spoken, and covered only the nodes that the old store had as taking pieces.
 
 **Fix.** A term waits for every witness with no limit, and `node forget` is the way out (`controller/membership/witnesses`). A node stops being a witness only once a quorum has saved its loss or its drain, so nodes that were
-rebuilt long ago hold nothing up. No extent is opened while a new or returning node's place among them is unsaved. An unheard node that comes back empty is recorded as such, so a failover does not make it heard.
+rebuilt long ago hold nothing up. No extent is opened while a new or returning node's place among them is unsaved. An unheard node that comes back empty is recorded as such, so a failover does not make it heard. That record needs version 9, also for a node that lacks only its flash.
 No node is declared lost by a store that has not been validated.
 
 **Tests.** `scenarios/late_witnesses.rs`, `a_node_that_came_back_empty_stays_unheard_through_failovers_until_it_is_forgotten` and `no_extent_is_opened_until_a_quorum_has_saved_that_a_new_node_has_joined`.
