@@ -46,3 +46,5 @@ It serves what it has, and takes no new piece, until the disks return, those ext
 
 **What remains.** Nodes whose former disks have no last copy are not doubted, as in a cell that holds next to nothing, or with two blank nodes and 3 copies, whose writes still have a third.
 Doubting every blank node would end that, and also the promise that an empty node rejoins by itself. An expected failure shows it.
+
+A second review found that status advised `weir node resume` while the store was not validated, when that command can only wait. It no longer does, as `nodes_that_started_on_empty_disks_are_heard_once_their_own_return` shows.

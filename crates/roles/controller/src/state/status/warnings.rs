@@ -62,7 +62,8 @@ impl ControllerState {
             ));
         }
         let in_doubt = list(self.nodes.iter().filter(|(_, it)| it.swap.is_in_doubt).map(|(_, it)| it.name()));
-        if !in_doubt.is_empty() {
+        // No command is taken before the store is validated, and another warning says what ends that wait.
+        if !in_doubt.is_empty() && self.is_validated() {
             warnings.push(format!(
                 "{in_doubt} came back on other disks, and their former disks have the last copies of data. They take \
                  no new data, which a late mount would hide. Start them on their own disks, or if those are gone \
