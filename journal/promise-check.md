@@ -15,6 +15,21 @@ Together these 75 runs had 1,441 recorded faults (restarts and scrubs among them
 
 A debug build of the later 93cbe70 ran `upgrade-2`, `late-disks`, `slip-2`, `blackout-2` and `mixed-3` with seed 2703, and broke only P25, as below.
 
+## The second check, at 7add7dd
+
+All 52 trials ran again with seed 2704, on a release build that had the fixes from the reviews. 44 of them broke nothing. They had 1,058 faults and 2,956,832 answers, and again no acknowledged write was lost
+to a fault, no request got an I/O error, and the upgrade held. **Eight promises were broken, 44 held, and the same ten were not judged.** P25 held only because no trial with that seed met its fault.
+
+| Promise | Trial | Beyond what the table below has |
+|---|---|---|
+| P3, P8 | `sharing-2`, `sharing-3` | Three times, each between two attachments |
+| P5, P14, P16 | `absent-3`, `full-twice-3`, `small-3` | In `small-3`, reads waited too |
+| P15 | `sharing-2`, `small-3` | In `small-3` a gateway hung up on a waiting read of an ordinary volume, after two of four nodes had been destroyed. That has not been traced |
+| P19 | `small-2`, `small-3` | |
+| P45 | `disks-2`, `disks-3` | |
+
+At 062a0bb, 1,999 of 2,000 new seeds of the simulator were clean: 1,136 plain ones, 484 with snapshots and 379 with cells. [The other](bug-put-without-journal.md) found a bug, which is fixed.
+
 ## What is broken
 
 | Promise | Trial and seed | Evidence | Bug |
