@@ -34,13 +34,6 @@ impl FreeRuns {
         taken
     }
 
-    /// Like [`FreeRuns::take`], but takes from the end of the longest run, which that method would use last.
-    pub fn take_last(&mut self, pages: u64) -> Range<u64> {
-        let taken = self.longest().map_or(0..0, |run| run.end - pages.min(run.end - run.start)..run.end);
-        self.claim(taken.clone());
-        taken
-    }
-
     /// Takes exactly `run`, if all of it is free.
     pub fn claim(&mut self, run: Range<u64>) -> bool {
         match self.by_start.range(..=run.start).next_back() {

@@ -26,9 +26,6 @@ struct Spindle {
     /// How many more spans its table has room for. A piece without any counts as one.
     spare_spans: u64,
     access: Access,
-    /// This is set while a missing journal may have the only records of pieces in the pages that were next to
-    /// be used.
-    allocates_from_end: bool,
     /// The spindle's credit in a weighted round robin. It grows by its free pages whenever another is chosen.
     credit: i64,
 }
@@ -40,17 +37,7 @@ impl Space {
     pub fn add_spindle(&mut self, id: DeviceId, geometry: SpindleGeometry) {
         let SpindleGeometry { data_pages, max_spans: spare_spans, .. } = geometry;
         let free = FreeRuns::new(data_pages);
-        self.0.insert(
-            id,
-            Spindle {
-                free,
-                data_pages,
-                spare_spans,
-                access: Access::Unloaded,
-                allocates_from_end: false,
-                credit: 0,
-            },
-        );
+        self.0.insert(id, Spindle { free, data_pages, spare_spans, access: Access::Unloaded, credit: 0 });
     }
 
     pub fn remove_spindle(&mut self, id: DeviceId) {
@@ -63,10 +50,6 @@ impl Space {
 
     pub fn set_access(&mut self, id: DeviceId, access: Access) {
         self.spindle(id).access = access;
-    }
-
-    pub fn set_allocates_from_end(&mut self, from_end: bool) {
-        self.0.values_mut().for_each(|spindle| spindle.allocates_from_end = from_end);
     }
 
     pub fn has_unloaded_spindle(&self) -> bool {
@@ -124,11 +107,7 @@ impl Space {
         let (spindle, before, mut wanted) = (self.spindle(id), spans.len(), u64::from(pages));
         let most_spans = MAX_SPANS.min(before.max(1) + spindle.spare_spans.min(MAX_SPANS as u64) as usize);
         while wanted > 0 && wanted <= spindle.free.total() && spans.len() < most_spans {
-            let run = if spindle.allocates_from_end {
-                spindle.free.take_last(wanted)
-            } else {
-                spindle.free.take(wanted)
-            };
+            let run = spindle.free.take(wanted);
             wanted -= run.end - run.start;
             spans.push(Span { start: run.start, pages: (run.end - run.start) as u32 });
         }

@@ -52,6 +52,10 @@ impl Store {
 
     fn accept_put(&self, put: &Put, slots: BytesMut) -> Result<Part, NodeError> {
         self.check_recovered()?;
+        // Pages that look free may hold a piece whose only record is in that journal.
+        if self.lacks_journal() {
+            return Err(NodeError::DiskFailed);
+        }
         let count = receive(put.at, &slots)?;
         let admitted = self.admit(&self.pending_puts, put.class.into(), count)?;
         let mut catalog = self.catalog.borrow_mut();

@@ -161,3 +161,20 @@ fn a_node_vouches_for_its_pieces_although_its_spindles_came_one_by_one() {
     }
     assert_eq!(rig.fence(0, opened).map(|it| (it.slots, it.intact)), Ok((10, true)));
 }
+
+/// A piece's record reaches its spindle's table seconds after the journal, so without the journal its pages look free.
+#[test]
+fn a_piece_that_arrives_while_the_journal_is_late_overwrites_none_that_only_the_journal_knows() {
+    let mut rig = Rig::small(1);
+    rig.world.run_for(10 * SECOND);
+    (0..4).for_each(|piece| rig.put(piece, 10).unwrap());
+    rig.process.lose_power();
+    rig.flash().unplug();
+    rig.restart();
+    let accepted = Vec::from_iter((4..1000).take_while(|&piece| rig.put(piece, 10).is_ok()));
+
+    rig.flash().revive();
+    rig.world.run_for(20 * SECOND);
+    assert_eq!(whole_pieces(&rig), Vec::from_iter((0..4).chain(accepted)));
+    rig.put(1000, 10).unwrap();
+}
