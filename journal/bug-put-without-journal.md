@@ -9,6 +9,10 @@ far end of its free space, which is no help on a spindle that is nearly full. It
 
 **The test.** `a_piece_that_arrives_while_the_journal_is_late_overwrites_none_that_only_the_journal_knows` loses four pieces without the fix. The seed passes with it. It had one put at a node without its journal.
 
-**The cost.** A piece on such a node is rebuilt on another, after a few tries. Flash that fails while its node runs changes nothing, since the node then knows all its records.
+**The cost.** A piece on such a node is rebuilt on another, or waits for the journal if there is none. Flash that fails while its node runs changes nothing, since the node then knows all its records.
 
 **What failed.** The test's first form wrote only four pieces, and passed without the fix. It has to fill the spindle.
+
+**An independent review** of the fix found two more things, and each has a test. The check of a spindle wrote zeros to a page that looked unused, and now leaves that out while the journal is unread.
+And with no other target, repair kept choosing the node that now refuses, which held up the extent's other pieces. The controller no longer rebuilds in place on a node whose journal is missing.
+If flash that was never read is reported as failed and not as missing, repair may still keep trying there until `weir disk remove`. That has no test.

@@ -178,3 +178,22 @@ fn a_piece_that_arrives_while_the_journal_is_late_overwrites_none_that_only_the_
     assert_eq!(whole_pieces(&rig), Vec::from_iter((0..4).chain(accepted)));
     rig.put(1000, 10).unwrap();
 }
+
+#[test]
+fn the_check_of_a_spindle_while_the_journal_is_late_overwrites_no_piece_that_only_the_journal_knows() {
+    let mut rig = Rig::small(1);
+    let pieces = Vec::from_iter((0..1000).take_while(|&piece| rig.put(piece, 10).is_ok()));
+    rig.process.lose_power();
+    rig.flash().unplug();
+    rig.restart();
+    for _ in 0..5 {
+        rig.drives("slow").iter().for_each(Drive::fail);
+        rig.world.run_for(20 * SECOND);
+        rig.drives("slow").iter().for_each(Drive::revive);
+        rig.world.run_for(20 * SECOND);
+    }
+
+    rig.flash().revive();
+    rig.world.run_for(20 * SECOND);
+    assert_eq!(whole_pieces(&rig), pieces);
+}

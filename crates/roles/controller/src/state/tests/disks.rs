@@ -162,3 +162,29 @@ fn errors_are_remembered_through_restarts_and_failovers_until_the_disk_is_replac
     assert!(rig.warns("has had errors (50 checksum)"));
     assert_eq!(errors_after(&mut rig, 2, 3, 0), 0);
 }
+
+/// Such a node refuses every piece, and a job that is to write two pieces writes both or neither.
+#[test]
+fn a_node_that_misses_its_journal_gets_no_piece_rebuilt_in_place_until_that_is_back() {
+    let mut rig = Rig::new(&[256; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    let extent = rig.write(owned, 1).remove(0);
+    let homes = Vec::from_iter(extent.layout.nodes().map(|node| node.0 as usize));
+    rig.kill((0..4).find(|node| !homes.contains(node)).unwrap());
+    rig.run(5.0);
+    rig.nodes[homes[0]].beat.disks.each =
+        vec![DiskReport { tier: Tier::Flash, ..spindle(DiskState::Missing, 1) }];
+    rig.nodes[homes[0]].beat.disks.refuses_new_data = true;
+    rig.hear(homes[0]);
+    for &home in &homes[..2] {
+        rig.nodes[home].beat.damaged = rig.nodes[home].pieces.keys().copied().collect();
+        rig.hear(home);
+    }
+    rig.run(5.0);
+    assert_eq!(rig.cell.status().counters.pieces_rebuilt, 1);
+
+    rig.nodes[homes[0]].beat.disks = Default::default();
+    rig.run(10.0);
+    let status = rig.cell.status();
+    assert_eq!((status.counters.pieces_rebuilt, status.degraded_bytes), (2, 0));
+}
