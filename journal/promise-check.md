@@ -30,6 +30,12 @@ to a fault, no request got an I/O error, and the upgrade held. **Eight promises 
 
 At 062a0bb, 1,999 of 2,000 new seeds of the simulator were clean: 1,136 plain ones, 484 with snapshots and 379 with cells. [The other](bug-put-without-journal.md) found a bug, which is fixed.
 
+## After the last fix, at 54fe020
+
+A debug build ran `disks`, `crash`, `late-disks`, `outage`, `mixed` and `upgrade` under both policies, with seed 2706. The other 40 trials were not repeated. No read was wrong.
+P45 was broken by R4, and P5, P14 and P25 by the wait for `weir disk add`. One commit earlier, a run with seed 2705 was stopped after four trials. Its `crash-3` showed that wait with 3 copies too,
+when one node's flash was blank and another's copy had rotted. 1,891 more plain seeds of the simulator were clean.
+
 ## What is broken
 
 | Promise | Trial and seed | Evidence | Bug |
