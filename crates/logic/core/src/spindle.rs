@@ -21,6 +21,13 @@ pub fn usable_on_equal_spindles(capacity_bytes: u64, spindles: u32) -> u64 {
         .min(spindle.map_or(0, |spindle| spindle.data_pages) * PAGE * u64::from(spindles))
 }
 
+/// Returns how many pieces the tables can list, on a node whose spindles are equal and give pieces `usable_bytes`.
+pub fn entries_on_equal_spindles(usable_bytes: u64, spindles: u32) -> u64 {
+    let spindles = u64::from(spindles.max(1));
+    let spindle = SpindleGeometry::of((usable_bytes / spindles).max(SpindleGeometry::MIN_BYTES));
+    spindle.map_or(0, |spindle| spindle.max_spans) * spindles
+}
+
 #[derive(Clone, Copy, Debug)]
 pub struct SpindleGeometry {
     /// The size of each of the table's two areas.

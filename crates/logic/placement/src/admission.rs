@@ -156,7 +156,7 @@ impl SpaceMap {
             let after = Headroom::new(self, WhatIf { taking, ..base });
             let others =
                 protected.iter().map(|protected| protected.scheme.width()).filter(|&other| other != width);
-            [width].into_iter().chain(others).map(|width| after.level(width)).collect()
+            [width].into_iter().chain(others).map(|width| after.bytes().level(width)).collect()
         };
         let admit = |taking: &[NodeId]| {
             let change = WhatIf { taking, ..base };

@@ -11,6 +11,8 @@
 //! and every loss is repairable exactly when no slack is negative. A node's room is its free space less one
 //! largest piece, which is what it takes to turn a split assignment into whole pieces. The debt is what still
 //! lies on nodes that are gone: wherever such a piece lands, it lowers a slack by at most its size.
+//!
+//! The same must hold for the entries in the nodes' tables, of which each piece takes one.
 
 use std::cmp::Reverse;
 
@@ -18,6 +20,7 @@ use smallvec::SmallVec;
 use weir_core::{NodeId, Scheme};
 
 use crate::SpaceMap;
+use crate::space_map::Unit;
 use crate::space_map::demand::{Domain, DomainSet, add_to_row, covers};
 
 /// A search that has read this many rows makes do with lower bounds. That is safe, and happens only with
@@ -42,7 +45,47 @@ pub(crate) struct WhatIf<'a> {
 
 /// The slacks of a space map, as it is or as it would be.
 pub(crate) struct Headroom<'a> {
+    bytes: Slacks<'a>,
+    change: WhatIf<'a>,
+}
+
+impl<'a> Headroom<'a> {
+    pub fn now(space_map: &'a SpaceMap) -> Self {
+        Self::new(space_map, WhatIf::default())
+    }
+
+    pub fn new(space_map: &'a SpaceMap, change: WhatIf<'a>) -> Self {
+        Self { bytes: Slacks::new(space_map, Unit::Bytes, change), change }
+    }
+
+    /// Measures the slacks in entries, and gives the result as the bytes that they are worth.
+    fn of_entries(&self, measure: impl Fn(&Slacks) -> i128) -> Option<i128> {
+        let space_map = self.bytes.space_map;
+        let worth = i128::from(space_map.bytes_per_entry()?);
+        Some(measure(&Slacks::new(space_map, Unit::Entries, self.change)) * worth)
+    }
+
+    /// Returns by how much the worst slack is negative.
+    pub fn deficit_bytes(&self) -> u64 {
+        clamp(self.bytes.deficit().max(self.of_entries(|entries| entries.deficit()).unwrap_or(0)))
+    }
+
+    /// Returns the lower of the two levels, in bytes of data. It is negative if the headroom is broken.
+    pub fn free_bytes(&self, scheme: Scheme) -> i128 {
+        let by_entries = self.of_entries(|entries| entries.level(scheme.width()));
+        self.bytes.level(scheme.width()).min(by_entries.unwrap_or(i128::MAX)) * scheme.data_pieces() as i128
+    }
+
+    /// The slacks in bytes alone, by which nodes are chosen.
+    pub fn bytes(&self) -> &Slacks<'a> {
+        &self.bytes
+    }
+}
+
+/// The slacks in one kind of room.
+pub(crate) struct Slacks<'a> {
     space_map: &'a SpaceMap,
+    unit: Unit,
     /// The domains that have members, freest first.
     order: Vec<Domain>,
     /// Entry `n` is the room of the first `n` domains in `order`.
@@ -52,24 +95,24 @@ pub(crate) struct Headroom<'a> {
     demand_changes: SmallVec<[(DomainSet, i64); 2]>,
 }
 
-impl<'a> Headroom<'a> {
-    pub fn now(space_map: &'a SpaceMap) -> Self {
-        Self::new(space_map, WhatIf::default())
-    }
-
-    pub fn new(space_map: &'a SpaceMap, change: WhatIf) -> Self {
-        let held_back = space_map.held_back_bytes().max(change.piece_bytes);
+impl<'a> Slacks<'a> {
+    fn new(space_map: &'a SpaceMap, unit: Unit, change: WhatIf) -> Self {
+        // Entries are all of one size, so none is held back.
+        let held_back = unit.of(0, space_map.held_back_bytes().max(change.piece_bytes));
+        let piece = unit.of(1, change.piece_bytes);
+        let retired = change.retired.map(|(nodes, bytes)| (nodes, unit.of(1, bytes)));
         let mut rooms = vec![None; space_map.domain_count()];
         let mut debt = 0;
         for (node, account) in space_map.nodes() {
             if account.is_member() && !change.without.contains(&node) {
-                let taken = if change.taking.contains(&node) { change.piece_bytes } else { 0 };
-                let deleted = change.retired.filter(|(nodes, _)| change.deleted && nodes.contains(&node));
-                let free_bytes = account.free_bytes().saturating_add(deleted.map_or(0, |(_, bytes)| bytes));
-                let room = free_bytes.saturating_sub(taken).saturating_sub(held_back);
+                let taken = if change.taking.contains(&node) { piece } else { 0 };
+                let deleted = retired.filter(|(nodes, _)| change.deleted && nodes.contains(&node));
+                let free = unit.of(account.free_entries(), account.free_bytes());
+                let free = free.saturating_add(deleted.map_or(0, |(_, size)| size));
+                let room = free.saturating_sub(taken).saturating_sub(held_back);
                 *rooms[account.domain].get_or_insert(0) += i128::from(room);
             } else {
-                debt += i128::from(account.piece_bytes);
+                debt += i128::from(unit.of(account.pieces, account.piece_bytes));
             }
         }
         let mut rooms: Vec<_> =
@@ -83,19 +126,18 @@ impl<'a> Headroom<'a> {
 
         let mut demand_changes = SmallVec::new();
         if !change.transient {
-            demand_changes.push((space_map.domains_of(change.taking), change.piece_bytes.cast_signed()));
+            demand_changes.push((space_map.domains_of(change.taking), piece.cast_signed()));
         }
-        if let Some((nodes, piece_bytes)) = change.retired {
-            demand_changes.push((space_map.domains_of(nodes), -piece_bytes.cast_signed()));
+        if let Some((nodes, size)) = retired {
+            demand_changes.push((space_map.domains_of(nodes), -size.cast_signed()));
         }
         let order = rooms.into_iter().map(|(domain, _)| domain).collect();
         let widest = space_map.widest().max(change.taking.len());
-        Self { space_map, order, room_before, debt, widest, demand_changes }
+        Self { space_map, unit, order, room_before, debt, widest, demand_changes }
     }
 
-    /// Returns by how much the worst slack is negative.
-    pub fn deficit_bytes(&self) -> u64 {
-        clamp(-self.minimum(Goal::Slack, self.widest, 0).min(-self.debt_without_members()))
+    fn deficit(&self) -> i128 {
+        -self.minimum(Goal::Slack, self.widest, 0).min(-self.debt_without_members())
     }
 
     /// Returns the least slack. It is exact when negative, and otherwise a lower bound of at least half the
@@ -108,11 +150,6 @@ impl<'a> Headroom<'a> {
     /// `width - |Z| + 1` pieces, wherever it goes.
     pub fn level(&self, width: usize) -> i128 {
         self.minimum(Goal::Level, width, self.total_room())
-    }
-
-    /// Returns the level in bytes of data. It is negative if the headroom is broken.
-    pub fn free_bytes(&self, scheme: Scheme) -> i128 {
-        self.level(scheme.width()) * scheme.data_pieces() as i128
     }
 
     /// Returns the set whose slack decides [`Self::level`]. It is empty if there is no room at all.
@@ -155,7 +192,7 @@ impl<'a> Headroom<'a> {
     }
 
     fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
-        let mut row = self.space_map.demand_row(set);
+        let mut row = self.space_map.demand_row(self.unit, set);
         for (extent, bytes) in self.demand_changes.iter().filter(|(extent, _)| covers(extent, set)) {
             add_to_row(&mut row, extent, *bytes);
         }
@@ -179,7 +216,7 @@ enum Goal {
 /// D and the next few rooms bound all its extensions. For single domains that is the fast path: when space is
 /// ample, the search ends after one pass over them.
 struct Search<'a> {
-    headroom: &'a Headroom<'a>,
+    headroom: &'a Slacks<'a>,
     goal: Goal,
     depth: usize,
     /// The least score of any set seen.

@@ -36,4 +36,4 @@ pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use reserves::{Reserves, less_block_maps, less_copied_leaves};
 pub use shares::Share;
 pub use space::Breakdown;
-pub use space_map::{Availability, NodeSpec, Nodes, SpaceMap};
+pub use space_map::{Availability, NodeSpec, Nodes, SpaceMap, Tables};

@@ -39,13 +39,13 @@ impl SpaceMap {
     /// zero.
     pub fn rebalancing_ceiling_bytes(&self, scheme: Scheme) -> u64 {
         let (headroom, width) = (Headroom::now(self), scheme.width());
-        let rise = headroom.level_of_single_domains(width) - headroom.level(width);
+        let rise = headroom.bytes().level_of_single_domains(width) - headroom.bytes().level(width);
         clamp(rise * scheme.data_pieces() as i128)
     }
 
     /// The most that moves of `sample` could add, if each of those stands for `weight` extents.
     pub fn rebalancing_gain_bytes(&self, scheme: Scheme, sample: &[Movable], weight: u64) -> u64 {
-        let tightest = Headroom::now(self).tightest(scheme.width());
+        let tightest = Headroom::now(self).bytes().tightest(scheme.width());
         let gain = |extent: &Movable| self.useful_moves(&extent.nodes, &tightest) as u64 * extent.piece_bytes;
         let slack_bytes = sample.iter().map(gain).sum::<u64>().saturating_mul(weight);
         let level_bytes = slack_bytes / (scheme.width() - tightest.len() + 1) as u64;
@@ -74,7 +74,7 @@ impl SpaceMap {
 
         let (mut moves, mut worth_making) = (Vec::new(), 0);
         let (mut failures, mut moved_bytes, mut aimed) = (0, 0, aimed_before);
-        let mut tightest = Headroom::now(self).tightest(scheme.width());
+        let mut tightest = Headroom::now(self).bytes().tightest(scheme.width());
         for (index, extent) in movable.iter().enumerate() {
             if moves.len() == most || failures == MAX_FAILED_TRIALS {
                 break;
@@ -103,7 +103,7 @@ impl SpaceMap {
                 worth_making = moves.len();
             }
             aimed = aimed_now;
-            tightest = Headroom::now(self).tightest(scheme.width());
+            tightest = Headroom::now(self).bytes().tightest(scheme.width());
         }
         moves.iter().for_each(|&piece_move| self.undo(piece_move, &movable[piece_move.extent]));
         moves.truncate(worth_making);

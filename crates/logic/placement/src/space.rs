@@ -44,6 +44,14 @@ impl SpaceMap {
         clamp(headroom.free_bytes(scheme))
     }
 
+    /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that
+    /// they could have are still free.
+    pub fn is_short_of_entries(&self, scheme: Scheme) -> bool {
+        let headroom = Headroom::now(self);
+        headroom.free_bytes(scheme).max(0) * 2
+            < headroom.bytes().level(scheme.width()) * scheme.data_pieces() as i128
+    }
+
     /// Returns how much room is missing for the worst rebuild, which is zero while the headroom holds.
     ///
     /// Pieces on nodes that are gone count as if they were rebuilt in the worst places.
@@ -54,7 +62,7 @@ impl SpaceMap {
     /// Returns the room that the tightest rebuild would leave over. A deficit is exact and negative. Any
     /// other result is between half of the true value and all of it.
     pub fn least_slack_bytes(&self) -> i64 {
-        Headroom::now(self).least_slack().clamp(i64::MIN.into(), i64::MAX.into()) as i64
+        Headroom::now(self).bytes().least_slack().clamp(i64::MIN.into(), i64::MAX.into()) as i64
     }
 
     /// Whether headroom is sure to hold again once the largest domain has been lost and rebuilt. If not, that

@@ -4,6 +4,7 @@ use std::fmt;
 
 use serde::{Deserialize, Serialize};
 use weir_core::PieceId;
+use weir_core::compat::Added;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -64,6 +65,8 @@ pub struct Disks {
     pub refuses_new_data: bool,
     /// This changes, within an incarnation, whenever pieces have gone or come back with a disk.
     pub inventory_version: u64,
+    /// How many more pieces the node can list. It says so only while some spindle's table is fuller than its pages.
+    pub free_entries: Added<9, u64>,
 }
 
 /// A command from the controller to a node. Repeating one does no harm.

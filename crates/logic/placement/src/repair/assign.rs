@@ -31,9 +31,17 @@ struct Target {
     node: NodeId,
     domain: Domain,
     free_bytes: u64,
+    free_entries: u64,
     given_bytes: u64,
     /// The node's part of the work, relative to the others.
     share: f64,
+}
+
+impl Target {
+    /// The largest piece that it could take.
+    fn room_bytes(&self) -> u64 {
+        if self.free_entries == 0 { 0 } else { self.free_bytes }
+    }
 }
 
 #[derive(Clone, Default)]
@@ -77,8 +85,16 @@ impl<'a> Assignment<'a> {
         let mut targets = Vec::new();
         for ((node, account), share) in accepting.into_iter().zip(shares) {
             bins[account.domain].targets.push(targets.len());
-            let (domain, free_bytes) = (account.domain, account.free_bytes());
-            targets.push(Target { node, domain, free_bytes, given_bytes: 0, share: share.max(1) as f64 });
+            let (domain, free_bytes, free_entries) =
+                (account.domain, account.free_bytes(), account.free_entries());
+            targets.push(Target {
+                node,
+                domain,
+                free_bytes,
+                free_entries,
+                given_bytes: 0,
+                share: share.max(1) as f64,
+            });
         }
 
         // One domain above the water level is the headroom itself, and filling it is no cheaper than filling
@@ -132,7 +148,7 @@ impl<'a> Assignment<'a> {
             let load = ((target.given_bytes + piece_bytes) as f64 / target.share).to_bits();
             (uses_held_back, uses_good_room, load)
         };
-        let fits = |target: &Target| target.free_bytes >= piece_bytes && !taken.contains(&target.domain);
+        let fits = |target: &Target| target.room_bytes() >= piece_bytes && !taken.contains(&target.domain);
         let able = self.targets.iter().enumerate().filter(|(_, target)| fits(target));
         able.min_by_key(|(_, target)| cost(target)).map(|(index, _)| index)
     }
@@ -148,9 +164,9 @@ impl<'a> Assignment<'a> {
         while let Some(from) = queue.pop_front() {
             let bin = &self.bins[from];
             for to in unseen.extract_if(.., |to| bin.excluded[*to] < bin.extents.len() as isize) {
-                let freest = self.bins[to].targets.iter().max_by_key(|&&at| self.targets[at].free_bytes);
+                let freest = self.bins[to].targets.iter().max_by_key(|&&at| self.targets[at].room_bytes());
                 if let Some(&at) =
-                    freest.filter(|&&at| self.targets[at].free_bytes >= self.largest_piece_bytes)
+                    freest.filter(|&&at| self.targets[at].room_bytes() >= self.largest_piece_bytes)
                 {
                     return Some((from, at));
                 }
@@ -179,6 +195,7 @@ impl<'a> Assignment<'a> {
         let piece_bytes = self.damage[extent].piece_bytes;
         let target = &mut self.targets[target];
         target.free_bytes -= piece_bytes;
+        target.free_entries = target.free_entries.saturating_sub(1);
         target.given_bytes += piece_bytes;
         let node = target.node;
         let bin = &mut self.bins[target.domain];
@@ -195,6 +212,7 @@ impl<'a> Assignment<'a> {
             .find(|&&at| self.assigned[extent].contains(&self.targets[at].node));
         let target = &mut self.targets[*holder.expect("the extent has a piece in this domain")];
         target.free_bytes += piece_bytes;
+        target.free_entries += 1;
         target.given_bytes -= piece_bytes;
         let node = target.node;
         self.edit_assigned(extent, |assigned| assigned.retain(|other| *other != node));

@@ -4,6 +4,8 @@
 //! small however many extents it has.
 //!
 //! *Transient* bytes take room but would need no rebuild, like a piece that is being written or awaits deletion.
+//!
+//! A node has two kinds of room: bytes, and entries in the tables that list its pieces. Small pieces use up the second.
 
 pub(crate) mod demand;
 
@@ -42,6 +44,31 @@ pub struct NodeSpec {
     pub availability: Availability,
 }
 
+/// The room in a node's tables, where each piece takes an entry, or more than one if it is scattered.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Tables {
+    pub entries: u64,
+    /// How many the node itself says are left. It also knows of scattered pieces and of those that await deletion.
+    pub reported_free: Option<u64>,
+}
+
+/// A kind of room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Unit {
+    Bytes,
+    Entries,
+}
+
+impl Unit {
+    /// Returns how much of this room `pieces` take, which have `bytes` together.
+    pub fn of(self, pieces: u64, bytes: u64) -> u64 {
+        match self {
+            Self::Bytes => bytes,
+            Self::Entries => pieces,
+        }
+    }
+}
+
 /// The domain of nodes that hold pieces but were never described. It has no members.
 const UNKNOWN_DOMAIN: Domain = 0;
 
@@ -56,6 +83,9 @@ pub(crate) struct Account {
     pub availability: Availability,
     pub piece_bytes: u64,
     pub transient_bytes: u64,
+    pub pieces: u64,
+    /// Without these, any number of pieces fit.
+    pub tables: Option<Tables>,
 }
 
 impl Account {
@@ -74,6 +104,12 @@ impl Account {
     pub fn free_bytes(&self) -> u64 {
         self.capacity_bytes.saturating_sub(self.piece_bytes + self.transient_bytes)
     }
+
+    pub fn free_entries(&self) -> u64 {
+        self.tables.map_or(u64::MAX, |tables| {
+            tables.entries.saturating_sub(self.pieces).min(tables.reported_free.unwrap_or(u64::MAX))
+        })
+    }
 }
 
 /// All the extents that are on one set of nodes.
@@ -83,6 +119,16 @@ pub(crate) struct Group {
     pub piece_bytes: u64,
 }
 
+impl Group {
+    /// Adds these extents to the demands, or takes them out if `sign` is negative.
+    fn count(self, domains: &DomainSet, sign: i64, demands: &mut [Demand; 2]) {
+        for unit in [Unit::Bytes, Unit::Entries] {
+            demands[unit as usize]
+                .apply(domains, sign * unit.of(self.extents, self.piece_bytes).cast_signed());
+        }
+    }
+}
+
 #[derive(Clone, Debug)]
 pub struct SpaceMap {
     /// There is one for each node, indexed by its identifier.
@@ -90,7 +136,8 @@ pub struct SpaceMap {
     /// The key is the group's nodes, in sorted order.
     pub(crate) groups: FxHashMap<Nodes, Group>,
     domains: BTreeMap<String, Domain>,
-    demand: Demand,
+    /// There is one for each [`Unit`].
+    demands: [Demand; 2],
     largest_piece_bytes: u64,
     piece_sizes: Multiset<u64>,
     widths: Multiset<usize>,
@@ -105,7 +152,7 @@ impl SpaceMap {
             accounts: Vec::new(),
             groups: FxHashMap::default(),
             domains: BTreeMap::new(),
-            demand,
+            demands: [demand.clone(), demand],
             largest_piece_bytes,
             piece_sizes: Multiset::default(),
             widths: Multiset::default(),
@@ -124,7 +171,7 @@ impl SpaceMap {
         let next = self.domain_count();
         let domain = *self.domains.entry(spec.domain).or_insert(next);
         if domain == next {
-            self.demand.grow_to(next + 1);
+            self.demands.iter_mut().for_each(|demand| demand.grow_to(next + 1));
         }
         let largest_piece_bytes = self.largest_piece_bytes;
         let account = self.account_mut(node);
@@ -137,6 +184,24 @@ impl SpaceMap {
         if moves_pieces {
             self.recount_demand();
         }
+    }
+
+    /// Limits the number of pieces on a node. Returns whether that is news.
+    pub fn set_tables(&mut self, node: NodeId, tables: Tables) -> bool {
+        self.account_mut(node).tables.replace(tables) != Some(tables)
+    }
+
+    pub fn tables(&self, node: NodeId) -> Option<Tables> {
+        self.account(node)?.tables
+    }
+
+    /// Returns what an entry is taken to be worth: the size of the pieces that would use up a node's bytes and its
+    /// entries together. It is that of the node with the fewest entries for its size, so that an empty cell is not
+    /// short of them. There is none if some member has no limit.
+    pub fn bytes_per_entry(&self) -> Option<u64> {
+        self.members().try_fold(1, |most: u64, (_, account)| {
+            Some(most.max(account.capacity_bytes.div_ceil(account.tables?.entries.max(1))))
+        })
     }
 
     pub fn set_availability(&mut self, node: NodeId, availability: Availability) {
@@ -175,11 +240,13 @@ impl SpaceMap {
         self.account(node).map_or(0, |account| account.piece_bytes + account.transient_bytes)
     }
 
-    /// Whether `node` could be given a piece of an extent whose other pieces are on `siblings`.
+    /// Whether `node` could be given a piece of an extent whose other pieces are on `siblings`. A piece of no
+    /// bytes needs no room of either kind.
     pub fn can_take(&self, node: NodeId, piece_bytes: u64, siblings: &[NodeId]) -> bool {
         self.account(node).is_some_and(|account| {
             account.availability == Availability::Accepting
                 && account.free_bytes() >= piece_bytes
+                && (account.free_entries() > 0 || piece_bytes == 0)
                 && siblings.iter().all(|&sibling| self.domain_of(sibling) != account.domain)
         })
     }
@@ -237,10 +304,12 @@ impl SpaceMap {
     }
 
     /// Returns D(`set` + d) for every domain d.
-    pub(crate) fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
+    pub(crate) fn demand_row(&self, unit: Unit, set: &DomainSet) -> Vec<u64> {
         let holds = |nodes: &Nodes, domain| nodes.iter().any(|&node| self.domain_of(node) == domain);
         let groups = self.groups.iter().filter(|(nodes, _)| set.iter().all(|&domain| holds(nodes, domain)));
-        self.demand.row(set, groups.map(|(nodes, group)| (self.domains_of(nodes), group.piece_bytes)))
+        let extents =
+            groups.map(|(nodes, group)| (self.domains_of(nodes), unit.of(group.extents, group.piece_bytes)));
+        self.demands[unit as usize].row(set, extents)
     }
 
     /// Moves one of the extents on `from` to as many other nodes.
@@ -252,9 +321,11 @@ impl SpaceMap {
 
     fn add_group(&mut self, nodes: Nodes, added: Group) {
         for &node in &nodes {
-            self.account_mut(node).piece_bytes += added.piece_bytes;
+            let account = self.account_mut(node);
+            account.piece_bytes += added.piece_bytes;
+            account.pieces += added.extents;
         }
-        self.demand.apply(&self.domains_of(&nodes), added.piece_bytes.cast_signed());
+        added.count(&self.domains_of(&nodes), 1, &mut self.demands);
         let group = self.groups.entry(nodes).or_default();
         group.extents += added.extents;
         group.piece_bytes += added.piece_bytes;
@@ -272,18 +343,21 @@ impl SpaceMap {
             assert_eq!(entry.remove().piece_bytes, 0, "extents on {nodes:?} were removed at other sizes");
         }
         for &node in &nodes {
-            self.account_mut(node).piece_bytes -= removed.piece_bytes;
+            let account = self.account_mut(node);
+            account.piece_bytes -= removed.piece_bytes;
+            account.pieces -= removed.extents;
         }
-        self.demand.apply(&self.domains_of(&nodes), -removed.piece_bytes.cast_signed());
+        removed.count(&self.domains_of(&nodes), -1, &mut self.demands);
     }
 
     fn recount_demand(&mut self) {
         let mut demand = Demand::default();
         demand.grow_to(self.domain_count());
+        let mut demands = [demand.clone(), demand];
         for (nodes, group) in &self.groups {
-            demand.apply(&self.domains_of(nodes), group.piece_bytes.cast_signed());
+            group.count(&self.domains_of(nodes), 1, &mut demands);
         }
-        self.demand = demand;
+        self.demands = demands;
     }
 
     fn account_mut(&mut self, node: NodeId) -> &mut Account {

@@ -22,9 +22,10 @@ use garbage::GarbagePlan;
 use pending_frees::PendingFrees;
 use reserve::ReserveGrant;
 use weir_core::compat::ClusterVersion;
+use weir_core::spindle::entries_on_equal_spindles;
 use weir_core::{NodeId, Piece, PieceId, Policy, Scheme};
 use weir_host::Instant;
-use weir_placement::{Movable, NoGain, NodeSpec, Nodes, PieceMove, ProtectedScheme, SpaceMap};
+use weir_placement::{Movable, NoGain, NodeSpec, Nodes, PieceMove, ProtectedScheme, SpaceMap, Tables};
 use weir_wire::control::{Extent, Settings, Space, WriteAdmission};
 
 use crate::background::{Move, planned_node};
@@ -155,9 +156,23 @@ impl SpaceAccounts {
     }
 
     pub fn set_node(&mut self, id: NodeId, spec: NodeSpec) {
+        let entries = entries_on_equal_spindles(spec.capacity_bytes, spec.spindles);
+        let reported_free = self.map.tables(id).and_then(|tables| tables.reported_free);
         self.map.set_node(id, spec);
+        self.map.set_tables(id, Tables { entries, reported_free });
         let count = self.pending_frees.len().max(id.0 as usize + 1);
         self.pending_frees.resize_with(count, PendingFrees::default);
+    }
+
+    /// Notes how many more pieces a node says that it can list.
+    pub fn note_free_entries(&mut self, id: NodeId, reported_free: Option<u64>) {
+        if self
+            .map
+            .tables(id)
+            .is_some_and(|tables| self.map.set_tables(id, Tables { reported_free, ..tables }))
+        {
+            self.note_change(1);
+        }
     }
 
     pub fn add_extent(&mut self, extent: &Extent) {

@@ -23,6 +23,7 @@ pub enum Access {
 struct Spindle {
     free: FreeRuns,
     data_pages: u64,
+    max_spans: u64,
     /// How many more spans its table has room for. A piece without any counts as one.
     spare_spans: u64,
     access: Access,
@@ -35,9 +36,12 @@ pub struct Space(BTreeMap<DeviceId, Spindle>);
 
 impl Space {
     pub fn add_spindle(&mut self, id: DeviceId, geometry: SpindleGeometry) {
-        let SpindleGeometry { data_pages, max_spans: spare_spans, .. } = geometry;
-        let free = FreeRuns::new(data_pages);
-        self.0.insert(id, Spindle { free, data_pages, spare_spans, access: Access::Unloaded, credit: 0 });
+        let SpindleGeometry { data_pages, max_spans, .. } = geometry;
+        let (free, spare_spans) = (FreeRuns::new(data_pages), max_spans);
+        self.0.insert(
+            id,
+            Spindle { free, data_pages, max_spans, spare_spans, access: Access::Unloaded, credit: 0 },
+        );
     }
 
     pub fn remove_spindle(&mut self, id: DeviceId) {
@@ -66,6 +70,18 @@ impl Space {
 
     pub fn used_pages(&self, id: DeviceId) -> u64 {
         self.0.get(&id).map_or(0, |spindle| spindle.data_pages - spindle.free.total())
+    }
+
+    /// Returns how many more pieces could be listed, if some table is fuller than its spindle's pages. An entry counts
+    /// only if its own spindle has pages to go with it.
+    pub fn scarce_entries(&self) -> Option<u64> {
+        let spindles = || self.0.values().filter(|spindle| spindle.access == Access::Full);
+        let (pages, spans) = spindles().fold((0, 0), |sum, it| (sum.0 + it.data_pages, sum.1 + it.max_spans));
+        let worth = |spindle: &Spindle, spans: u64, pages: u64| {
+            (u128::from(spindle.free.total()) * u128::from(spans) / u128::from(pages.max(1))) as u64
+        };
+        let is_scarce = spindles().any(|it| it.spare_spans < worth(it, it.max_spans, it.data_pages));
+        is_scarce.then(|| spindles().map(|it| it.spare_spans.min(worth(it, spans, pages))).sum())
     }
 
     /// Returns a page that no piece has. Unless the spindle is nearly full, `random` makes it one that was
@@ -156,5 +172,36 @@ impl Space {
 impl Spindle {
     fn give_back(&mut self, span: Span) {
         self.free.give_back(span.start..span.start + u64::from(span.pages));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn space_of(mebibytes: &[u64]) -> Space {
+        let mut space = Space::default();
+        for (id, size) in (0..).map(DeviceId).zip(mebibytes) {
+            space.add_spindle(id, SpindleGeometry::of(size << 20).unwrap());
+            space.set_access(id, Access::Full);
+        }
+        space
+    }
+
+    #[test]
+    fn entries_are_reported_only_while_they_are_scarcer_than_pages() {
+        let mut space = space_of(&[64]);
+        space.allocate(100).unwrap();
+        assert_eq!(space.scarce_entries(), None);
+        (0..1000).for_each(|_| drop(space.allocate(2).unwrap()));
+        assert_eq!(space.scarce_entries(), Some(2048 - 1001));
+    }
+
+    #[test]
+    fn the_entries_of_a_small_spindle_do_not_vouch_for_the_pages_of_a_large_one_whose_table_is_full() {
+        let mut space = space_of(&[256 << 10, 4 << 10]);
+        while space.allocate_on(DeviceId(0), 2).is_some() {}
+        // An entry is worth about 2 MiB on this node.
+        assert!((1900..2100).contains(&space.scarce_entries().unwrap()));
     }
 }

@@ -99,9 +99,7 @@ fn nothing_is_offered_with_three_copies_while_only_two_nodes_are_up() {
     assert!(offered_bytes == 0, "{offered_bytes} bytes are offered with three copies");
 }
 
-// H7: a spindle's table holds only so many pieces, and the controller counts only bytes.
 #[test]
-#[should_panic(expected = "the answer to the last write")]
 fn a_cell_whose_spindles_can_list_no_more_pieces_refuses_writes() {
     // Many volumes or snapshots with little in each make extents as small as these.
     let shape = Shape { max_extent_slots: 2, throttle: false, ..Shape::of_mebibytes(&[64; 4]) };
@@ -112,6 +110,23 @@ fn a_cell_whose_spindles_can_list_no_more_pieces_refuses_writes() {
         answer == Some(Outcome::NoSpace),
         "the answer to the last write is {answer:?}, with {taken_bytes} bytes taken and {offered_bytes} offered"
     );
+}
+
+#[test]
+fn a_cell_that_is_full_of_small_pieces_says_so_takes_overwrites_and_can_rebuild_a_node() {
+    let shape = Shape { max_extent_slots: 2, throttle: false, ..Shape::of_mebibytes(&[64; 6]) };
+    let cluster = Cluster::new(1, shape);
+    let volume = replicated(&cluster, 3, PLENTY_OF_BLOCKS);
+    assert_eq!(fill(&cluster, &volume).1, Some(Outcome::NoSpace));
+    let status = cluster.status();
+    assert!(status.free_bytes["3"] < 1 << 18, "{:?} bytes are offered", status.free_bytes);
+    assert!(status.nodes.iter().all(|node| node.used_bytes < node.capacity_bytes / 2));
+    assert!(status.warnings.iter().any(|it| it.contains("their tables")), "{:#?}", status.warnings);
+
+    let guest = cluster.attach(&volume, 0);
+    (0..1024).step_by(16).for_each(|first| guest.write(first..first + 16));
+    lose_a_node_and_expect_its_repair(&cluster);
+    guest.verify(0..2048);
 }
 
 // M14: a drain is over when its node uses nothing, and pieces of which the store has no record never go.

@@ -2,8 +2,8 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::ExtentId;
 use weir_core::size::Size;
+use weir_core::{ExtentId, Scheme};
 use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
 
 use super::disks::has_lost_every_slow_disk;
@@ -191,6 +191,16 @@ impl ControllerState {
                      Add nodes to be sure that it will not."
                 ),
             });
+        }
+        let is_short_of_entries = |copies| {
+            domains > usize::from(copies) && self.space.map().is_short_of_entries(Scheme::Copies(copies))
+        };
+        if self.volumes.copies_in_use().any(is_short_of_entries) {
+            warnings.push(
+                "The nodes hold so many small pieces that their tables will be full before their disks, and free \
+                 space is reported accordingly. Add disks or nodes, or delete small volumes and snapshots."
+                    .into(),
+            );
         }
     }
 
