@@ -33,7 +33,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | H3 | A trim of a shared block frees nothing, yet takes a slot or a leaf from the reserves. | [`trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 2 more there |
 | H4 | Room that cannot come back counts as being on its way, and the last reserve is granted to rounds of cleaning that free nothing. | [`an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 3 more there |
 | H5 | A takeover needs the full count of copies and a log's end that it can trust, only a gateway seals an extent, and a write or trim that cannot be placed is not refused. | [`a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died`](../crates/testing/sim/tests/scenarios/endless_waits.rs), and 5 more there |
-| H8 | The 2 s that a connection may take include the lookup of its name, whose late answer is thrown away. | [`a_name_that_is_found_only_after_a_silent_name_server_is_reached`](../crates/weir/tests/real/surroundings.rs) |
 | H9 | A snapshot is accepted although it holds garbage against which new blocks have been admitted. | [`it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | H10 | The check takes a new policy's stripe to be possible, and a raw byte to cost the same in every scheme. | [`where_there_are_too_few_nodes_for_the_stripe`](../crates/roles/controller/src/state/tests/conversions_that_fit.rs), and 1 more there |
 | H11 | A zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid. | [`a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle`](../crates/testing/sim/tests/scenarios/long_requests.rs) |

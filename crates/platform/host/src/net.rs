@@ -12,6 +12,8 @@ use weir_core::Identity;
 
 /// An address is `HOST:PORT`, or the path of a Unix socket if it has a slash in it.
 pub trait Network {
+    /// Waits until a name has been found once. After that, no name server holds up a connection to it for long.
+    fn look_up(&self, address: &str) -> LocalBoxFuture<'static, io::Result<()>>;
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>>;
     fn listen(&self, address: &str) -> io::Result<Box<dyn Listener>>;
 }

@@ -25,6 +25,10 @@ struct Secured {
 }
 
 impl Network for Secured {
+    fn look_up(&self, address: &str) -> LocalBoxFuture<'static, io::Result<()>> {
+        self.plain.look_up(address)
+    }
+
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
         self.plain.connect(address)
     }

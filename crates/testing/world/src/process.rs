@@ -185,6 +185,10 @@ impl Platform for Thread {
 }
 
 impl Network for Thread {
+    fn look_up(&self, _: &str) -> LocalBoxFuture<'static, io::Result<()>> {
+        Box::pin(async { Ok(()) })
+    }
+
     fn connect(&self, address: &str) -> LocalBoxFuture<'static, io::Result<Rc<dyn Stream>>> {
         Box::pin(self.process.net.clone().connect(self.process.group.clone(), address.into()))
     }

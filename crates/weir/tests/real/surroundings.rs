@@ -12,9 +12,7 @@ use weir_nbd::Client;
 
 use crate::support::{Cluster, TEST_TIMEOUT, spec, succeed, weir};
 
-// H8: the 2 s that a connection may take include the lookup, whose late answer is thrown away.
 #[test]
-#[should_panic(expected = "the controller is not reached")]
 fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
     let cluster = Cluster::start(&spec("", &[64; 3]));
     let controller: SocketAddr = cluster.process("c0")["address"].as_str().unwrap().parse().unwrap();
