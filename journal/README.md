@@ -145,6 +145,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-restless-client](bug-restless-client.md) (H6): after a blackout, a client that kept changing gateways was never served
 - [bug-small-pieces](bug-small-pieces.md) (H7): writes hung on a cell that was 16% full of small pieces
 - [bug-dead-name-server](bug-dead-name-server.md) (H8): with one silent name server, nothing could make a new connection
+- [bug-unread-log](bug-unread-log.md) (H15): a gateway stopped serving when nobody read its log
 - [bug-replugged-disks](bug-replugged-disks.md) (R5): a disk that dropped off its bus was never used again
 - [bug-unwritable-region](bug-unwritable-region.md) (R6): a spindle with an unwritable part stopped its whole node
 - [bug-hung-writes](bug-hung-writes.md) (R7): flash whose writes hung stayed in service

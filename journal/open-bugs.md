@@ -39,7 +39,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | H12 | A signal keeps the waker of each request that has waited for it, and a snapshot's route is removed only at its owner. | [`requests_that_have_waited_for_a_cap_leave_nothing_behind`](../crates/testing/sim/tests/scenarios/memory.rs), and 1 more there |
 | H13 | The last checkpoint's summary looks like garbage, and cleaning it writes another. | [`a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle`](../crates/testing/sim/tests/scenarios/idleness.rs) |
 | H14 | A pass gets 2% of a busy spindle and seeks for each small piece, and one that is begun again competes with the last step of the one before. | [`a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy`](../crates/testing/sim/tests/scenarios/repair_pace.rs) |
-| H15 | A role writes its log on the thread that serves. | [`a_gateway_serves_while_nobody_reads_its_log`](../crates/weir/tests/real/surroundings.rs) |
 | R1 | The headroom proves that all lost pieces fit if they are planned together, and the controller plans them in batches. | [`a_rack_is_rebuilt_although_its_nodes_are_missed_a_tenth_of_a_second_apart`](../crates/roles/controller/src/state/tests/piecemeal_plans.rs), and 1 more there |
 | R2 | Headroom and free space count the room of every member, but pieces go only to nodes that accept them. | [`writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another_node`](../crates/testing/sim/tests/scenarios/unusable_room.rs), and 3 more there |
 | R3 | Only silence makes a node suspect, and calls to it that fail do not. | [`a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`](../crates/roles/controller/src/state/tests/membership.rs) |

@@ -11,6 +11,7 @@ mod credentials;
 mod files;
 mod install;
 mod local;
+mod log;
 mod roles;
 mod signals;
 mod store;
@@ -152,11 +153,15 @@ fn main() -> ExitCode {
         weir_linux::use_tcp_only();
     }
     let json = cli.json;
-    match weir_linux::run(async |host| run(host, cli).await).map_err(Into::into).flatten() {
+    let outcome = weir_linux::run(async |host| run(host, cli).await).map_err(Into::into).flatten();
+    let is_log_read = log::flush();
+    match outcome {
         Ok(()) => ExitCode::SUCCESS,
+        Err(_) if !is_log_read => ExitCode::FAILURE,
         // Only a role has a log, and whatever reads that as JSON must not miss the line that matters most.
         Err(error) if json && tracing::enabled!(tracing::Level::ERROR) => {
             tracing::error!("{error:#}");
+            log::flush();
             ExitCode::FAILURE
         }
         Err(error) => {

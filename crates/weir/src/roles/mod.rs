@@ -8,7 +8,6 @@ mod gateway;
 mod gateway_lock;
 mod node;
 
-use std::io::IsTerminal;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
@@ -17,8 +16,6 @@ pub use directory::Directory;
 pub use gateway::Gateway;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 use weir_core::Labels;
 use weir_host::Host;
 use weir_observe::{Dashboard, Subject};
@@ -88,7 +85,7 @@ impl LabelFlags {
 }
 
 fn begin(role: &str, common: &CommonFlags, output: Output) -> Result<()> {
-    start_logging(output)?;
+    crate::log::start(output)?;
     // The usual soft limit is 1,024 files, and a gateway has a connection for each VM and node.
     let files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })
@@ -96,17 +93,4 @@ fn begin(role: &str, common: &CommonFlags, output: Output) -> Result<()> {
     let (name, listen, version) = (&common.name, &common.listen, env!("CARGO_PKG_VERSION"));
     tracing::info!(role, name, listen, version, pid = std::process::id(), "starting");
     Ok(())
-}
-
-/// `WEIR_LOG` chooses what is logged, like `info,weir_gateway=debug`.
-fn start_logging(output: Output) -> Result<()> {
-    let wanted = std::env::var("WEIR_LOG").unwrap_or_else(|_| "info".into());
-    let filter: Targets = wanted.parse().context("WEIR_LOG")?;
-    // A log that cannot be written, say on a full disk, must not take the role down.
-    let lines = tracing_subscriber::fmt::layer().with_writer(std::io::stderr).log_internal_errors(false);
-    let lines = match output.json {
-        true => lines.json().flatten_event(true).boxed(),
-        false => lines.with_ansi(std::io::stderr().is_terminal()).boxed(),
-    };
-    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
 }

@@ -35,9 +35,7 @@ fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
     assert!(outcome.status.success(), "the controller is not reached: {said}");
 }
 
-// H15: a role writes its log on the thread that serves.
 #[test]
-#[should_panic(expected = "the gateway serves only once its log is read")]
 fn a_gateway_serves_while_nobody_reads_its_log() {
     let cluster = Cluster::start(&spec("gateways = 1", &[64; 3]));
     cluster.run("volume create disk --size 1MiB --copies 2");

@@ -1,0 +1,101 @@
+//! A role's log. One thread writes it, so that a reader that has stalled costs lines, and holds up no client.
+
+use std::collections::VecDeque;
+use std::io::{self, IsTerminal, Write};
+use std::sync::{Condvar, Mutex, MutexGuard};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
+
+use crate::terminal::Output;
+
+const MAX_WAITING_BYTES: usize = 4 << 20;
+/// A line is waited for this long if no other is ahead of it, so that a kill seldom takes the last lines with it.
+const PATIENCE: Duration = Duration::from_millis(2);
+const PATIENCE_AT_THE_END: Duration = Duration::from_secs(3);
+
+struct Queue {
+    lines: VecDeque<Vec<u8>>,
+    /// The size of those lines, and of the one that is being written.
+    waiting_bytes: usize,
+    dropped_lines: u64,
+}
+
+static QUEUE: Mutex<Queue> = Mutex::new(Queue { lines: VecDeque::new(), waiting_bytes: 0, dropped_lines: 0 });
+static QUEUED: Condvar = Condvar::new();
+static EMPTIED: Condvar = Condvar::new();
+const UNPOISONED: &str = "nothing panics while the log is locked";
+
+/// `WEIR_LOG` chooses what is logged, like `info,weir_gateway=debug`.
+pub fn start(output: Output) -> Result<()> {
+    let wanted = std::env::var("WEIR_LOG").unwrap_or_else(|_| "info".into());
+    let filter: Targets = wanted.parse().context("WEIR_LOG")?;
+    std::thread::Builder::new().name("log".into()).spawn(write_lines).context("cannot start the log")?;
+    let report_panic = std::panic::take_hook();
+    // A broken invariant must stop the process, even if nobody can be told why.
+    std::panic::set_hook(Box::new(
+        move |panic| if flush() { report_panic(panic) } else { std::process::abort() },
+    ));
+    let lines = tracing_subscriber::fmt::layer().with_writer(|| Line).log_internal_errors(false);
+    let lines = match output.json {
+        true => lines.json().flatten_event(true).boxed(),
+        false => lines.with_ansi(io::stderr().is_terminal()).boxed(),
+    };
+    Ok(tracing_subscriber::registry().with(lines).with(filter).try_init()?)
+}
+
+/// Waits for a while until all lines have been written, and returns whether they have.
+pub fn flush() -> bool {
+    wait_until_written(QUEUE.lock().expect(UNPOISONED), PATIENCE_AT_THE_END)
+}
+
+fn wait_until_written(queue: MutexGuard<Queue>, limit: Duration) -> bool {
+    let (queue, _) =
+        EMPTIED.wait_timeout_while(queue, limit, |queue| queue.waiting_bytes > 0).expect(UNPOISONED);
+    queue.waiting_bytes == 0
+}
+
+/// Takes one whole line in each write.
+struct Line;
+
+impl Write for Line {
+    fn write(&mut self, line: &[u8]) -> io::Result<usize> {
+        let mut queue = QUEUE.lock().expect(UNPOISONED);
+        if queue.waiting_bytes > MAX_WAITING_BYTES {
+            queue.dropped_lines += 1;
+            return Ok(line.len());
+        }
+        queue.lines.push_back(line.to_vec());
+        queue.waiting_bytes += line.len();
+        QUEUED.notify_one();
+        if queue.waiting_bytes == line.len() {
+            wait_until_written(queue, PATIENCE);
+        }
+        Ok(line.len())
+    }
+
+    fn flush(&mut self) -> io::Result<()> {
+        Ok(())
+    }
+}
+
+fn write_lines() {
+    loop {
+        let queue = QUEUED.wait_while(QUEUE.lock().expect(UNPOISONED), |queue| queue.lines.is_empty());
+        let line = queue.expect(UNPOISONED).lines.pop_front().unwrap_or_default();
+        // A log that cannot be written, say on a full disk, must not take the role down.
+        let _ = io::stderr().write_all(&line);
+        let mut queue = QUEUE.lock().expect(UNPOISONED);
+        queue.waiting_bytes -= line.len();
+        if queue.waiting_bytes == 0 {
+            EMPTIED.notify_all();
+            let lines = std::mem::take(&mut queue.dropped_lines);
+            drop(queue);
+            if lines > 0 {
+                tracing::warn!(lines, "lines of this log were dropped, because it was not read");
+            }
+        }
+    }
+}
