@@ -14,6 +14,22 @@ tests:
           - exp_labels: { severity: page, job: weir }
             exp_annotations: { summary: No controller is active. Clients' requests wait until one is. }
 
+  - name: gateways need no cell, and only the cell whose controllers are gone is named
+    interval: 1m
+    input_series:
+      - { series: 'up{job="weir", instance="g0"}', values: "1x9" }
+      - { series: 'up{job="weir", cell="0", instance="c0"}', values: "1x9" }
+      - { series: 'weir_controller_active{job="weir", cell="0", instance="c0"}', values: "1x9" }
+      - { series: 'up{job="weir", cell="1", instance="n1"}', values: "1x9" }
+      - { series: 'weir_controller_active{job="weir", cell="1", instance="c1"}', values: "1x3 stale" }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: WeirNoActiveController }
+      - eval_time: 6m
+        alertname: WeirNoActiveController
+        exp_alerts:
+          - exp_labels: { severity: page, job: weir, cell: "1" }
+            exp_annotations: { summary: No controller is active. Clients' requests wait until one is. }
+
   - name: a restart is no alarm, and a process that stays unready is
     interval: 1m
     input_series:

@@ -5,7 +5,9 @@ groups:
   - name: weir
     rules:
       - alert: WeirNoActiveController
-        expr: max without (instance) (weir_controller_active) == 0 or absent(weir_controller_active)
+        expr: >
+          max without (instance) (weir_controller_active) == 0 or absent(weir_controller_active)
+          or (max by (job, cell) (up{job="weir", cell!=""}) unless on (job, cell) weir_controller_active)
         for: 30s
         labels: { severity: page }
         annotations:

@@ -95,9 +95,7 @@ tests:
     promtool("test rules /dev/stdin", &test);
 }
 
-// R12: a dead cell's series are gone, and `absent` is false while any other cell has one.
 #[test]
-#[should_panic(expected = "one cell of two is down")]
 fn an_alert_pages_when_all_the_controllers_of_one_cell_are_down() {
     expect_page("both cells are down", true);
     expect_page("one cell of two is down", false);
