@@ -152,5 +152,6 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-late-spindles](bug-late-spindles.md) (R8): late spindles made a volume wait for a dead node
 - [bug-bad-sectors](bug-bad-sectors.md) (R9): two bad sectors on flash kept a node from starting
 - [bug-no-page-for-a-dead-cell](bug-no-page-for-a-dead-cell.md) (R12): no alert paged when all the controllers of one cell were down
+- [bug-strict-umask](bug-strict-umask.md) (R13): under a strict umask, `weir join` left roles that could not start
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew

@@ -3,13 +3,14 @@
 //!
 //! It writes to no disk of the node's, and restarts nothing.
 
-use std::fs;
+use std::fs::{self, Permissions};
 use std::io::ErrorKind;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, PermissionsExt};
 use std::path::{Path, PathBuf};
 use std::process::Command;
 
 use anyhow::{Context, Result, bail, ensure};
+use rustix::fs::Mode;
 use serde_json::json;
 
 use super::bundle::{Bundle, Packed, Service};
@@ -48,7 +49,11 @@ impl Join {
             .collect::<Result<_>>()?;
         bundle.services.keys().try_for_each(|&service| check_is_installed(service))?;
 
+        // The roles' users must reach their credentials, whatever root's umask is. Keys have a mode of their own.
+        rustix::process::umask(Mode::WGRP | Mode::WOTH);
         files::create_directory(Path::new(HOME))?;
+        fs::set_permissions(HOME, Permissions::from_mode(0o755))
+            .with_context(|| format!("cannot open up {HOME}"))?;
         files::replace(&Path::new(HOME).join("cluster.env"), bundle.settings.as_bytes())?;
         files::replace(&machine_file, machine.text().as_bytes())?;
         let mut units = Vec::new();

@@ -125,9 +125,7 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     assert_eq!((root.enabled_units(), root.run(LIST_DATA)), (units.into(), data));
 }
 
-// R13: `/etc/weir` is created under the caller's umask.
 #[test]
-#[should_panic(expected = "the gateway cannot read its key")]
 fn a_machine_that_joins_under_a_strict_umask_can_start_its_roles() {
     let root = Root::unpack();
     root.run(&format!("apt-get install -y {}", root.build_package("0.1.0")));
