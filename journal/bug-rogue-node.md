@@ -20,7 +20,23 @@ counts as silent. Every objector is recorded, so dismissing one does not dismiss
 
 **What failed.** Nothing was tried and given up. Not believing a lone objector was rejected: after a short rollback, one node may be the only one that knows.
 
-**An independent review** read the calls that a node may make or answer, and found no way past the three guards, or past a dismissal. It found another way to the same harm, which is still open.
-The worker of a job need only say that it has built the new pieces, and the old ones are deleted on every node. `a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_deleted`
-shows it, and is expected to fail. Asking the targets whether they have the pieces would not do, since the worker can write them with any bytes and right checksums. A second node
-would have to read both the old pieces and the new, which doubles the reads of every job, and was not tried.
+**An independent review** read the calls that a node may make or answer, and found no way past the three guards, or past a dismissal. It found another way to the same harm.
+
+## The worker of a job was believed
+
+**How it showed.** The worker of an encoding or a squeeze said that it had built the new pieces, or wrote false ones with the right checksums. The old ones were deleted on every node.
+
+**Fix.** In a cluster with credentials, a job that writes to any node but its worker is checked before the switch (`controller/background/checks`). A second node works out
+the SHA-256 of each such piece from the old ones, and each holder reads its new piece back from its disk. For a rewrite the checker reads one piece more than it needs and compares them,
+and its own piece is kept from the worker, so no holder of an old piece gets false bytes through either. A failed check counts against all who may have lied, and the retry goes to others.
+
+**Tests.** `state/tests/rogue_workers.rs`, `jobs/dry_runs.rs` and `only_a_finished_piece_of_the_right_length_has_a_digest`.
+
+**Cost.** Two new calls, so nothing is checked before version 9. Counted in extents, an encoding to 4+2 moved 2.5 to and from disks, and now moves about 6, so it takes at least twice as long.
+A repair of two pieces at once moves 11 pieces instead of 6 under 4+2, and 5 instead of 3 with copies. The bound counts 10 and 4, and the rest comes out of its margin.
+An extent whose old pieces disagree is not rewritten, and status says so. A repair or a move of one piece costs what it did, and so does everything without credentials, where anybody can delete any piece.
+
+**Rejected.** Asking the targets only whether they have the pieces, since the worker chooses their bytes. Reading the new pieces with ordinary reads, since flash may serve a piece that was never finished.
+
+**Still open.** A node can serve false bytes from its own pieces. Gateways believe them, and a repair or a move copies them to another node. Comparing k + 1 pieces would not mend that:
+a repair of two copies or of 4+1 has no piece to spare, and a gateway that cleans would still copy them. It needs a checksum in each slot that nodes cannot compute, which is a new format of all stored data, and was not tried.

@@ -19,7 +19,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M15 | Only the directory's store has the quotas, while a cell goes on checking those that it had before it had a directory. | [`a_quota_outlives_the_store_of_the_directory`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | M16 | A gateway asks for the list of cells only once, and only the directory takes off a deletion's mark. | [`a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
 | M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
-| S2 | What is left of it: nobody checks the work of a job before the pieces that it replaces are deleted. See [the rest](bug-rogue-node.md). | [`a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_deleted`](../crates/roles/controller/src/state/tests/identity.rs) |
+| S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs) |
 | S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive, nor what is read from a closed socket in search of a goodbye. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |
 | S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | S5 | What is left of it: a device keeps the identity that marks its frames, and the old release showed it and drew it from a weak generator. See [the rest](bug-forged-frames.md). | [`a_guest_that_knows_a_devices_identity_cannot_forge_its_frames`](../crates/roles/node/tests/node/formats.rs) |

@@ -26,6 +26,9 @@ pub struct Config {
     pub failure_domain: FailureDomain,
     /// The operator wants `failure_domain` even if the cell has recorded a wider one.
     pub may_lower_failure_domain: bool,
+    /// No job is taken on its worker's word. That is pointless without credentials, since anybody can then delete
+    /// any piece.
+    pub checks_jobs: bool,
     /// By default, it follows from the size of the smallest node.
     pub max_extent_slots: Option<u32>,
     /// By default, it follows from the size of flash.
@@ -46,6 +49,7 @@ impl Config {
             keep_deleted: Duration::ZERO,
             failure_domain: FailureDomain::Node,
             may_lower_failure_domain: false,
+            checks_jobs: true,
             max_extent_slots: None,
             heat_half_life: None,
         }

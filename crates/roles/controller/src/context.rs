@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use serde::Serialize;
 use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
 use weir_host::Instant;
-use weir_wire::node::{Build, CheckParity, Scrub};
+use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Scrub};
 
 use crate::background::JobId;
 use crate::membership::SaveTicket;
@@ -27,6 +27,8 @@ pub enum NodeCommand {
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
     Build(JobId, Build),
+    DryRun(JobId, DryRun),
+    DigestPiece(JobId, DigestPiece),
     Scrub { pass: Option<u64>, call: Scrub },
     CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
 }

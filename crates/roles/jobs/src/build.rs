@@ -7,10 +7,11 @@ use bytes::Bytes;
 use futures::future::{try_join, try_join_all};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::{Geometry, Row, Scheme, Stripe};
-use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Put};
+use weir_wire::node::{Build, Digest, DryRun, JobError, MAX_CALL_SLOTS, Put};
 
 use crate::compute::Compute;
 use crate::contents::Contents;
+use crate::digest::Hasher;
 use crate::heat::CarriedHeat;
 use crate::source::Reader;
 use crate::{Shared, target};
@@ -41,6 +42,20 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
         ((), next) = try_join(written, made.try_next()).await?;
     }
     Ok(())
+}
+
+pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobError> {
+    let build = &call.build;
+    let reader = Reader::new(shared, &build.source, build.class).comparing_pieces(call.compares_sources);
+    let contents = Contents::of(build, &reader).await?;
+    let mut hashers = Vec::from_iter(build.targets.iter().map(|_| Hasher::new(&shared.compute)));
+    for row in rows(build, contents.slots()) {
+        let made = make(&shared.compute, build, (&contents, &reader), row).await?;
+        for (hasher, unit) in hashers.iter_mut().zip(made.units) {
+            hasher.add(&unit).await;
+        }
+    }
+    Ok(hashers.into_iter().map(Hasher::finish).collect())
 }
 
 /// Whether the new pieces are the same as old ones, so that the job replaces only its targets.

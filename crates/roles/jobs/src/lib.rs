@@ -9,6 +9,7 @@ mod build;
 mod check_parity;
 mod compute;
 mod contents;
+mod digest;
 mod heat;
 mod peers;
 mod source;
@@ -22,9 +23,10 @@ use std::rc::Rc;
 use bytes::Bytes;
 use weir_core::{PieceId, StoreId};
 use weir_host::Host;
-use weir_wire::node::{Build, CheckParity, JobError, Read, Source};
+use weir_wire::node::{Build, CheckParity, Digest, DryRun, JobError, Read, Source};
 
 use crate::compute::Compute;
+pub use crate::digest::Hasher;
 use crate::peers::Peers;
 
 /// A cheap handle to what the jobs of one node share.
@@ -51,6 +53,16 @@ impl Jobs {
     pub async fn build(&self, build: &Build) -> Result<(), JobError> {
         validate::build(build)?;
         build::run(&self.0, build).await
+    }
+
+    /// Returns the digests that the new pieces of a job must have.
+    pub async fn dry_run(&self, call: &DryRun) -> Result<Vec<Digest>, JobError> {
+        validate::build(&call.build)?;
+        build::dry_run(&self.0, call).await
+    }
+
+    pub fn hasher(&self) -> Hasher<'_> {
+        Hasher::new(&self.0.compute)
     }
 
     /// Returns these `spans` of the piece that `read` names, in its class and flow. They are decoded if need be.

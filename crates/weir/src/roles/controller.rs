@@ -63,6 +63,7 @@ impl Controller {
             may_lower_failure_domain: self.lower_failure_domain,
             cell,
             has_directory: self.cell.is_some(),
+            checks_jobs: host.tls().is_some(),
             ..usual
         };
         let store = location.open(&host).await?;

@@ -1,7 +1,8 @@
 //! Jobs that build new pieces for an extent, and the switch to them.
 //!
-//! The order is: record the new pieces' identifiers, build them, commit the new layout, and only then delete the pieces
-//! that it replaces. A crash at any step leaves one whole layout, and orphans that inventories find.
+//! The order is: record the new pieces' identifiers, build them, have them [checked](super::checks), commit the new
+//! layout, and only then delete the pieces that it replaces. A crash at any step leaves one whole layout, and orphans
+//! that inventories find.
 //!
 //! A job is abandoned if its extent changes or one of its nodes becomes suspect. It cannot be stopped, so its pieces
 //! are counted until it ends, and then deleted.
@@ -10,12 +11,13 @@ use std::collections::{BTreeMap, VecDeque};
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Build, Class, JobError, Selection, Source, Target};
 
+use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
 use crate::context::{Context, NodeCommand};
 use crate::extents::{Extents, slots};
@@ -58,7 +60,7 @@ pub struct Job {
     pub extent: ExtentId,
     /// The version of the layout that it read from.
     pub version: u32,
-    worker: NodeId,
+    pub(super) worker: NodeId,
     /// The layout to switch to, and the pieces of it that are being built.
     pub layout: Layout,
     pub new_pieces: Vec<Piece>,
@@ -67,6 +69,7 @@ pub struct Job {
     pub slots: u32,
     /// What the job was counted as against the pace. Only a repair is counted.
     pub(super) charge: Option<Charge>,
+    check: Option<Check>,
 }
 
 /// What is taken to have caused the failure of a job.
@@ -80,9 +83,14 @@ pub enum FailureCause {
 }
 
 impl Job {
+    fn check_failure(&self) -> Option<&CheckFailure> {
+        self.check.as_ref()?.failure.as_ref()
+    }
+
     /// Returns the likely cause of the job's failure. `error` is the worker's answer, if there was one.
     pub fn cause_of(&self, error: Option<&JobError>) -> FailureCause {
         match error {
+            _ if let Some(failure) = self.check_failure() => failure.cause,
             Some(JobError::Unreadable { .. } | JobError::Inconsistent) => FailureCause::Sources,
             Some(JobError::Unreachable { .. }) => FailureCause::IsolatedWorker(self.worker),
             Some(JobError::Unwritable { piece, .. }) => {
@@ -117,6 +125,7 @@ impl Job {
         let worker = nodes[self.worker].name();
         let holder_of = |piece| nodes.holder_of(piece).map(|id| &nodes[id]);
         match error {
+            _ if let Some(failure) = self.check_failure() => failure.description.clone(),
             Some(JobError::Unreachable { piece }) if let Some(source) = holder_of(piece) => {
                 format!("because {worker} cannot reach {}, directly or through another node", source.name())
             }
@@ -158,6 +167,7 @@ pub struct Jobs {
     building: FxHashSet<(NodeId, PieceId)>,
     serial: u64,
     replaced: VecDeque<Replaced>,
+    pub(super) failed_checks: FailedChecks,
 }
 
 impl Jobs {
@@ -195,10 +205,13 @@ impl Jobs {
         job.kind.is_rewrite().then(|| job.layout.scheme())
     }
 
-    /// Returns the extents of the jobs that the node runs or gets a piece from.
+    /// Returns the extents of the jobs that the node runs, checks or gets a piece from.
     pub fn involving(&self, node: NodeId) -> Vec<ExtentId> {
-        let involves =
-            |job: &Job| job.worker == node || job.new_pieces.iter().any(|piece| piece.node == node);
+        let involves = |job: &Job| {
+            job.worker == node
+                || job.new_pieces.iter().any(|piece| piece.node == node)
+                || job.check.as_ref().is_some_and(|check| check.checker == node)
+        };
         self.by_extent.iter().filter(|(_, job)| involves(&self.all[job])).map(|(&extent, _)| extent).collect()
     }
 
@@ -276,7 +289,7 @@ impl Jobs {
             None => Class::Background,
         };
         let slots = selection.as_ref().map_or(slots(extent), |selection| selection.live.stored_slots());
-        let build = Build {
+        let mut build = Build {
             source: self.source(cx.now, nodes, extent),
             selection,
             scheme: layout.scheme(),
@@ -284,7 +297,7 @@ impl Jobs {
             class,
         };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
-        let job = Job {
+        let mut job = Job {
             kind,
             extent: id,
             version: extent.version,
@@ -294,7 +307,13 @@ impl Jobs {
             piece_bytes,
             slots,
             charge,
+            check: None,
         };
+        self.failed_checks.forget_old(cx.now);
+        if let Some(gate) = Gate::open(self.cluster_version).ok().filter(|_| cx.config.checks_jobs) {
+            let turn = self.serial as usize;
+            job.check = Check::plan(gate, (&job, &mut build), extent, nodes, &self.failed_checks, turn);
+        }
         // A repair's targets have been in the space map since they were planned.
         if kind.is_rewrite() {
             space.reserve_rewrite(&job.layout, piece_bytes);
@@ -308,6 +327,33 @@ impl Jobs {
         assert!(other.is_none(), "extent {id} has two jobs");
         self.all.insert(job_id, job);
         cx.send(worker, NodeCommand::Build(job_id, build));
+    }
+
+    /// The worker says that it has built the pieces. Returns whether that is now being checked, so that the job goes on.
+    pub fn start_check(&self, cx: &mut Context, job_id: JobId) -> bool {
+        let job = &self.all[&job_id];
+        let check = job.check.as_ref().filter(|_| self.by_extent.get(&job.extent) == Some(&job_id));
+        check.inspect(|check| check.start(cx, job_id, job.layout.scheme().piece_slots(job.slots))).is_some()
+    }
+
+    /// Returns whether the job has passed its check, if this answer decides that. The first bad answer ends a job, so
+    /// others may come after it has gone.
+    pub fn note_evidence(
+        &mut self,
+        now: Instant,
+        nodes: &Membership,
+        job_id: JobId,
+        evidence: Evidence,
+    ) -> Option<bool> {
+        let job = self.all.get_mut(&job_id)?;
+        if self.by_extent.get(&job.extent) != Some(&job_id) {
+            return Some(false);
+        }
+        job.check.as_mut()?.note(now, nodes, &mut self.failed_checks, evidence)
+    }
+
+    pub fn check_warning(&self, now: Instant) -> Option<String> {
+        self.failed_checks.warning(now)
     }
 
     /// Removes a job that has ended. Returns it, and whether it is still wanted, which an abandoned one is not.

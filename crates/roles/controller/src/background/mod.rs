@@ -4,6 +4,7 @@
 //! inventories alone.
 
 mod bound;
+mod checks;
 mod conversion;
 mod emergency_rebalance;
 mod encoding;
@@ -30,6 +31,7 @@ use crate::versions::Versions;
 
 #[cfg(test)]
 pub use bound::Forecast;
+pub use checks::Evidence;
 pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
 pub use pending::{Move, RepairEffect, Repairs, planned_node};
 pub use rebalance::Rebalancing;

@@ -117,7 +117,7 @@ impl Jobs {
     }
 
     /// Chooses the node that runs a rewrite. One with an old piece reads it locally. Failing that, one of the `targets`
-    /// at least writes a piece locally.
+    /// at least writes a piece locally. A node that has had a part in failed checks comes last.
     pub(super) fn worker_for_rewrite(
         &self,
         nodes: &Membership,
@@ -130,7 +130,8 @@ impl Jobs {
             running * 100 / encode_concurrency(nodes, node)
         };
         let idlest = |nodes: &[NodeId]| {
-            nodes.iter().copied().filter(|&node| load(node) < 100).min_by_key(|&node| load(node))
+            let free = nodes.iter().copied().filter(|&node| load(node) < 100);
+            free.min_by_key(|&node| (self.failed_checks.count_of(node), load(node)))
         };
         let old_nodes: Nodes = extents[&id].layout.nodes().collect();
         idlest(&old_nodes).or_else(|| idlest(targets))

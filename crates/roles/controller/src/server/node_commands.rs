@@ -9,6 +9,7 @@ use weir_wire::node::{Inventory, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::leader::Leader;
+use crate::background::Evidence;
 use crate::context::NodeCommand;
 use crate::space::SealDeleteBatch;
 
@@ -49,6 +50,14 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         NodeCommand::Build(job, call) => {
             let outcome = ask(&leader, node, &call, call.source.slots).await;
             leader.decide(|state| state.job_ended(job, outcome));
+        }
+        NodeCommand::DryRun(job, call) => {
+            let outcome = ask(&leader, node, &call, call.build.source.slots).await;
+            leader.decide(|state| state.job_checked(job, Evidence::Expected(outcome)));
+        }
+        NodeCommand::DigestPiece(job, call) => {
+            let outcome = ask(&leader, node, &call, call.slots).await;
+            leader.decide(|state| state.job_checked(job, Evidence::Held(node, outcome)));
         }
         NodeCommand::Scrub { pass, call } => {
             let outcome = ask(&leader, node, &call, MAX_EXTENT_SLOTS).await.and_then(Result::ok);

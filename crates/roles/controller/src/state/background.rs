@@ -7,7 +7,9 @@ use weir_wire::node::{JobError, Scrubbed};
 use weir_wire::versions::{Squeeze, Squeezed};
 
 use super::ControllerState;
-use crate::background::{Job, JobId, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites};
+use crate::background::{
+    Evidence, Job, JobId, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites,
+};
 use crate::extents::piece_bytes;
 use crate::membership::PieceFault;
 use crate::space::Backlog;
@@ -121,6 +123,18 @@ impl ControllerState {
 
     /// `outcome` is the worker's answer, if there was one.
     pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
+        if outcome != Some(Ok(())) || !self.jobs.start_check(&mut self.cx, job_id) {
+            self.finish_job(job_id, outcome);
+        }
+    }
+
+    pub fn job_checked(&mut self, job_id: JobId, evidence: Evidence) {
+        if let Some(has_passed) = self.jobs.note_evidence(self.cx.now, &self.nodes, job_id, evidence) {
+            self.finish_job(job_id, has_passed.then_some(Ok(())));
+        }
+    }
+
+    fn finish_job(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
         let (job, is_wanted) = self.jobs.finish(&mut self.space, job_id);
         let has_succeeded = outcome == Some(Ok(()));
         self.repairs.note_job_ended(&job, has_succeeded);

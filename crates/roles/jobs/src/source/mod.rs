@@ -4,6 +4,7 @@
 //! k pieces of a stripe. Every slot that leaves here has been verified.
 
 mod choice;
+mod compared;
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -17,6 +18,7 @@ use weir_host::Backoff;
 use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
 
 use self::choice::{Candidate, PieceState, ReadError};
+use self::compared::ComparedRow;
 use crate::Shared;
 use crate::peers::{Contact, PeerError};
 
@@ -37,6 +39,8 @@ pub struct Reader<'a> {
     states: RefCell<Vec<PieceState>>,
     /// The piece to start with. It is drawn at random, which spreads jobs over the pieces.
     first_piece: usize,
+    /// A reader that believes no single piece keeps here the row that it has last compared.
+    compared: Option<RefCell<ComparedRow>>,
 }
 
 /// Slots that have been read from one piece.
@@ -71,7 +75,12 @@ impl<'a> Reader<'a> {
         };
         let states = (0..source.pieces.len()).map(state).collect();
         let first_piece = (shared.host.random() % source.pieces.len() as u64) as usize;
-        Self { shared, source, class, flow, states: RefCell::new(states), first_piece }
+        Self { shared, source, class, flow, states: RefCell::new(states), first_piece, compared: None }
+    }
+
+    /// If asked to, the reader returns only what all the pieces on offer agree on.
+    pub fn comparing_pieces(self, is_asked_to: bool) -> Self {
+        Self { compared: is_asked_to.then(RefCell::default), ..self }
     }
 
     /// Reads slots of the extent, whatever its scheme.
@@ -94,6 +103,9 @@ impl<'a> Reader<'a> {
 
     /// Reads the same range of each of the `wanted` pieces, decoding it where it cannot be copied.
     pub async fn pieces(&self, wanted: &[usize], range: Range<u32>) -> Result<Vec<Bytes>, JobError> {
+        if let Some(last) = &self.compared {
+            return self.compared_pieces(last, wanted, range).await;
+        }
         self.assemble(wanted, range, |candidates| {
             choice::best_sources(self.source.scheme, wanted, candidates)
         })

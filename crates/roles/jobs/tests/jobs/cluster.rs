@@ -4,10 +4,11 @@ use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
-use weir_wire::node::{Build, CheckParity, Class, JobError, Selection, Source, Target};
+use weir_wire::node::{Build, CheckParity, Class, Digest, DryRun, JobError, Selection, Source, Target};
 use weir_world::{Process, World};
 
 use crate::fake_node::FakeNode;
@@ -132,6 +133,17 @@ impl Cluster {
             assert!(*self.piece(NEW + index) == expected[index], "new piece {index} is wrong");
         }
         Ok(())
+    }
+
+    pub fn dry_run(&self, build: &Build, compares_sources: bool) -> Result<Vec<Digest>, JobError> {
+        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+        self.world.block_on(self.jobs.dry_run(&DryRun { gate, build: build.clone(), compares_sources }))
+    }
+
+    pub fn new_digest(&self, index: usize) -> Digest {
+        let (mut hasher, slots) = (self.jobs.hasher(), self.piece(NEW + index).clone());
+        self.world.block_on(hasher.add(&slots));
+        hasher.finish()
     }
 
     pub fn repair(&self, indexes: &[usize]) -> Result<(), JobError> {

@@ -2,6 +2,7 @@
 
 mod building;
 mod cluster;
+mod dry_runs;
 mod fake_node;
 mod faults;
 mod heat;

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::ClusterVersion;
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, slot};
 use weir_wire::node::*;
 
@@ -29,6 +29,20 @@ fn a_slot_that_was_damaged_on_its_way_is_not_stored() {
     let catch_up = CatchUp { piece: PieceId(1), capacity_slots: 3, at: 0 };
     assert_eq!(rig.wait(rig.link.call_with(&catch_up, payload.into())), Err(NodeError::Damaged { at: 1 }));
     assert_eq!(rig.piece_list(), []);
+}
+
+#[test]
+fn only_a_finished_piece_of_the_right_length_has_a_digest() {
+    let rig = Rig::small(1);
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let digest = |piece, slots| {
+        rig.call(&DigestPiece { gate, piece: PieceId(piece), slots, class: Class::Background })
+    };
+    rig.wait(rig.send_put(1, 4, 0..4, false)).unwrap();
+    assert_eq!(digest(1, 4), Err(NodeError::Absent));
+    [2, 3].into_iter().for_each(|piece| rig.put(piece, 4).unwrap());
+    assert_eq!(digest(2, 3), Err(NodeError::Short { slots: 4 }));
+    assert_ne!(digest(2, 4).unwrap(), digest(3, 4).unwrap());
 }
 
 #[test]

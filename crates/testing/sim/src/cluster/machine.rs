@@ -79,6 +79,7 @@ impl Cluster {
             } else {
                 FailureDomain::Node
             },
+            checks_jobs: shape.checks_jobs,
             max_extent_slots: Some(shape.max_extent_slots),
             ..weir_controller::Config::new(process.name(), &machine.address())
         };

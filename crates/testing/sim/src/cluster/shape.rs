@@ -36,6 +36,8 @@ pub struct Shape {
     pub keep_deleted: Duration,
     pub rebuild_after: Duration,
     pub encode_after: Duration,
+    /// Whether the controllers check the work of jobs, as they do in a cluster with credentials.
+    pub checks_jobs: bool,
 }
 
 impl Shape {
@@ -63,6 +65,7 @@ impl Shape {
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(3600),
+            checks_jobs: false,
         }
     }
 
@@ -108,6 +111,7 @@ impl Shape {
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
+            checks_jobs: false,
         }
     }
 

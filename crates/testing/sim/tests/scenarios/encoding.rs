@@ -26,6 +26,18 @@ fn await_stripes(cluster: &Cluster, volume: &Volume) {
     });
 }
 
+#[test]
+fn stripes_are_built_and_two_of_their_pieces_rebuilt_where_jobs_are_checked() {
+    let cluster = Cluster::new(1, Shape { encode_after: SECOND, checks_jobs: true, ..Shape::roomy(9) });
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    await_stripes(&cluster, &volume);
+    cluster.first_extent_nodes()[..2].iter().for_each(|&node| cluster.destroy(node));
+    cluster.settle();
+    cluster.first_extent_nodes()[2..4].iter().for_each(|&node| cluster.destroy(node));
+    cluster.attach(&volume, 1).verify(0..BLOCKS);
+}
+
 /// Runs until nodes hold space for pieces that no layout names yet.
 fn await_encoding(cluster: &Cluster) {
     let reserved_bytes = || cluster.status().nodes.iter().map(|node| node.used_bytes).sum::<u64>();

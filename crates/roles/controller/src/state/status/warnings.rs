@@ -79,6 +79,7 @@ impl ControllerState {
                 self.volumes_of(inconsistent),
             ));
         }
+        warnings.extend(self.jobs.check_warning(self.cx.now));
         if !repairs.crowded().is_empty() {
             warnings.push(format!(
                 "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",

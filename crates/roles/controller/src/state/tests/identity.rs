@@ -134,21 +134,6 @@ fn a_stray_node_of_another_cell_is_turned_away_and_stops_nothing() {
     rig.create("w", copies(2)).unwrap();
 }
 
-// S2: the controller believes the worker of a job, and deletes the pieces that the job was to replace.
-#[test]
-#[should_panic(expected = "the copies on other nodes were deleted")]
-fn a_node_that_only_claims_to_have_encoded_an_extent_cannot_have_its_copies_deleted() {
-    let mut rig = Rig::new(&[64; 8]);
-    let (_, owned) = rig.attach(striped(3));
-    rig.write(owned, 1);
-    rig.hold_builds = true;
-    rig.run(14.0);
-    let (_, job, _) = rig.builds.pop().expect("the extent is being encoded");
-    rig.cell.job_ended(job, Some(Ok(())));
-    rig.run(5.0);
-    assert!(rig.pieces_on_disks() >= 2, "the copies on other nodes were deleted");
-}
-
 /// Version 8 has no `--lose-data`, and a store that is not validated declares no node lost.
 #[test]
 fn at_version_8_a_term_that_waits_for_dead_nodes_with_last_copies_can_still_forget_them() {

@@ -12,12 +12,12 @@ use weir_core::*;
 use weir_host::Instant;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::*;
-use weir_wire::node::{Build, Holding, JobError, PieceList, Scrubbed};
+use weir_wire::node::{Build, Digest, Holding, JobError, NodeError, PieceList, Scrubbed};
 use weir_wire::status::{Counters, NodeLoad};
 use weir_wire::writers::ConnectionId;
 
 use crate::Config;
-use crate::background::JobId;
+use crate::background::{Evidence, JobId};
 use crate::extents::{is_open, piece_bytes, slots};
 
 use crate::context::{Effects, NodeCommand, TICK};
@@ -33,6 +33,18 @@ pub struct FakeNode {
     pub pieces: BTreeMap<PieceId, Holding>,
     /// Only a scrub finds these.
     pub rotten: BTreeSet<PieceId>,
+    /// These have false bytes with the right checksums.
+    pub forged: BTreeSet<PieceId>,
+    pub misdeed: Option<Misdeed>,
+}
+
+/// What a node does whose key has been stolen.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Misdeed {
+    BuildsNothing,
+    BuildsFalsePieces,
+    ExpectsFalsePieces,
+    ChecksNothing,
 }
 
 #[derive(Clone)]
@@ -139,7 +151,8 @@ impl Rig {
             trouble: None,
             disks: Default::default(),
         };
-        self.nodes.push(FakeNode { beat, is_alive: true, pieces: BTreeMap::new(), rotten: BTreeSet::new() });
+        let (pieces, rotten, forged) = Default::default();
+        self.nodes.push(FakeNode { beat, is_alive: true, pieces, rotten, forged, misdeed: None });
     }
 
     pub fn kill(&mut self, node: usize) {
@@ -273,6 +286,20 @@ impl Rig {
                 self.cell.batch_finished(id, batch, Some(faulty));
             }
             NodeCommand::Build(job, build) => self.builds.push((id, job, build)),
+            NodeCommand::DryRun(job, call) => {
+                let digest = Digest([u8::from(node.misdeed == Some(Misdeed::ExpectsFalsePieces)); 32]);
+                let answers = is_alive && node.misdeed != Some(Misdeed::ChecksNothing);
+                let digests = vec![digest; call.build.targets.len()];
+                self.cell.job_checked(job, Evidence::Expected(answers.then_some(Ok(digests))));
+            }
+            NodeCommand::DigestPiece(job, call) => {
+                let held = node.pieces.get(&call.piece).filter(|held| held.slots == call.slots);
+                let digest = held.map(|held| Digest([u8::from(node.forged.contains(&held.piece)); 32]));
+                self.cell.job_checked(
+                    job,
+                    Evidence::Held(id, is_alive.then_some(digest.ok_or(NodeError::Absent))),
+                );
+            }
             NodeCommand::Scrub { pass, .. } => {
                 let damaged = node.rotten.iter().copied().collect();
                 let scrubbed = Scrubbed { resume_after: None, read_bytes: 0, damaged };
@@ -291,6 +318,10 @@ impl Rig {
         if !self.nodes[worker.0 as usize].is_alive {
             return None;
         }
+        let misdeed = self.nodes[worker.0 as usize].misdeed;
+        if misdeed == Some(Misdeed::BuildsNothing) {
+            return Some(Ok(()));
+        }
         let supplies = |(piece, address): &&(PieceId, Option<String>)| {
             let node = address.as_ref().map(|address| &self.nodes[address.parse::<usize>().unwrap()]);
             node.is_some_and(|node| node.is_alive && node.pieces.contains_key(piece))
@@ -307,6 +338,7 @@ impl Rig {
                 return Some(Err(JobError::Unwritable { piece, why: "dead".into() }));
             }
             node.pieces.insert(piece, Holding { piece, slots, reserved_slots: slots, damaged: false });
+            node.forged.extend((misdeed == Some(Misdeed::BuildsFalsePieces)).then_some(piece));
         }
         Some(Ok(()))
     }

@@ -1,0 +1,69 @@
+//! Reads that take no single node's word. Among k + 1 pieces, or two copies, one that is false always disagrees with
+//! the rest, though its checksums be right. Nothing shows which one it is.
+
+use std::cell::RefCell;
+use std::ops::Range;
+
+use bytes::Bytes;
+use futures::future::join_all;
+use weir_core::{Geometry, Scheme, slot};
+use weir_wire::node::{JobError, MAX_CALL_SLOTS};
+
+use super::Reader;
+
+/// The same slots of k pieces, with which the others have agreed. A job asks for the units of a row one by one.
+#[derive(Clone, Default)]
+pub struct ComparedRow {
+    piece_slots: Range<u32>,
+    units: Vec<(usize, Bytes)>,
+}
+
+impl Reader<'_> {
+    pub(super) async fn compared_pieces(
+        &self,
+        last: &RefCell<ComparedRow>,
+        wanted: &[usize],
+        mut range: Range<u32>,
+    ) -> Result<Vec<Bytes>, JobError> {
+        let mut parts = vec![Vec::new(); wanted.len()];
+        while !range.is_empty() {
+            let mut row = last.borrow().clone();
+            if !row.piece_slots.contains(&range.start) {
+                row = self.compare_row_with(range.start).await?;
+                last.replace(row.clone());
+            }
+            let skipped = range.start - row.piece_slots.start;
+            let count = range.end.min(row.piece_slots.end) - range.start;
+            let cut = |(piece, unit): &(usize, Bytes)| (*piece, slot::slice(unit, skipped, count));
+            let have = Vec::from_iter(row.units.iter().map(cut));
+            for (parts, &piece) in parts.iter_mut().zip(wanted) {
+                parts.push(self.derive(&have, piece).await?);
+            }
+            range.start += count;
+        }
+        Ok(join_all(parts.into_iter().map(|parts| self.shared.compute.concat(parts))).await)
+    }
+
+    async fn compare_row_with(&self, at: u32) -> Result<ComparedRow, JobError> {
+        let scheme = self.source.scheme;
+        let row_slots = match scheme {
+            Scheme::Copies(_) => MAX_CALL_SLOTS,
+            Scheme::Stripe(_) => Geometry::UNIT_SLOTS,
+        };
+        let first = at - at % row_slots;
+        let piece_slots = first..scheme.piece_slots(self.source.slots).min(first + row_slots);
+        let offered =
+            Vec::from_iter((0..scheme.width()).filter(|&piece| self.source.pieces[piece].1.is_some()));
+        if offered.len() < scheme.data_pieces() || !piece_slots.contains(&at) {
+            return Err(JobError::Unreadable { at });
+        }
+        let slots = self.as_stored(&offered, piece_slots.clone()).await?;
+        let mut units = Vec::from_iter(offered.into_iter().zip(slots));
+        for (piece, unit) in units.split_off(scheme.data_pieces()) {
+            if self.derive(&units, piece).await? != unit {
+                return Err(JobError::Inconsistent);
+            }
+        }
+        Ok(ComparedRow { piece_slots, units })
+    }
+}

@@ -1,0 +1,49 @@
+//! A second node works out what a job should have built.
+
+use weir_core::SlotBitmap;
+use weir_wire::node::{Build, JobError, Selection};
+
+use crate::cluster::{Cluster, scheme};
+
+#[test]
+fn a_dry_run_gives_the_digests_of_the_pieces_that_the_job_builds() {
+    let live = SlotBitmap::of(2500, (0..2500).filter(|slot| slot % 700 < 333));
+    let squeeze = Some(Selection { live, is_source_squeezed: false });
+    for (from, to) in [("3", "4+2"), ("2", "3"), ("4+2", "2+1"), ("3+1", "2"), ("4+2", "4+2")] {
+        for selection in [None, squeeze.clone()] {
+            let (mut cluster, width) = (Cluster::holding(from, 2500), scheme(to).width());
+            if from == "4+2" {
+                cluster.lose(1);
+            }
+            let build = Build { selection, ..cluster.request(scheme(to), 0..width) };
+            let expected = [false, true].map(|compares| cluster.dry_run(&build, compares).unwrap());
+            cluster.build(&build).unwrap();
+            let built = Vec::from_iter((0..width).map(|index| cluster.new_digest(index)));
+            assert_eq!(expected, [built.clone(), built], "{from} to {to}");
+        }
+    }
+}
+
+#[test]
+fn a_dry_run_that_compares_its_sources_notices_any_one_that_is_false() {
+    for (from, at) in [("2", 1500), ("4+1", 300)] {
+        for piece in 0..scheme(from).width() {
+            let cluster = Cluster::holding(from, 2000);
+            cluster.falsify(piece, at);
+            let outcome = cluster.dry_run(&cluster.request(scheme("2+1"), 0..3), true);
+            assert_eq!(outcome, Err(JobError::Inconsistent), "piece {piece} of {from}");
+        }
+    }
+}
+
+// S2: a repair reads no more pieces than it needs, and believes each of them.
+#[test]
+#[should_panic(expected = "new piece 0 is wrong")]
+fn a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them() {
+    for false_piece in 1..6 {
+        let mut cluster = Cluster::holding("4+2", 2000);
+        cluster.lose(0);
+        cluster.falsify(false_piece, 300);
+        _ = cluster.repair(&[0]);
+    }
+}
