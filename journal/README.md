@@ -142,6 +142,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-rogue-node](bug-rogue-node.md) (S2): one node's key could delete every piece, or stop the cell until a restore
 - [bug-forged-frames](bug-forged-frames.md) (S5): a guest could forge a node's journal frames
 - [bug-private-files](bug-private-files.md) (S6): any local user could read tenants' data
+- [bug-endless-waits](bug-endless-waits.md) (H5, R11): reads and repair waited for ever after losses that the policy survives
 - [bug-restless-client](bug-restless-client.md) (H6): after a blackout, a client that kept changing gateways was never served
 - [bug-small-pieces](bug-small-pieces.md) (H7): writes hung on a cell that was 16% full of small pieces
 - [bug-dead-name-server](bug-dead-name-server.md) (H8): with one silent name server, nothing could make a new connection

@@ -32,7 +32,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | H3 | A trim of a shared block frees nothing, yet takes a slot or a leaf from the reserves. | [`trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 2 more there |
 | H4 | Room that cannot come back counts as being on its way, and the last reserve is granted to rounds of cleaning that free nothing. | [`an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 3 more there |
-| H5 | A takeover needs the full count of copies and a log's end that it can trust, only a gateway seals an extent, and a write or trim that cannot be placed is not refused. | [`a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died`](../crates/testing/sim/tests/scenarios/endless_waits.rs), and 5 more there |
+| H5 | What is left of it: a write or trim that cannot be placed is not refused. See [the rest](bug-endless-waits.md). | [`a_trim_is_answered_after_two_of_four_nodes_are_lost`](../crates/testing/sim/tests/scenarios/endless_waits.rs), and 1 more there |
 | H9 | A snapshot is accepted although it holds garbage against which new blocks have been admitted. | [`it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | H10 | The check takes a new policy's stripe to be possible, and a raw byte to cost the same in every scheme. | [`where_there_are_too_few_nodes_for_the_stripe`](../crates/roles/controller/src/state/tests/conversions_that_fit.rs), and 1 more there |
 | H11 | A zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid. | [`a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
@@ -44,7 +44,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | R3 | Only silence makes a node suspect, and calls to it that fail do not. | [`a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`](../crates/roles/controller/src/state/tests/membership.rs) |
 | R4 | A new leader takes every node to be up and to have no disks until it hears otherwise, and learns of a drain only from a later heartbeat. | [`drains_that_are_given_together_are_checked_together`](../crates/roles/controller/src/state/tests/disks.rs), and 1 more there; [`the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover`](../crates/roles/controller/src/state/tests/membership.rs); [`a_disk_is_not_denied_just_after_a_failover`](../crates/weir/tests/real/disks.rs) |
 | R10 | A pass drops a node that is away without telling the command, and only the leader remembers that a piece is wrong. | [`parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes`](../crates/roles/controller/src/state/tests/encoding.rs); [`a_scrub_does_not_vouch_for_a_node_that_it_has_left_out`](../crates/weir/tests/real/fleet.rs) |
-| R11 | Inventories skip open extents. | [`acknowledged_writes_that_have_lost_a_copy_with_a_disk_count_as_degraded`](../crates/testing/sim/tests/scenarios/disks.rs) |
 
 **What the tests do not show.** No test has the rack or the many snapshots of H1, the queue of writes of S4, or the trims of H5 on a full cell that has lost two nodes.
 Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes reallocations for a measure of work.

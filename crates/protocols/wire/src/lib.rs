@@ -13,6 +13,7 @@ pub mod disk;
 pub mod forward;
 pub mod health_report;
 pub mod latency;
+pub mod log_end;
 pub mod loss;
 pub mod names;
 pub mod node;

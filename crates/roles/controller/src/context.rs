@@ -6,7 +6,7 @@ use rand::rngs::SmallRng;
 use serde::Serialize;
 use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
 use weir_host::Instant;
-use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Scrub};
+use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Scrub};
 
 use crate::background::JobId;
 use crate::membership::SaveTicket;
@@ -26,6 +26,7 @@ pub enum NodeCommand {
     SaveMetadataVersion(SaveTicket),
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
+    Fence { extent: ExtentId, round: u64, call: Fence },
     Build(JobId, Build),
     DryRun(JobId, DryRun),
     DigestPiece(JobId, DigestPiece),

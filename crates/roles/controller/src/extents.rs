@@ -6,6 +6,7 @@ use std::ops::{Bound, Deref};
 use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId, slot};
 use weir_wire::admin::{ExtentReport, ListExtents};
 use weir_wire::control::{Extent, ExtentState};
+use weir_wire::log_end::SPARE;
 
 use crate::membership::Membership;
 
@@ -124,6 +125,14 @@ pub fn slots(extent: &Extent) -> u32 {
 
 pub fn is_open(extent: &Extent) -> bool {
     matches!(extent.state, ExtentState::Open { .. })
+}
+
+/// Counts the spares among the pieces of an open extent.
+pub fn spares(extent: &Extent) -> usize {
+    match &extent.state {
+        ExtentState::Open { incarnations, .. } => incarnations.iter().filter(|&&it| it == SPARE).count(),
+        ExtentState::Sealed { .. } => 0,
+    }
 }
 
 pub fn piece_bytes(extent: &Extent) -> u64 {

@@ -61,7 +61,7 @@ use std::time::Duration;
 pub use config::{BadThreads, Cluster, Config, Threads};
 pub use extents::Location;
 use futures::future::join_all;
-pub use log::{Record, end as log_end};
+pub use log::{Record, checkpointed_slots};
 pub use map::{BlockMap, Root, Summary, page as map_page};
 use weir_host::Host;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};

@@ -1,6 +1,6 @@
 //! One copy: what its node holds and remembers, and what the successor has heard of it.
 
-use weir_gateway::log_end::Answer;
+use weir_wire::log_end::Answer;
 use weir_wire::node::Fenced;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]

@@ -1,7 +1,7 @@
 //! The states of the extent, and the steps between them.
 
 use stateright::{Model, Property};
-use weir_gateway::log_end::{Answer, find_end, longest_left, presume_end};
+use weir_wire::log_end::{Answer, find_end, longest_left, presume_end};
 
 use crate::copy::{Copy, Response};
 use crate::promise;

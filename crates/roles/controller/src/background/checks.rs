@@ -22,6 +22,7 @@ use weir_wire::node::{Build, Digest, DigestPiece, DryRun, JobError, NodeError};
 
 use super::{FailureCause, Job, JobId};
 use crate::context::{Context, NodeCommand};
+use crate::extents::is_open;
 use crate::membership::Membership;
 
 /// A node's count is forgotten when it has not risen for this long.
@@ -89,7 +90,8 @@ impl Check {
         let place_on = |node| offered.iter().copied().find(|&at| old[at].node == node);
         let is_needed = |node| {
             let others = old.iter().filter(|&&piece| piece.node != node && nodes.is_good(piece));
-            place_on(node).is_some() && others.count() < needed
+            // The other copies of an open extent may be shorter.
+            place_on(node).is_some() && (others.count() < needed || is_open(extent))
         };
         let mut candidates = Vec::from_iter(nodes.ids().filter(|&id| id != worker && nodes[id].is_up()));
         rotate(&mut candidates, turn);

@@ -218,6 +218,7 @@ impl Rewrites {
             worker,
             selection: None,
             charge: None,
+            open_slots: None,
         });
         self.recheck_room(env, repairs);
         Ok(())

@@ -15,12 +15,13 @@ use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
+use weir_wire::log_end::SPARE;
 use weir_wire::node::{Build, Class, JobError, Selection, Source, Target};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
 use crate::context::{Context, NodeCommand};
-use crate::extents::{Extents, slots};
+use crate::extents::{Extents, is_open, slots};
 use crate::membership::Membership;
 use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
@@ -101,8 +102,20 @@ impl Job {
         }
     }
 
+    /// Whether the job only adds spares to an open extent, which stays open.
+    pub fn adds_spares(&self, old: &Extent) -> bool {
+        is_open(old) && self.layout.pieces().len() > old.layout.pieces().len()
+    }
+
     /// Returns what the extent becomes when it is switched to the new layout, and the pieces that it gives up.
     pub fn switched(&self, old: &Extent) -> (Extent, Vec<Piece>) {
+        if self.adds_spares(old) {
+            let mut new = Extent { version: old.version + 1, layout: self.layout.clone(), ..old.clone() };
+            if let ExtentState::Open { incarnations, .. } = &mut new.state {
+                incarnations.resize(self.layout.pieces().len(), SPARE);
+            }
+            return (new, Vec::new());
+        }
         let new = Extent {
             version: old.version + 1,
             layout: self.layout.clone(),
@@ -145,6 +158,8 @@ pub(super) struct NewJob {
     pub selection: Option<Selection>,
     /// What the job has been counted as against the pace, if it is a repair.
     pub charge: Option<Charge>,
+    /// How many slots to copy, if the extent is open.
+    pub open_slots: Option<u32>,
 }
 
 struct Replaced {
@@ -173,6 +188,10 @@ pub struct Jobs {
 impl Jobs {
     pub fn is_busy(&self, extent: ExtentId) -> bool {
         self.by_extent.contains_key(&extent)
+    }
+
+    pub fn job_on(&self, extent: ExtentId) -> Option<&Job> {
+        self.by_extent.get(&extent).map(|job| &self.all[job])
     }
 
     pub fn is_moving(&self, extent: ExtentId) -> bool {
@@ -266,7 +285,7 @@ impl Jobs {
         space: &mut SpaceAccounts,
         new: NewJob,
     ) {
-        let NewJob { kind, extent: id, layout, worker, selection, charge } = new;
+        let NewJob { kind, extent: id, layout, worker, selection, charge, open_slots } = new;
         let extent = &extents[&id];
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
         for (index, &piece) in (0..).zip(layout.pieces()) {
@@ -288,14 +307,10 @@ impl Jobs {
             Some(Urgency::Normal) => Class::Repair,
             None => Class::Background,
         };
-        let slots = selection.as_ref().map_or(slots(extent), |selection| selection.live.stored_slots());
-        let mut build = Build {
-            source: self.source(cx.now, nodes, extent),
-            selection,
-            scheme: layout.scheme(),
-            targets,
-            class,
-        };
+        let source =
+            Source { slots: open_slots.unwrap_or(slots(extent)), ..self.source(cx.now, nodes, extent) };
+        let slots = selection.as_ref().map_or(source.slots, |selection| selection.live.stored_slots());
+        let mut build = Build { source, selection, scheme: layout.scheme(), targets, class };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let mut job = Job {
             kind,

@@ -17,6 +17,7 @@ mod planning;
 mod progress;
 mod rebalance;
 mod repair;
+mod rescue;
 mod rewrites;
 mod scrub;
 mod squeezing;
@@ -35,6 +36,7 @@ pub use checks::Evidence;
 pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
 pub use pending::{Move, RepairEffect, Repairs, planned_node};
 pub use rebalance::Rebalancing;
+pub use rescue::Verdict;
 pub use rewrites::Rewrites;
 pub use scrub::Scrubbing;
 

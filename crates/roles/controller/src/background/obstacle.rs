@@ -78,8 +78,13 @@ impl Repairs {
             return Some("some extents have no node with room to be rebuilt on".into());
         }
         let mut open = self.open.iter().filter(|(id, _)| is_degraded(id));
-        let (id, _) = open.find(|&(_, &since)| now - since > SEALING)?;
+        let (id, _) = open.find(|&(&id, &since)| now - since > SEALING && !self.rescues.will_seal(id))?;
         let volume = &volumes.keeper_record(versions, *id).info.name;
-        Some(format!("an open extent of {volume} is waiting for a gateway to take it over and seal it"))
+        Some(match self.rescues.awaited_by(*id) {
+            Some(nodes) => format!("the end of an open extent of {volume} cannot be told without {nodes}"),
+            None => {
+                format!("an open extent of {volume} is waiting for a gateway to take it over and seal it")
+            }
+        })
     }
 }

@@ -15,6 +15,7 @@ use weir_placement::Nodes;
 use super::obstacle::Deadline;
 use super::pace::Pace;
 use super::progress::Progress;
+use super::rescue::Rescues;
 use super::{Job, Resources};
 use crate::extents::{is_open, slots};
 
@@ -81,8 +82,9 @@ pub struct Repairs {
     pub(super) pending: FxHashMap<ExtentId, PendingRepair>,
     pub(super) degraded_bytes: u64,
     pub(super) repaired_bytes: u64,
-    /// The extents that must wait for their owner's seal, and since when.
+    /// The extents that are still open, and since when.
     pub(super) open: BTreeMap<ExtentId, Instant>,
+    pub(super) rescues: Rescues,
     pub(super) failing: BTreeMap<ExtentId, Failure>,
     pub(super) deadline: Deadline,
     /// The extents with fewer good pieces than it takes to read them.
@@ -298,6 +300,7 @@ impl Repairs {
             set.remove(&id);
         }
         self.open.remove(&id);
+        self.rescues.forget(id);
         self.failing.remove(&id);
         true
     }

@@ -86,6 +86,7 @@ impl Repairs {
             for id in self.open.keys().copied().collect::<Vec<_>>() {
                 env.sessions.tell_owner(env.cx, env.volumes, id.volume, Notification::Close(id));
             }
+            self.fence_overdue_extents(env);
         }
     }
 
@@ -112,7 +113,7 @@ impl Repairs {
     }
 
     pub(super) fn queue_repair(&mut self, id: ExtentId) {
-        let Some(repair) = self.pending.get(&id) else { return };
+        let Some(repair) = self.pending.get(&id).filter(|_| !self.open.contains_key(&id)) else { return };
         if let Some(first) = repair.moves.first() {
             self.ready.entry(first.to).or_default().insert((repair.rank(), id));
         }
@@ -130,7 +131,15 @@ impl Repairs {
                 let (kind, layout) = (rank.kind(), self.repaired_layout(env, id));
                 let charge = (kind == Kind::Repair)
                     .then(|| self.charge_repair(env.cx.now, env.nodes, env.extents, id, &layout));
-                env.start_job(NewJob { kind, extent: id, layout, worker, selection: None, charge });
+                env.start_job(NewJob {
+                    kind,
+                    extent: id,
+                    layout,
+                    worker,
+                    selection: None,
+                    charge,
+                    open_slots: None,
+                });
             }
         }
         if may_repair {
@@ -159,7 +168,7 @@ impl Repairs {
         candidates.min().map(|(rank, _, worker, id)| (worker, rank, id))
     }
 
-    fn concurrency(&self, now: Instant, nodes: &Membership, worker: NodeId, kind: Kind) -> usize {
+    pub(super) fn concurrency(&self, now: Instant, nodes: &Membership, worker: NodeId, kind: Kind) -> usize {
         let spindles = nodes[worker].spindles();
         if kind == Kind::Move && self.pace.has_clients(now) {
             spindles.div_ceil(SPINDLES_PER_MOVE)
@@ -169,7 +178,7 @@ impl Repairs {
     }
 
     /// Counts a repair that is starting against the pace.
-    fn charge_repair(
+    pub(super) fn charge_repair(
         &mut self,
         now: Instant,
         nodes: &Membership,
@@ -212,7 +221,7 @@ impl Repairs {
     }
 
     /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.
-    fn repaired_layout(&self, env: &mut Resources, id: ExtentId) -> Layout {
+    pub(super) fn repaired_layout(&self, env: &mut Resources, id: ExtentId) -> Layout {
         let (layout, moves) = (&env.extents[&id].layout, &self.pending[&id].moves);
         let mut replace = |&old: &Piece| match moves.iter().find(|planned| planned.piece == old) {
             Some(planned) => env.space.issue_piece(planned.to),

@@ -132,6 +132,7 @@ impl Rewrites {
             worker,
             selection: Some(Selection { live, is_source_squeezed }),
             charge: None,
+            open_slots: None,
         });
         self.recheck_room(env, repairs);
         Ok(())

@@ -176,7 +176,12 @@ impl Membership {
         named.sort_unstable_by_key(|&(_, extent)| extent);
         for (piece, extent_id) in named.into_iter().filter(|(piece, _)| !too_new.contains(piece)) {
             let extent = &extents[&extent_id];
-            let ExtentState::Sealed { slots } = extent.state else { continue };
+            let ExtentState::Sealed { slots } = extent.state else {
+                // Only its node knows how long an open piece should be.
+                let is_harmed = held.get(&piece).is_some_and(|holding| holding.damaged);
+                findings.extend(is_harmed.then_some((piece, Finding::Faulty(PieceFault::Missing))));
+                continue;
+            };
             let slots = extent.layout.scheme().piece_slots(slots);
             match held.get(&piece) {
                 Some(holding) if holding.damaged => {

@@ -47,6 +47,10 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
                 state.batch_finished(node, SealDeleteBatch { seal: call.seal, delete: call.delete }, faulty)
             });
         }
+        NodeCommand::Fence { extent, round, call } => {
+            let outcome = ask(&leader, node, &call, 0).await;
+            leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
+        }
         NodeCommand::Build(job, call) => {
             let outcome = ask(&leader, node, &call, call.source.slots).await;
             leader.decide(|state| state.job_ended(job, outcome));

@@ -10,7 +10,7 @@ use super::ControllerState;
 use crate::background::{
     Evidence, Job, JobId, Kind, Rebalancing, RepairEffect, Repairs, Resources, Rewrites,
 };
-use crate::extents::piece_bytes;
+use crate::extents::{is_open, piece_bytes};
 use crate::membership::PieceFault;
 use crate::space::Backlog;
 
@@ -139,7 +139,8 @@ impl ControllerState {
         let has_succeeded = outcome == Some(Ok(()));
         self.repairs.note_job_ended(&job, has_succeeded);
         let is_unchanged = self.extents.get(&job.extent).is_some_and(|extent| extent.version == job.version);
-        if is_wanted && is_unchanged && has_succeeded && self.cell.stale_store(self.cx.now).is_none() {
+        let is_trusted = self.cell.stale_store(self.cx.now).is_none();
+        if is_wanted && is_unchanged && has_succeeded && is_trusted && self.clear_way_for(&job) {
             self.switch(&job);
         } else {
             self.discard_new_pieces(&job, is_wanted, has_succeeded);
@@ -203,8 +204,12 @@ impl ControllerState {
                 self.counters.squeezed_bytes += slot::bytes_of(job.slots);
             }
         }
+        if is_open(&old) && !is_open(&new) {
+            self.seal_pieces(id, &old, &new);
+        }
         self.put_extent(id, new);
         match job.kind {
+            _ if is_open(&old) => {}
             Kind::Squeeze => self.volumes.discount_squeezed_garbage(keeper, raw_bytes_before),
             _ => {
                 self.volumes.shrink_unreported_garbage(&mut self.cx, &self.sessions, keeper, raw_bytes_before)

@@ -76,6 +76,14 @@ impl ControllerState {
         extent
     }
 
+    /// Deletes an open extent that nothing refers to. Its last writer may yet create its pieces.
+    pub(super) fn delete_unused_extent(&mut self, id: ExtentId) {
+        for node in self.extents[&id].layout.nodes() {
+            self.nodes.expect_orphan(self.cx.now, node);
+        }
+        self.delete_extent(id);
+    }
+
     /// Deletes an extent, and later its pieces. The caller saves the volume, whose next number must stay above this
     /// extent's.
     pub(super) fn delete_extent(&mut self, id: ExtentId) {

@@ -12,6 +12,7 @@ mod extents;
 mod log;
 mod new_policy;
 mod nodes;
+mod rescue;
 mod sessions;
 mod snapshots;
 mod space;

@@ -147,11 +147,9 @@ impl ControllerState {
             extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
         });
         for extent in unfinished.map(|(&extent, _)| extent).collect::<Vec<_>>() {
-            for node in self.extents[&extent].layout.nodes() {
-                self.nodes.expect_orphan(self.cx.now, node);
-            }
-            self.delete_extent(extent);
+            self.delete_unused_extent(extent);
         }
+        self.abandon_sealing_jobs(id);
 
         self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, new_writers);
         self.versions.forget_readers();

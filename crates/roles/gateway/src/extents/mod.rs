@@ -145,9 +145,11 @@ impl Extents {
     /// Takes in a newer layout. The length comes with it, since a stripe cannot be read without its length.
     pub fn update(&self, extent: &Extent) {
         self.change(extent.number, |entry, layout| {
-            if let (true, ExtentState::Sealed { slots }) = (extent.version > entry.version, &extent.state) {
-                (*layout, entry.version, entry.slots) = (extent.layout.clone(), extent.version, *slots);
-                entry.squeezed_from = extent.squeezed_from;
+            if extent.version > entry.version {
+                (*layout, entry.version) = (extent.layout.clone(), extent.version);
+                if let ExtentState::Sealed { slots } = extent.state {
+                    (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
+                }
             }
         });
         self.moved.raise();

@@ -10,9 +10,6 @@ use weir_wire::loss::ReportLoss;
 
 use crate::ownership::Ownership;
 
-/// A controller that is away must not keep the recovery from noticing that a disk has returned.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
-
 /// What one recovery has learnt of the operator's will.
 pub struct Loss {
     /// The volume's next extent number when it was granted.
@@ -25,6 +22,8 @@ pub struct Loss {
 
 impl Loss {
     pub const ASK_EVERY: Duration = Duration::from_millis(500);
+    /// A controller that is away must not keep the recovery from noticing that a disk has returned.
+    pub const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
     pub fn new(next_extent: ExtentNumber) -> Self {
         Self {
@@ -50,7 +49,9 @@ impl Loss {
         {
             self.next_asking.set(ownership.host.now() + Self::ASK_EVERY);
             let report = ReportLoss { gate, volume: ownership.info.id, epoch: ownership.epoch, extent };
-            if let Ok(Ok(below)) = ownership.host.timeout(ANSWERED_WITHIN, ownership.change(&report)).await {
+            if let Ok(Ok(below)) =
+                ownership.host.timeout(Self::ANSWERED_WITHIN, ownership.change(&report)).await
+            {
                 self.accepted_below.set(below);
             }
         }

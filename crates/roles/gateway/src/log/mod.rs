@@ -6,10 +6,10 @@
 //! The decisions do no I/O: [`state`] places and acknowledges records, [`demand`] says which extents to ask for,
 //! [`lateness`] when to leave a node, and [`cut`] where a snapshot ends. The [`Writer`] carries them out.
 
+mod checkpointed;
 mod copy;
 mod cut;
 mod demand;
-pub mod end;
 mod lateness;
 mod loss;
 mod open_extent;
@@ -29,6 +29,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use checkpointed::checkpointed_slots;
 use copy::OpenCopy;
 pub use cut::{CutAttempt, Goal, NoRoom, Order};
 pub use loss::Loss;

@@ -1,22 +1,24 @@
 //! Recovers a volume so that it can be served. That ends its open extents, reads its checkpoint, and replays the log
 //! after it.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::BytesMut;
+use futures::channel::oneshot;
 use futures::future::{join_all, select};
 use weir_wire::control::{ExtentState, Grant};
 
 use super::replay::{UnderReplicated, read_summary, replay};
 use super::{Volume, tasks};
 use crate::blocks::BLOCK;
+use crate::caller::Caller;
 use crate::error::IoError;
-use crate::log::end::checkpointed_slots;
-use crate::log::{Ended, Loss, Need, Record, end_extent};
+use crate::log::{Ended, Loss, Need, Record, checkpointed_slots, end_extent};
 use crate::map::{BlockMap, BrokenInvariant, Malformed, Root, SnapshotMap, Summary, WarmPages};
-use crate::ownership::{Ownership, Phase};
+use crate::ownership::Phase;
 use crate::scheduler::Class;
 
 const REPORT_EVERY: Duration = Duration::from_secs(1);
@@ -91,7 +93,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
     let loss = Loss::new(grant.next_extent);
-    let mut ended = end_open_extents(ownership, &loss, &grant).await;
+    let mut ended = end_open_extents(volume, &loss, &grant).await;
     let fencing = lap();
     ownership.note_progress();
     for end in &mut ended {
@@ -132,11 +134,22 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     volume.log.skip_to(extents.next_number());
     ownership.spawn(tasks::write_log(volume.clone()));
     ownership.spawn(tasks::seal_extents(volume.clone()));
+    let mut is_tail_kept = false;
     if !under_replicated.is_empty() {
         // Empty extents may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
         grant.extents.retain(|extent| extents.get(extent.number).is_some());
-        let rewriting = pin!(re_replicate(volume, under_replicated));
-        select(rewriting, pin!(watch_lacking(volume, &loss, &grant))).await.factor_first().0?;
+        let attempt = Rc::new(Rewriting::default());
+        let rewriting = pin!(re_replicate(volume, under_replicated, attempt.clone()));
+        let watching = pin!(watch_lacking(volume, &loss, &grant, &ended));
+        if !select(rewriting, watching).await.factor_first().0? {
+            attempt.is_given_up.set(true);
+            tracing::warn!(
+                volume = ownership.info.name,
+                "serving the end of the log before it has all its copies"
+            );
+            volume.log.wake_writer();
+            is_tail_kept = true;
+        }
     } else if loss.has_occurred() {
         // No later owner then replays the extents whose loss has been accepted, so the acceptance is used up.
         volume.checkpointer.checkpoint().await?;
@@ -144,23 +157,38 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     // The extents are sealed only now, so that a successor who interrupts us knows that their ends may still lack
     // copies.
     if !ended.is_empty() {
-        extents
-            .seal(&ended.iter().map(|end| (end.number, end.under_replicated_from)).collect::<Vec<_>>())
-            .await?;
+        let length = |end: &Ended| if is_tail_kept { end.slots } else { end.under_replicated_from };
+        extents.seal(&ended.iter().map(|end| (end.number, length(end))).collect::<Vec<_>>()).await?;
         ended.iter().for_each(|end| extents.mark_sealed(end.number));
         tracing::info!(volume = ownership.info.name, ?fencing, ?replay, ending = ?lap(), "took over an open log");
     }
     Ok(())
 }
 
-async fn end_open_extents(ownership: &Ownership, loss: &Loss, grant: &Grant) -> Vec<Ended> {
+async fn end_open_extents(volume: &Volume, loss: &Loss, grant: &Grant) -> Vec<Ended> {
     let open = grant.extents.iter().filter(|extent| matches!(extent.state, ExtentState::Open { .. }));
-    join_all(open.map(|extent| end_extent(ownership, loss, extent))).await
+    join_all(open.map(|extent| end_extent(&volume.ownership, &volume.extents, loss, extent))).await
+}
+
+/// Stands for the recovery as the caller of its append, which leaves the queue once it has been given up.
+#[derive(Default)]
+struct Rewriting {
+    is_given_up: Cell<bool>,
+}
+
+impl Caller for Rewriting {
+    fn has_hung_up(&self) -> bool {
+        self.is_given_up.get()
+    }
 }
 
 /// Gives the log's tail its full count of copies before any of it is served, by writing its live blocks again. The
-/// checkpoint then leaves nothing that needs the old tail, which is cut off.
-async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoError> {
+/// checkpoint then leaves nothing that needs the old tail, which is cut off. Returns true once that is so.
+async fn re_replicate(
+    volume: &Volume,
+    tail: UnderReplicated,
+    attempt: Rc<Rewriting>,
+) -> Result<bool, IoError> {
     let (mut slots, mut pins) = (BytesMut::new(), Vec::new());
     for (at, slot) in tail {
         if let Some(Record::Block(block)) = Record::of(&slot, volume.ownership.info.id) {
@@ -173,28 +201,41 @@ async fn re_replicate(volume: &Volume, tail: UnderReplicated) -> Result<(), IoEr
             }
         }
     }
-    volume.log.append(slots.freeze(), Vec::new(), Need::Gc, None).await?;
-    volume.checkpointer.checkpoint().await
+    volume.log.append(slots.freeze(), Vec::new(), Need::Gc, Some(attempt)).await?;
+    // It is a task of its own, since a checkpoint must not be dropped halfway unless the volume closes.
+    let (checkpointer, (done, saved)) = (volume.checkpointer.clone(), oneshot::channel());
+    volume.ownership.spawn(async move { checkpointer.checkpoint().await.map(|()| _ = done.send(true)) });
+    saved.await.map_err(|_| IoError::Closed)
 }
 
 /// With too few nodes or too little room, the tail cannot be written again. This reports that, and keeps trying to
-/// complete the short copies. It has the volume recovered afresh once each node that lacked the tail has it, or has
-/// been given up.
-async fn watch_lacking(volume: &Volume, loss: &Loss, grant: &Grant) -> Result<(), IoError> {
+/// complete the short copies. It returns false once the tail is to be kept as it is: each node that lacked it has it, has
+/// been given up, or is lost. Like any other data of a lost node, the tail is then left to repair.
+async fn watch_lacking(
+    volume: &Volume,
+    loss: &Loss,
+    grant: &Grant,
+    replayed: &[Ended],
+) -> Result<bool, IoError> {
     let ownership = &volume.ownership;
     loop {
         ownership.host.sleep(REPORT_EVERY).await;
-        let ended = end_open_extents(ownership, loss, grant).await;
-        if ended.iter().all(|end| end.lacking.is_empty()) {
-            return Err(IoError::Closed);
-        }
+        let ended = end_open_extents(volume, loss, grant).await;
         // If there is room, the writing is only slow, and there is nothing for an operator to do.
         let has_no_room = volume.extents.last_opening_was_refused();
-        for node in ended.iter().flat_map(|end| &end.lacking).filter(|_| has_no_room) {
+        let awaited = ended.iter().filter(|end| !end.has_waited_out_lacking(ownership)).count();
+        if ended.iter().all(|end| end.lacking.is_empty()) || (has_no_room && awaited == 0) {
+            // A copy that has returned may end sooner, and then the volume is recovered afresh.
+            let is_as_long = |end: &Ended| {
+                replayed.iter().all(|it| it.number != end.number || !it.is_proven || it.slots <= end.slots)
+            };
+            return if ended.iter().all(is_as_long) { Ok(false) } else { Err(IoError::Closed) };
+        }
+        for copy in ended.iter().flat_map(|end| &end.lacking).filter(|_| has_no_room) {
             ownership.report_wait(format!(
-                "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one{}",
-                node.name(),
-                node.forget_hint()
+                "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one. It goes on \
+                 without once the node is lost",
+                copy.node.name()
             ));
         }
     }

@@ -80,15 +80,20 @@ impl Catalog {
     }
 
     /// Lists all pieces for the controller. A piece on a failed device is listed as short, so that it is
-    /// rebuilt and then deleted.
+    /// rebuilt and then deleted. The controller knows no length for an open one, which is therefore listed as
+    /// damaged too, even if it has gone with its spindle.
     pub fn piece_list(&self) -> Vec<Holding> {
         let holding = |(id, piece): (PieceId, &Piece)| Holding {
             piece: id,
             slots: self.available_slots(piece),
             reserved_slots: piece.capacity,
-            damaged: self.damaged.contains(&id),
+            damaged: self.damaged.contains(&id)
+                || matches!(piece.state, State::Open | State::Closed)
+                    && self.available_slots(piece) < piece.length,
         };
-        self.pieces_after(None).map(holding).collect()
+        let gone = self.lost_while_open.iter().filter(|id| !self.pieces.contains_key(id));
+        let gone = gone.map(|&piece| Holding { piece, slots: 0, reserved_slots: 0, damaged: true });
+        self.pieces_after(None).map(holding).chain(gone).collect()
     }
 
     /// How much of a piece, from its start, lies on devices that can be relied on.

@@ -80,9 +80,7 @@ fn a_dead_spindle_costs_only_its_pieces_and_is_replaced_while_its_node_runs() {
     }
 }
 
-// R11: inventories skip open extents.
 #[test]
-#[should_panic(expected = "status called it healthy")]
 fn acknowledged_writes_that_have_lost_a_copy_with_a_disk_count_as_degraded() {
     let cluster = Cluster::new(1, Shape { gateways: 1, ..Shape::roomy(5) });
     let volume = replicated(&cluster, 2, 64);
@@ -91,14 +89,18 @@ fn acknowledged_writes_that_have_lost_a_copy_with_a_disk_count_as_degraded() {
     cluster.process(Gateway(0)).crash();
     let node = cluster.first_extent_nodes()[0];
     cluster.command_disk(node, FLASH, DiskAction::InjectFailure).unwrap();
-    cluster.world.run_for(600 * SECOND);
-    let degraded_bytes = cluster.status().degraded_bytes;
-
-    // This shows that a copy was indeed missing.
+    // Nobody knows of it before the node next uses the device.
+    let has_lost_a_disk = |node: &NodeReport| node.disks.iter().any(|disk| disk.state.is_lost());
+    cluster.wait_until("the disk to fail", || cluster.status().nodes.iter().any(has_lost_a_disk));
+    cluster.world.run_for(SECOND);
+    let names_node = || cluster.extents().iter().any(|extent| extent.nodes.contains(&format!("n{node}")));
+    for _ in 0..600 {
+        assert!(cluster.status().degraded_bytes > 0 || !names_node(), "status called it healthy");
+        cluster.world.run_for(SECOND);
+    }
+    assert!(!names_node() && cluster.status().degraded_bytes == 0, "it is not repaired without a gateway");
     cluster.ensure_running(Gateway(0));
-    cluster.settle();
-    assert!(!cluster.extents().iter().any(|extent| extent.nodes.contains(&format!("n{node}"))));
-    assert!(degraded_bytes > 0, "status called it healthy for ten minutes");
+    cluster.attach(&volume, 0).verify(0..4);
 }
 
 #[test]

@@ -1,13 +1,17 @@
 //! With no more failures than the policy survives, every request is answered or refused in the end, and redundancy
-//! returns, with no operator. Times are virtual.
+//! returns, with no operator. One wait is right: that for the second of two copies after a blackout. Times are virtual.
 
+use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join;
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_sim::Machine::{self, Gateway, Node};
-use weir_sim::{Cluster, Outcome, Shape};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::disk::DiskAction;
+use weir_wire::loss::AcceptLoss;
 
-use crate::{SECOND, plain_client, replicated};
+use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
 /// This is ten times the longest wait before a refusal, and 120 times the `rebuild_after` of these clusters.
 const FOR_EVER: Duration = Duration::from_secs(600);
@@ -29,9 +33,7 @@ fn fail_flash(cluster: &Cluster, node: usize) {
     cluster.drives_of(node, "flash").iter().for_each(|drive| drive.fail());
 }
 
-// H5: a takeover serves nothing until the tail of the log has all its copies again.
 #[test]
-#[should_panic(expected = "a read had no answer")]
 fn a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 8);
@@ -42,24 +44,135 @@ fn a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_
     assert_eq!(answer(&cluster, "a read", cluster.attach(&volume, 1).begin_read(0..8)), Outcome::Done);
 }
 
-// H5: one copy of an open extent, on a node that has restarted, is not trusted to show where the log ends.
+/// The end of the log has been served with one copy, and gets the others back when their nodes return.
 #[test]
-#[should_panic(expected = "a read had no answer")]
-fn a_volume_with_two_copies_is_read_and_repaired_after_a_blackout_that_one_node_does_not_survive() {
-    let cluster = Cluster::new(1, Shape::roomy(7));
-    let volume = replicated(&cluster, 2, 8);
-    cluster.attach(&volume, 0).write(0..8);
-    let dead = cluster.first_extent_nodes()[0];
-    cluster.black_out();
-    cluster.heal();
-    cluster.process(Node(dead)).lose_power();
-    assert_eq!(answer(&cluster, "a read", cluster.attach(&volume, 1).begin_read(0..8)), Outcome::Done);
-    cluster.settle();
+fn a_log_that_was_ended_without_room_for_its_copies_loses_nothing_when_the_nodes_return() {
+    for seed in 0..12 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 3, 32);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        guest.leave_write(4..12);
+        cluster.world.run_for(seed as u32 * MILLISECOND / 8);
+        let homes = cluster.first_extent_nodes();
+        kill(&cluster, &[Gateway(0), Node(homes[0]), Node(homes[1])]);
+        assert_eq!(answer(&cluster, "a read", cluster.attach(&volume, 1).begin_read(0..16)), Outcome::Done);
+        cluster.heal();
+        cluster.settle_and_scrub();
+        cluster.attach(&volume, 1).write(16..20);
+        cluster.destroy(homes[2]);
+        cluster.read_back(&volume, 0);
+    }
 }
 
-// H5: only a gateway can seal an open extent, and only a sealed one is repaired.
+/// The volume used to be closed and recovered afresh, which cost a writer its connection, and its reads with it.
 #[test]
-#[should_panic(expected = "the last writes are not repaired")]
+fn a_client_keeps_its_connection_when_the_nodes_that_its_requests_have_waited_for_return() {
+    for seed in 0..16 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: FOR_EVER, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 3, 16);
+        cluster.attach(&volume, 0).write(0..8);
+        let homes = cluster.first_extent_nodes();
+        kill(&cluster, &[Gateway(0), Node(homes[0]), Node(homes[1])]);
+        let guest = cluster.attach(&volume, 1);
+        let mut both = Box::pin(join(guest.begin_write(8..16), guest.begin_read(0..8)));
+        assert_eq!(cluster.world.try_block_on((200 + seed as u32) * SECOND / 10, &mut both), None);
+        homes[..2].iter().for_each(|&node| cluster.ensure_running(Node(node)));
+        let (write, read) = answer(&cluster, "a request", both);
+        assert!(write != Outcome::Disconnected && read == Outcome::Done, "seed {seed}: {write:?}, {read:?}");
+    }
+}
+
+/// Returns the volume, the node that stays away, and the one with the other copy of its last writes.
+fn black_out_for_good(cluster: &Cluster) -> (Rc<Volume>, usize, usize) {
+    let volume = replicated(cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let homes = cluster.first_extent_nodes();
+    cluster.black_out();
+    cluster.heal();
+    cluster.process(Node(homes[0])).lose_power();
+    (volume, homes[0], homes[1])
+}
+
+fn says(cluster: &Cluster, words: &str) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.contains(words))
+}
+
+/// The survivor has restarted, and so might have gone back unnoticed. Only the operator can give up the other copy.
+#[test]
+fn a_volume_with_two_copies_is_read_and_repaired_after_a_blackout_that_one_node_does_not_survive() {
+    let cluster = Cluster::new(1, Shape::roomy(7));
+    let (volume, dead, survivor) = black_out_for_good(&cluster);
+    let guest = cluster.attach(&volume, 1);
+    let mut read = Box::pin(guest.begin_read(0..8));
+    assert_eq!(cluster.world.try_block_on(FOR_EVER, &mut read), None, "the end of the log was guessed");
+    assert!(
+        says(&cluster, &format!("without n{dead}")) && says(&cluster, &format!("`weir node forget n{dead}`"))
+    );
+    let homes = cluster.first_extent_nodes();
+    assert_eq!((homes.len(), &homes[..2]), (3, &[dead, survivor][..]), "the survivor's piece has no copy");
+
+    cluster.forget(dead);
+    assert_eq!(answer(&cluster, "a read", read), Outcome::Done);
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(cluster.status().degraded_bytes, 0);
+    assert!(cluster.extents().iter().all(|extent| extent.nodes.len() == 2));
+    cluster.destroy(survivor);
+    guest.verify(0..8);
+}
+
+/// Nothing can vouch for the spare, so that takes the operator's word too.
+#[test]
+fn the_last_writes_outlive_both_their_nodes_if_the_second_dies_while_the_first_is_awaited() {
+    for has_gateways in [true, false] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let (volume, dead, survivor) = black_out_for_good(&cluster);
+        if !has_gateways {
+            kill(&cluster, &[Gateway(0), Gateway(1)]);
+        }
+        cluster.world.run_for(60 * SECOND);
+        assert!(says(&cluster, &format!("without n{dead}")));
+        // A gateway that goes on running still has the survivor's own word.
+        kill(&cluster, &[Gateway(0), Gateway(1)]);
+        cluster.destroy(survivor);
+        cluster.forget(dead);
+        cluster.forget(survivor);
+        cluster.ensure_running(Gateway(1));
+        cluster.wait_until("status to advise", || says(&cluster, "`weir volume accept-loss disk`"));
+        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+        cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id }).unwrap();
+        cluster.attach(&volume, 1).verify(0..8);
+    }
+}
+
+#[test]
+fn the_awaited_node_is_believed_when_it_returns_after_a_survivor_that_had_gone_back_was_copied() {
+    for has_gateways in [true, false] {
+        let cluster = Cluster::new(1, Shape::roomy(7));
+        let volume = replicated(&cluster, 2, 64);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        let homes = cluster.first_extent_nodes();
+        let image = cluster.image_of(homes[1]);
+        guest.write(4..12);
+        cluster.black_out();
+        cluster.roll_back(homes[1], &image);
+        let is_started = |&it: &Machine| it != Node(homes[0]) && (has_gateways || !matches!(it, Gateway(_)));
+        cluster.shape.machines().into_iter().filter(is_started).for_each(|it| cluster.ensure_running(it));
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.first_extent_nodes().len(), 3);
+
+        cluster.ensure_running(Node(homes[0]));
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0);
+        assert!(cluster.extents().iter().all(|extent| extent.nodes.len() == 2));
+        cluster.destroy(homes[0]);
+        cluster.heal();
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
 fn the_last_writes_of_a_dead_gateway_are_repaired_though_no_other_gateway_runs() {
     let cluster = Cluster::new(1, Shape { gateways: 1, ..Shape::roomy(7) });
     let volume = replicated(&cluster, 2, 8);
@@ -71,10 +184,31 @@ fn the_last_writes_of_a_dead_gateway_are_repaired_though_no_other_gateway_runs()
     assert_eq!(status.degraded_bytes, 0, "the last writes are not repaired: {:?}", status.no_bound_reason);
 }
 
-/// The drain would be refused if the volume existed already.
-// H5: a new volume is not checked against the nodes that have no flash.
+/// The copies may differ in length, and a node may be away too. Afterwards any one of the copies is enough.
 #[test]
-#[should_panic(expected = "a read had no answer")]
+fn the_last_writes_before_a_blackout_are_repaired_though_no_gateway_returns() {
+    for seed in 0..24 {
+        let (cluster, copies) = (Cluster::new(seed, Shape::roomy(7)), 2 + seed as u8 % 2);
+        let volume = replicated(&cluster, copies, 64);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        let away = cluster.first_extent_nodes()[0];
+        guest.leave_write(4..20);
+        cluster.world.run_for(seed as u32 * MILLISECOND / 16);
+        cluster.black_out();
+        let is_started = |&it: &Machine| !matches!(it, Gateway(_)) && (it != Node(away) || seed % 4 != 1);
+        cluster.shape.machines().into_iter().filter(is_started).for_each(|it| cluster.ensure_running(it));
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0, "seed {seed}");
+
+        cluster.first_extent_nodes().into_iter().skip(1).for_each(|node| cluster.destroy(node));
+        cluster.ensure_running(Gateway(1));
+        cluster.attach(&volume, 1).verify(0..64);
+    }
+}
+
+/// The drain would be refused if the volume existed already.
+#[test]
 fn a_volume_that_was_created_after_a_flash_was_drained_is_read_after_two_machines_have_died() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     cluster.command_disk(4, "flash/journal", DiskAction::Drain).unwrap();

@@ -299,14 +299,14 @@ fn the_open_extent_of_a_dead_gateway_is_repaired_though_nobody_attaches_the_volu
 
 #[test]
 fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
-    let cluster = Cluster::new(1, Shape::roomy(4));
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
     let volume = replicated(&cluster, 3, 8);
     cluster.attach(&volume, 0).write(0..8);
     let homes = cluster.first_extent_nodes();
     cluster.process(Gateway(0)).crash();
     homes[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.wait_until("status to say what would help", || {
-        cluster.status().warnings.iter().any(|warning| warning.contains("weir node forget"))
+        cluster.status().warnings.iter().any(|warning| warning.contains("start the node, or add one"))
     });
 
     homes[..2].iter().for_each(|&node| cluster.forget(node));
@@ -315,7 +315,7 @@ fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
 
 #[test]
 fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns() {
-    let cluster = Cluster::new(1, Shape::roomy(4));
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
     let volume = replicated(&cluster, 3, 8);
     cluster.attach(&volume, 0).write(0..8);
     let homes = cluster.first_extent_nodes();

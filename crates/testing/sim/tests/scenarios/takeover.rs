@@ -83,7 +83,7 @@ fn the_calls_that_a_gateway_left_with_a_paused_controller_do_not_start_its_lease
 #[test]
 fn a_takeover_that_lacks_room_says_so_and_does_not_advise_giving_up_a_node_for_an_empty_extent() {
     for seed in 0..8 {
-        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
         let volume = replicated(&cluster, 3, 256);
         let _client = cluster.multipath_client(&volume, &[0, 1], CLIENT_TIMEOUT);
         cluster.world.run_for(2 * SECOND + 300 * seed as u32 * MILLISECOND);

@@ -1,7 +1,8 @@
 //! What is wrong or being waited for, and what would help. The gravest comes first.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_core::{ExtentId, Scheme};
 use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
@@ -136,11 +137,29 @@ impl ControllerState {
         let live = || self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
         let waits = live().flat_map(|session| session.waits.iter().map(|wait| (&session.record.name, wait)));
         warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| format!("{gateway}: {wait}")));
-        if !self.repairs.open().is_empty() && live().next().is_none() {
-            warnings.push(format!(
-                "Open extents of {} cannot be repaired until a gateway seals them. Start a gateway.",
-                self.volumes_of(self.repairs.open().keys())
-            ));
+        if live().next().is_none() {
+            self.warn_of_open_extents(warnings);
+        }
+    }
+
+    /// Says what a gateway would say if one were running, or that one is needed.
+    fn warn_of_open_extents(&self, warnings: &mut Vec<String>) {
+        let mut by_awaited = BTreeMap::<_, Vec<_>>::new();
+        if Gate::<9>::open(self.cell.cluster_version()).is_err() {
+            self.repairs.open().keys().for_each(|id| by_awaited.entry(None).or_default().push(id));
+        }
+        self.repairs.doubted_extents().for_each(|(id, nodes)| by_awaited.entry(nodes).or_default().push(id));
+        for (awaited, ids) in by_awaited.into_iter().take(MAX_GATEWAY_WAITS) {
+            let volumes = self.volumes_of(ids);
+            warnings.push(match awaited {
+                None => format!(
+                    "Open extents of {volumes} cannot be repaired until a gateway seals them. Start a gateway."
+                ),
+                Some(nodes) => format!(
+                    "The log of {volumes} cannot be ended without {nodes}. Bring back what is missing. If a node \
+                     will never return, `weir node forget` gives up what it may hold."
+                ),
+            });
         }
     }
 

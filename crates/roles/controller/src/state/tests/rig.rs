@@ -285,6 +285,7 @@ impl Rig {
                 batch.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
                 self.cell.batch_finished(id, batch, Some(faulty));
             }
+            NodeCommand::Fence { extent, round, call } => self.cell.fenced(extent, round, call.piece, None),
             NodeCommand::Build(job, build) => self.builds.push((id, job, build)),
             NodeCommand::DryRun(job, call) => {
                 let digest = Digest([u8::from(node.misdeed == Some(Misdeed::ExpectsFalsePieces)); 32]);

@@ -7,12 +7,13 @@
 //! node and silence prove nothing. A copy that no fault has touched is intact, so within the policy's tolerance there is
 //! always one.
 
-use std::cmp::Ordering;
+use weir_core::Incarnation;
 
-use weir_core::ExtentNumber;
-use weir_wire::node::Fenced;
+use crate::node::Fenced;
 
-use crate::extents::Location;
+/// An open extent lists this as the incarnation of a *spare*, which is a copy that was made of another while the end
+/// could not be told. No node ran as that incarnation, so a spare keeps the slots but is never intact.
+pub const SPARE: Incarnation = Incarnation(0);
 
 /// What one copy has answered to a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -71,16 +72,6 @@ pub fn unacknowledged_from(answers: &[Answer]) -> Option<u32> {
     Some(copies().map(|copy| copy.acknowledged_slots).fold(shortest_intact, u32::max))
 }
 
-/// Returns how much of an extent the last checkpoint may refer to, for blocks or for its own pages. That much must not be
-/// cut off, whatever the copies say. It is everything up to the summary, which is written last.
-pub fn checkpointed_slots(extent: ExtentNumber, summary: &[Location]) -> u32 {
-    summary.last().map_or(0, |last| match extent.cmp(&last.extent()) {
-        Ordering::Less => u32::MAX,
-        Ordering::Equal => last.slot() + 1,
-        Ordering::Greater => 0,
-    })
-}
-
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -135,13 +126,5 @@ mod tests {
         assert_eq!(presume_end(&[copy(4, false), copy(5, false), Answer::Silent]), Some(5));
         assert_eq!(presume_end(&[copy(4, false), harmed(0), Answer::Silent]), None);
         assert_eq!(presume_end(&[copy(4, false), Answer::Silent]), None);
-    }
-
-    #[test]
-    fn a_takeover_cuts_off_nothing_that_lies_before_the_last_summary() {
-        let summary = [Location::new(ExtentNumber(5), 63), Location::new(ExtentNumber(7), 2)];
-        let kept = [4, 5, 6, 7, 8].map(|extent| checkpointed_slots(ExtentNumber(extent), &summary));
-        assert_eq!(kept, [u32::MAX, u32::MAX, u32::MAX, 3, 0]);
-        assert_eq!(checkpointed_slots(ExtentNumber(1), &[]), 0);
     }
 }
