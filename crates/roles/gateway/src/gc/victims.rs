@@ -74,6 +74,7 @@ pub struct GcStats {
     /// The garbage that lies among live slots, which only cleaning can free.
     pub scattered: f64,
     pub floor: f64,
+    pub summary_slots: u32,
 }
 
 impl GcStats {
@@ -81,7 +82,7 @@ impl GcStats {
     /// only replace them.
     pub fn of(candidates: &[Candidate], copies: u8, summary_slots: u32) -> Self {
         let floor = (FLOOR_SLOTS + f64::from(summary_slots)) * BLOCK * f64::from(copies);
-        let mut stats = GcStats { floor, ..GcStats::default() };
+        let mut stats = GcStats { floor, summary_slots, ..GcStats::default() };
         for extent in candidates {
             stats.live += f64::from(extent.live_slots()) * BLOCK * extent.expansion;
             *if extent.live_bytes == 0 { &mut stats.dead } else { &mut stats.scattered } +=
@@ -127,12 +128,11 @@ pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec
         let victims = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, params);
         return if_worth_a_round(victims);
     }
-    let dying = if_worth_a_round(best_first(
-        holding().filter(|extent| params.at_rest && extent.is_dying()),
-        f64::MAX,
-        params,
-    ));
-    if dying.is_empty() { merging::choose(holding(), params) } else { dying }
+    let dying = best_first(holding().filter(|extent| params.at_rest && extent.is_dying()), f64::MAX, params);
+    // The last summary looks dead, and cleaning its extent would only write it again into the next.
+    let dead_slots: f64 = dying.iter().map(Candidate::dead_slots).sum();
+    let frees_enough = dead_slots >= f64::from(stats.summary_slots) + FLOOR_SLOTS / 2.0;
+    if frees_enough { dying } else { merging::choose(holding(), params) }
 }
 
 /// Whether the `chosen` are only a few extents of a volume whose garbage is within its allowance.

@@ -58,9 +58,7 @@ fn extents_opened_by_a_large_volume_at_rest(seed: u64) -> u64 {
     cluster.status().counters.extents_opened - before
 }
 
-// H13: the last summary looks like garbage, and cleaning it writes another.
 #[test]
-#[should_panic(expected = "extents opened in an idle minute")]
 fn a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle() {
     // It depends on where the last summary falls in its extent.
     for seed in 0..16 {
