@@ -30,14 +30,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P25 | The fix for L3 takes no blank disk for a replacement, however long the real one stays away. | [`a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |
 | H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
-| H3 | A trim of a shared block frees nothing, yet takes a slot or a leaf from the reserves. | [`trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 2 more there |
-| H4 | Room that cannot come back counts as being on its way, and the last reserve is granted to rounds of cleaning that free nothing. | [`an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 3 more there |
-| H5 | What is left of it: a write or trim that cannot be placed is not refused. See [the rest](bug-endless-waits.md). | [`a_trim_is_answered_after_two_of_four_nodes_are_lost`](../crates/testing/sim/tests/scenarios/endless_waits.rs), and 1 more there |
-| H9 | A snapshot is accepted although it holds garbage against which new blocks have been admitted. | [`it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | H10 | The check takes a new policy's stripe to be possible, and a raw byte to cost the same in every scheme. | [`where_there_are_too_few_nodes_for_the_stripe`](../crates/roles/controller/src/state/tests/conversions_that_fit.rs), and 1 more there |
 | H11 | A zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid. | [`a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | H12 | A signal keeps the waker of each request that has waited for it, and a snapshot's route is removed only at its owner. | [`requests_that_have_waited_for_a_cap_leave_nothing_behind`](../crates/testing/sim/tests/scenarios/memory.rs), and 1 more there |
-| H13 | The last checkpoint's summary looks like garbage, and cleaning it writes another. | [`a_volume_whose_summary_has_eight_slots_opens_no_extent_while_it_is_idle`](../crates/testing/sim/tests/scenarios/idleness.rs) |
 | H14 | A pass gets 2% of a busy spindle and seeks for each small piece, and one that is begun again competes with the last step of the one before. | [`a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy`](../crates/testing/sim/tests/scenarios/repair_pace.rs) |
 | R1 | The headroom proves that all lost pieces fit if they are planned together, and the controller plans them in batches. | [`a_rack_is_rebuilt_although_its_nodes_are_missed_a_tenth_of_a_second_apart`](../crates/roles/controller/src/state/tests/piecemeal_plans.rs), and 1 more there |
 | R2 | Headroom and free space count the room of every member, but pieces go only to nodes that accept them. | [`writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another_node`](../crates/testing/sim/tests/scenarios/unusable_room.rs), and 3 more there |
@@ -45,10 +40,10 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | R4 | A new leader takes every node to be up and to have no disks until it hears otherwise, and learns of a drain only from a later heartbeat. | [`drains_that_are_given_together_are_checked_together`](../crates/roles/controller/src/state/tests/disks.rs), and 1 more there; [`the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover`](../crates/roles/controller/src/state/tests/membership.rs); [`a_disk_is_not_denied_just_after_a_failover`](../crates/weir/tests/real/disks.rs) |
 | R10 | A pass drops a node that is away without telling the command, and only the leader remembers that a piece is wrong. | [`parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes`](../crates/roles/controller/src/state/tests/encoding.rs); [`a_scrub_does_not_vouch_for_a_node_that_it_has_left_out`](../crates/weir/tests/real/fleet.rs) |
 
-**What the tests do not show.** No test has the rack or the many snapshots of H1, the queue of writes of S4, or the trims of H5 on a full cell that has lost two nodes.
+**What the tests do not show.** No test has the rack or the many snapshots of H1, or the queue of writes of S4.
 Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes reallocations for a measure of work.
 That of S8 sets the count forward. The missed 10 ms has no test, since tests never assert speed.
 
 **H14** was found by seeds 42010705 and 42011816 of `weir-sim --snapshots`, which replay only at 6ad5a2e. With a longer limit their passes ended there, after 258 s and 136 s, so they were slow and not stuck.
 
-**Seeds.** The tests of H2, H4, H9 and H13 that depend on the seed try one after another until the bug shows, so that a change of timing does not make them pass. They will take longer once it is fixed.
+**Seeds.** The tests of H2 that depend on the seed try one after another until the bug shows, so that a change of timing does not make them pass. They will take longer once it is fixed.

@@ -107,7 +107,7 @@ impl<'a> Slacks<'a> {
             if account.is_member() && !change.without.contains(&node) {
                 let taken = if change.taking.contains(&node) { piece } else { 0 };
                 let deleted = retired.filter(|(nodes, _)| change.deleted && nodes.contains(&node));
-                let free = unit.of(account.free_entries(), account.free_bytes());
+                let free = unit.of(account.free_entries(), account.eventual_free_bytes());
                 let free = free.saturating_add(deleted.map_or(0, |(_, size)| size));
                 let room = free.saturating_sub(taken).saturating_sub(held_back);
                 *rooms[account.domain].get_or_insert(0) += i128::from(room);

@@ -88,7 +88,7 @@ impl SpaceMap {
 
     pub fn breakdown(&self, scheme: Scheme) -> Breakdown {
         let frees: Vec<u64> =
-            self.sum_by_domain(|_, account| account.free_bytes()).into_iter().flatten().collect();
+            self.sum_by_domain(|_, account| account.eventual_free_bytes()).into_iter().flatten().collect();
         let raw_bytes = frees.iter().copied().fold(0, u64::saturating_add);
         let width = scheme.width();
         let reachable = water_level(&frees, 0, width).saturating_mul(width as u64).min(raw_bytes);

@@ -337,9 +337,12 @@ pub struct Space {
     pub small_extent_slots: u32,
     /// Writers are waiting for space, or soon will be, so gateways should free whatever they can at once.
     pub under_pressure: bool,
+    /// Overwrites need the room that is left, so a trim that frees nothing, because snapshots hold its blocks, must
+    /// ask for room as new blocks do.
+    pub refuses_shared_trims: Added<9, bool>,
 }
 
-/// What a gateway may write without asking. It may be out of date, so only [`Opened::Full`] refuses a write.
+/// What a gateway may write without asking. It may be out of date, so only the answer to an [`Open`] refuses a write.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum WriteAdmission {
     Everything,
@@ -600,7 +603,8 @@ pub struct Open {
     pub purpose: Purpose,
     /// The size that the caller would like. The extent may be smaller when room is short.
     pub slots: u32,
-    /// How many of those slots are waiting to be written already, and so would not lie idle.
+    /// How many of those slots are waiting to be written already, and so would not lie idle. A cleaner frees nothing
+    /// until it has written so many.
     pub waiting_slots: u32,
     /// Nodes that have failed or stalled for the caller. They are used only if there is no other way.
     pub avoid: Vec<NodeId>,
@@ -656,6 +660,8 @@ pub enum Opened {
     /// This answers only [`Purpose::Growth`]. The writes that `space` rules out, and that were waiting already, get
     /// ENOSPC.
     Full { space: Space },
+    /// No extent for this purpose could be placed for so long that the clients which wait for one get ENOSPC.
+    Nowhere { gate: Gate<9>, space: Space },
 }
 
 /// Fixes the lengths of open extents. One sealed at zero is deleted. Extents that are not open are skipped.

@@ -103,7 +103,9 @@ impl Owner<'_> {
             };
             match rig.controllers.call(&open).await? {
                 Opened::Extent { extent, .. } => break extent,
-                Opened::Wait { .. } | Opened::Full { .. } => rig.host.sleep(Duration::from_millis(5)).await,
+                Opened::Wait { .. } | Opened::Full { .. } | Opened::Nowhere { .. } => {
+                    rig.host.sleep(Duration::from_millis(5)).await
+                }
             }
         };
         let took = rig.host.now() - started;

@@ -83,6 +83,8 @@ pub(crate) struct Account {
     pub availability: Availability,
     pub piece_bytes: u64,
     pub transient_bytes: u64,
+    /// The part of those that the node will give back as soon as it can be told to.
+    pub written_off_bytes: u64,
     pub pieces: u64,
     /// Without these, any number of pieces fit.
     pub tables: Option<Tables>,
@@ -109,6 +111,12 @@ impl Account {
         self.tables.map_or(u64::MAX, |tables| {
             tables.entries.saturating_sub(self.pieces).min(tables.reported_free.unwrap_or(u64::MAX))
         })
+    }
+
+    /// Returns the room that a rebuild can count on.
+    pub fn eventual_free_bytes(&self) -> u64 {
+        let staying_bytes = self.transient_bytes.saturating_sub(self.written_off_bytes);
+        self.capacity_bytes.saturating_sub(self.piece_bytes + staying_bytes)
     }
 }
 
@@ -233,6 +241,12 @@ impl SpaceMap {
     pub fn remove_transient(&mut self, node: NodeId, bytes: u64) {
         let transient = &mut self.account_mut(node).transient_bytes;
         *transient = transient.checked_sub(bytes).expect("only transient bytes that were added are removed");
+    }
+
+    /// Has the headroom take so many of an absent node's transient bytes for free, though nothing is placed in them.
+    /// All of its room is of use only once it is back, and it then gives these up at once.
+    pub fn set_written_off(&mut self, node: NodeId, bytes: u64) {
+        self.account_mut(node).written_off_bytes = bytes;
     }
 
     /// Returns a node's pieces and transient bytes together.

@@ -5,14 +5,18 @@
 //!     |  everything
 //!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
 //!     |  overwrites
+//!     +- halfway       nothing else is admitted, unless room that is sure to come back would lift us above this
+//!     |  overwrites
 //!     +- GC reserve    client writes wait
 //!     |  GC and trims
 //!     +- half of it        the last reserve, which `reserve.rs` grants to one volume at a time
 //!     0
 //! ```
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme, Stripe, VolumeId, slot};
 use weir_host::Instant;
@@ -29,9 +33,9 @@ use crate::ownership::Volumes;
 use crate::versions::Versions;
 
 /// Writes wait this long before they are refused, in case the shortage is only brief.
-const TIMEOUT: Duration = Duration::from_secs(3);
+pub(super) const TIMEOUT: Duration = Duration::from_secs(3);
 /// They wait this long after the last progress, if cleaning or encoding could make up the shortage.
-const TIMEOUT_WHILE_RECOVERING: Duration = Duration::from_secs(60);
+pub(super) const TIMEOUT_WHILE_RECOVERING: Duration = Duration::from_secs(60);
 /// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
 /// A writer that was told to wait is taken to be waiting for this long.
@@ -74,6 +78,8 @@ pub struct Level {
     pub free_bytes: u64,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
+    /// The size of a largest extent.
+    extent_bytes: u64,
     /// The room that has been promised to the conversions that a change of policy has begun.
     conversion_bytes: u64,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
@@ -87,6 +93,10 @@ pub struct Level {
     fault_at: Option<Instant>,
     /// Whether new blocks would be admitted if all the room in open extents turned out to be unwritten.
     could_grow: bool,
+    /// Whether they will be admitted once the garbage of snapshots has been freed.
+    awaits_squeezing: bool,
+    /// Whether overwrites have their [room](Self::overwrite_floor_bytes), or are sure to get it back.
+    has_room_to_overwrite: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     growth_wanted_since: Option<Instant>,
     /// Whether `could_grow` has held at some time since then. The estimate dips while the extents that a cleaner is
@@ -100,6 +110,7 @@ impl Default for Level {
             free_bytes: 0,
             growth_bytes: 0,
             gc_bytes: 0,
+            extent_bytes: 0,
             conversion_bytes: 0,
             capacity_after_losses: [0; 2],
             write_admission: WriteAdmission::Paused,
@@ -107,6 +118,8 @@ impl Default for Level {
             stalled_at: None,
             fault_at: None,
             could_grow: false,
+            awaits_squeezing: false,
+            has_room_to_overwrite: true,
             growth_wanted_since: None,
             growth_was_in_sight: false,
         }
@@ -118,8 +131,9 @@ impl Level {
         self.fault_at.get_or_insert(now);
     }
 
+    /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
     pub fn last_bytes(&self) -> u64 {
-        self.gc_bytes / 2
+        (self.extent_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
     }
 
     /// Returns the part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
@@ -127,9 +141,17 @@ impl Level {
         self.gc_bytes / 8
     }
 
+    pub(super) fn can_clean(&self, live_slots: u32) -> bool {
+        self.free_bytes >= slot::piece_bytes(live_slots) + self.checkpoint_bytes()
+    }
+
     /// Whether a fault has taken the last reserve, and what was under way has not brought it back.
     pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
         self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+    }
+
+    fn may_grow_soon(&self) -> bool {
+        self.write_admission == WriteAdmission::Everything || self.awaits_squeezing
     }
 
     fn has_stalled_for(&self, time: Duration, now: Instant) -> bool {
@@ -153,9 +175,9 @@ impl Level {
         self.growth_bytes + self.conversion_bytes
     }
 
-    /// Returns the free bytes that a conversion must leave. New data may have gone somewhat below its own floor, since
-    /// it is admitted a whole extent at a time, so this lies lower. Overwrites keep the rest.
-    pub(super) fn conversion_floor_bytes(&self) -> u64 {
+    /// Returns the free bytes that conversions, snapshots and trims of shared blocks must leave to overwrites. New data
+    /// may have gone somewhat below its own floor, since it is admitted a whole extent at a time, so this lies lower.
+    pub(super) fn overwrite_floor_bytes(&self) -> u64 {
         self.gc_bytes.midpoint(self.growth_bytes)
     }
 
@@ -197,6 +219,30 @@ impl SpaceAccounts {
         }
     }
 
+    /// New blocks may have been admitted against the garbage of these `heads`. A snapshot keeps that, unless it is worth
+    /// a squeeze, so overwrites must have their room without it.
+    pub fn check_can_spare_garbage_of(
+        &self,
+        volumes: &Volumes,
+        heads: &BTreeSet<VolumeId>,
+    ) -> Result<(), String> {
+        let own_bytes: u64 = heads.iter().map(|&head| volumes.sure_garbage_of(head)).sum();
+        let other_bytes = self.sure_bytes(volumes) - own_bytes;
+        let is_short = |copies: u8| {
+            let level = self.level(copies);
+            level.write_admission == WriteAdmission::Everything
+                && level.free_bytes + other_bytes / u64::from(copies) <= level.overwrite_floor_bytes()
+        };
+        if own_bytes > 0 && volumes.copies_in_use().any(is_short) {
+            return Err(
+                "the cell is full but for garbage that a snapshot would keep: try again once that has been \
+                        cleaned, or delete something, or add a node"
+                    .into(),
+            );
+        }
+        Ok(())
+    }
+
     /// Works out what follows from the members' sizes alone.
     pub fn measure_members(
         &mut self,
@@ -215,6 +261,7 @@ impl SpaceAccounts {
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
             level.growth_bytes = reserves.growth_bytes(Scheme::Copies(copies));
             level.gc_bytes = reserves.gc_bytes(Scheme::Copies(copies)).min(level.growth_bytes);
+            level.extent_bytes = reserves.largest_extent_bytes();
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
@@ -246,6 +293,7 @@ impl SpaceAccounts {
         volumes: &Volumes,
         extents: &Extents,
     ) {
+        self.write_off_absent_nodes(nodes);
         let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
         let margin_bytes =
             in_use.map(|level| level.free_bytes.saturating_sub(level.new_data_floor_bytes())).min();
@@ -259,6 +307,7 @@ impl SpaceAccounts {
         if let Some(&wider) = self.wider_level(volumes, Policy::COPIES[0]) {
             let narrow = &mut self.levels[0];
             narrow.could_grow &= wider.could_grow;
+            narrow.awaits_squeezing = narrow.may_grow_soon() && wider.may_grow_soon();
             if wider.write_admission != WriteAdmission::Everything
                 && narrow.write_admission == WriteAdmission::Everything
             {
@@ -293,11 +342,19 @@ impl SpaceAccounts {
         };
         let small_extent_slots = self.small_extent_slots(extents);
 
+        let lacks_room = volumes.copies_in_use().any(|copies| !self.level(copies).has_room_to_overwrite);
+        let refuses_shared_trims = Added::if_switched_on(self.settings.cluster_version, lacks_room);
         let write_admission = self.levels.map(|level| level.write_admission);
         cx.wake_if(
             (write_admission, under_pressure) != (self.summary.write_admission, self.summary.under_pressure),
         );
-        self.summary = Space { write_admission, garbage_allowance, small_extent_slots, under_pressure };
+        self.summary = Space {
+            write_admission,
+            garbage_allowance,
+            small_extent_slots,
+            under_pressure,
+            refuses_shared_trims,
+        };
         self.is_tight = is_tight;
         self.reserve_grant = self.reserve_grant.filter(|_| is_tight);
     }
@@ -353,7 +410,13 @@ impl SpaceAccounts {
 
     /// Returns the raw bytes that are in use, and will be free without any data being given up or encoded.
     pub(super) fn returning_bytes(&self, volumes: &Volumes) -> u64 {
-        volumes.garbage_bytes() + self.pending_free_bytes + self.building_bytes
+        volumes.garbage_bytes() + self.pending_free_bytes - self.written_off_bytes + self.building_bytes
+    }
+
+    /// Returns the part of those that will be free whoever is away. The garbage of a snapshot is freed only if it is
+    /// thick enough, and only while its extent has all its pieces.
+    fn sure_bytes(&self, volumes: &Volumes) -> u64 {
+        self.returning_bytes(volumes) - volumes.frozen_garbage_bytes()
     }
 
     /// What encoding might gain does not count: its stripes may never find a place.
@@ -371,7 +434,7 @@ impl SpaceAccounts {
         nodes
             .iter()
             .filter(|&(id, _)| free_bytes(id) > ample_bytes)
-            .map(|(id, _)| self.pending_free_bytes_on(id))
+            .map(|(id, _)| self.awaited_bytes_on(id))
             .sum()
     }
 
@@ -391,10 +454,20 @@ impl SpaceAccounts {
         let fault_at = level.fault_at.or(is_harmed.then_some(now));
         level.fault_at = fault_at.filter(|_| level.free_bytes < level.last_bytes());
 
-        let returning_bytes = self.returning_bytes(volumes);
+        let sure_bytes = self.sure_bytes(volumes);
+        let returning_bytes =
+            if backlog.degraded_bytes > 0 { sure_bytes } else { self.returning_bytes(volumes) };
         let likely_bytes = returning_bytes + extents.open_raw_bytes();
-        let hoped_for_bytes = likely_bytes + backlog.encoding_gain_bytes;
+        let hoped_for_bytes =
+            self.returning_bytes(volumes) + extents.open_raw_bytes() + backlog.encoding_gain_bytes;
         let with = |raw_bytes: u64| level.free_bytes + raw_bytes / u64::from(copies);
+        let is_ample = level.free_bytes > level.new_data_floor_bytes();
+        let useless_bytes = if is_ample || self.pending_free_bytes == 0 {
+            0
+        } else {
+            self.pending_frees_on_roomy_nodes(nodes)
+        };
+        level.has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
         let has_domains = self.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;
         let is_stalled = has_headroom && with(likely_bytes) <= level.gc_bytes && !backlog.is_encoding_likely;
@@ -402,9 +475,9 @@ impl SpaceAccounts {
         let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
-            let may_grow = level.free_bytes > level.new_data_floor_bytes()
-                || with(returning_bytes - self.pending_frees_on_roomy_nodes(nodes))
-                    > level.new_data_floor_bytes();
+            let will_have_room = with(returning_bytes - useless_bytes) > level.new_data_floor_bytes();
+            let may_grow = will_have_room && level.has_room_to_overwrite;
+            level.awaits_squeezing = will_have_room && !may_grow;
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };
             level.could_grow = with(likely_bytes) > level.new_data_floor_bytes();
@@ -425,7 +498,7 @@ impl SpaceAccounts {
         let must_wait = may_wait || backlog.awaits_nodes || backlog.is_halted;
         level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
         level.shortage = Some((since, least_bytes));
-        level.could_grow = false;
+        (level.could_grow, level.awaits_squeezing) = (false, false);
         level
     }
 
@@ -439,7 +512,8 @@ impl SpaceAccounts {
             WriteAdmission::Overwrites => {
                 let since = *level.growth_wanted_since.get_or_insert(now);
                 level.growth_was_in_sight |= level.could_grow;
-                if !level.growth_was_in_sight || now - since >= TIMEOUT {
+                let timeout = if level.awaits_squeezing { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
+                if !level.growth_was_in_sight || now - since >= timeout {
                     return Growth::Refused;
                 }
                 self.waiting_until = now + WAITING_FOR;
@@ -466,6 +540,6 @@ impl SpaceAccounts {
                 || level.has_stalled_for(TIMEOUT, now)
                 || level.has_lost_its_reserve(now)
         };
-        volumes.copies_in_use().map(|copies| self.level(copies)).any(is_stuck)
+        volumes.copies_in_use().any(|copies| is_stuck(self.level(copies)) || self.has_given_up(now, copies))
     }
 }

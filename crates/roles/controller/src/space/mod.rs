@@ -3,6 +3,7 @@
 //! - `admission` decides how full the cell is, and `reserve` how far each kind of work may draw on what is left.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
 //! - `pending_frees` counts the space that nodes have yet to give back.
+//! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
@@ -10,6 +11,7 @@ mod garbage;
 mod pending_frees;
 mod piece_ids;
 mod placement;
+mod refusals;
 mod reserve;
 mod rewrites;
 mod settings;
@@ -20,6 +22,7 @@ use std::time::Duration;
 use admission::Level;
 use garbage::GarbagePlan;
 use pending_frees::PendingFrees;
+use refusals::Waits;
 use reserve::ReserveGrant;
 use weir_core::compat::ClusterVersion;
 use weir_core::spindle::entries_on_equal_spindles;
@@ -56,12 +59,15 @@ pub struct SpaceAccounts {
     pending_frees: Vec<PendingFrees>,
     /// The raw bytes that will be free as soon as nodes have confirmed all that.
     pending_free_bytes: u64,
+    /// The part of those that the levels count as free already.
+    written_off_bytes: u64,
     /// The raw bytes of the new pieces of the extents that are being rewritten.
     building_bytes: u64,
     /// The policies in use whose stripes would gain nothing on the present members.
     useless_stripes: BTreeMap<Policy, NoGain>,
     /// There is one level for each number of copies.
     levels: [Level; 2],
+    waits: [Waits; 2],
     reserve_grant: Option<ReserveGrant>,
     /// The raw bytes that have entered or left the space map since the levels were read from it.
     changed_bytes: u64,
@@ -85,6 +91,7 @@ impl SpaceAccounts {
                 garbage_allowance: 0.0,
                 small_extent_slots: 0,
                 under_pressure: false,
+                refuses_shared_trims: Default::default(),
             },
             settings: Settings {
                 cluster_version: ClusterVersion::default(),
@@ -96,6 +103,8 @@ impl SpaceAccounts {
             domains: 0,
             deficit_bytes: 0,
             pending_free_bytes: 0,
+            written_off_bytes: 0,
+            waits: Default::default(),
             levels: [Level::default(); 2],
             reserve_grant: None,
             changed_bytes: 0,

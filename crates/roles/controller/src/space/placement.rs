@@ -17,7 +17,8 @@ use crate::ownership::Volumes;
 const MIN_SLOTS: u32 = 16;
 /// Out of the GC reserve, a checkpoint or trim gets the size that it asks for up to this, and otherwise [`MIN_SLOTS`].
 const SMALL_WISH_SLOTS: u32 = 64;
-
+/// A checkpoint's index and summary follow the pages that are waiting.
+const END_OF_CHECKPOINT_SLOTS: u32 = 2;
 const QUIET_WAITING_SLOTS: u32 = 8;
 
 struct Placement {
@@ -71,6 +72,7 @@ impl SpaceAccounts {
             layout: self.new_layout(placement.scheme, &placement.nodes),
             squeezed_from: None,
         };
+        self.note_placed(cx.now, policy, open.purpose, grade);
         Some((extent, grade.max(least_grade(open.purpose))))
     }
 
@@ -104,7 +106,8 @@ impl SpaceAccounts {
         match (open.purpose, grade) {
             (Purpose::Cleaning { .. }, _) if self.is_broken(policy) => Some(wish),
             (Purpose::Cleaning { .. }, _) => {
-                Some(part_of(level.free_bytes.saturating_sub(level.checkpoint_bytes()), 2))
+                let slots = part_of(level.free_bytes.saturating_sub(level.checkpoint_bytes()), 2);
+                Some(slots.max(open.waiting_slots.min(wish)))
             }
             _ if grade < least_grade(open.purpose) => None,
             // Nobody is waiting for it, so it does not count on garbage that has yet to come back.
@@ -135,7 +138,11 @@ impl SpaceAccounts {
         open: &Open,
     ) -> Option<Placement> {
         let limits = self.common_limits(volumes, policy, open.purpose);
-        let smaller = (most_slots > MIN_SLOTS).then_some(MIN_SLOTS);
+        // Only the holder of the last reserve can count on another extent for the rest of a victim.
+        let is_for_a_victim =
+            matches!(open.purpose, Purpose::Cleaning { .. }) && self.is_tight() && !self.is_broken(policy);
+        let least_slots = if is_for_a_victim { open.waiting_slots.max(MIN_SLOTS) } else { MIN_SLOTS };
+        let smaller = (most_slots > least_slots).then_some(least_slots);
         [most_slots]
             .into_iter()
             .chain(smaller)
@@ -153,7 +160,19 @@ impl SpaceAccounts {
         open: &Open,
     ) -> Option<Placement> {
         let policy = volumes[open.volume].record.info.policy;
-        let sizes = std::iter::successors(Some(most_slots), |&slots| (slots > 1).then_some(slots / 2));
+        // Room that a checkpoint leaves over would stay with its volume, when the reserve has passed to the next.
+        let most_slots = match open.purpose {
+            Purpose::Gc => most_slots.min(open.waiting_slots.saturating_add(END_OF_CHECKPOINT_SLOTS)),
+            _ => most_slots,
+        };
+        let smaller = |&slots: &u32| {
+            (slots > 1).then_some(if slots > open.waiting_slots {
+                open.waiting_slots.max(slots / 2)
+            } else {
+                slots / 2
+            })
+        };
+        let sizes = std::iter::successors(Some(most_slots), smaller);
         let placement =
             self.last_reserve_limits(cx.now, volumes, extents, policy, open).iter().find_map(|limits| {
                 sizes.clone().find_map(|slots| self.best_placement(cx, nodes, volumes, slots, open, limits))

@@ -3,7 +3,7 @@
 //! Freeing room takes room: a cleaner needs an extent for the live slots, and then a checkpoint. If volumes shared the
 //! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is granted to
 //! one volume at a time, until its checkpoint. Floors are checked by admission, against what would be left, and for
-//! every number of copies in use.
+//! every number of copies in use. A cleaner gets the last reserve only if its first victim fits whole.
 //!
 //! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
 
@@ -62,6 +62,12 @@ impl SpaceAccounts {
                 return SmallVec::new();
             }
             Purpose::Gc => |_| 0,
+            // A victim that is left half moved has taken room, and gives none back.
+            Purpose::Cleaning { .. }
+                if !level.can_clean(open.waiting_slots) && !level.has_lost_its_reserve(now) =>
+            {
+                return SmallVec::new();
+            }
             Purpose::Cleaning { .. } => Level::checkpoint_bytes,
             // Otherwise they can wait, as overwrites do, for the room that is on its way.
             Purpose::Trims if level.is_short() || !self.is_room_on_its_way(volumes, extents) => {
@@ -87,7 +93,7 @@ impl SpaceAccounts {
     /// A conversion that `grows` never takes the headroom.
     pub fn conversion_limits(&self, volumes: &Volumes, policy: Policy, grows: bool) -> Limits {
         let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(volumes, policy).mode };
-        Limits { mode, protected: self.floors(volumes, Level::conversion_floor_bytes) }
+        Limits { mode, protected: self.floors(volumes, Level::overwrite_floor_bytes) }
     }
 
     pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {

@@ -12,6 +12,9 @@ impl ControllerState {
     }
 
     pub(super) fn writable_bytes(&self, copies: u8) -> u64 {
+        if self.space.has_given_up(self.cx.now, copies) {
+            return 0;
+        }
         self.space.writable_bytes(self.backlog(), &self.volumes, copies)
     }
 }

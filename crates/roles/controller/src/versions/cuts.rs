@@ -67,7 +67,9 @@ impl Versions {
             .iter()
             .map(|name| self.head_to_cut(volumes, space, name))
             .collect::<Result<Vec<_>, _>>()?;
-        if call.together && BTreeSet::from_iter(&heads).len() > MAX_TOGETHER {
+        let distinct = BTreeSet::from_iter(heads.iter().copied());
+        space.check_can_spare_garbage_of(volumes, &distinct)?;
+        if call.together && distinct.len() > MAX_TOGETHER {
             return Err(format!("at most {MAX_TOGETHER} volumes can be taken together"));
         }
         if self.requests.len() >= MAX_REQUESTS {
@@ -138,6 +140,7 @@ impl Versions {
     }
 
     fn send_cut_orders(&mut self, cx: &mut Context, sessions: &mut Sessions, volumes: &mut Volumes) {
+        volumes.set_being_cut(self.requests.uncut_heads());
         for Order { volume, cut, together, attempt, sent_before } in self.requests.take_due_orders(cx.now) {
             let order = CutOrder { id: cut, info: volumes[volume].record.info.clone(), together, attempt };
             volumes.tell_owner_or_adopter(

@@ -168,6 +168,12 @@ impl Requests {
             .for_each(|request| request.asked_at = now);
     }
 
+    /// Returns the volumes whose logs have yet to be cut.
+    pub fn uncut_heads(&self) -> BTreeSet<VolumeId> {
+        let members = self.pending.iter().flat_map(|request| &request.members);
+        members.filter(|(_, member)| !member.is_taken).map(|(&id, _)| id).collect()
+    }
+
     pub fn is_taking(&self, head: VolumeId, name: &str) -> bool {
         let members = self.pending.iter().filter_map(|request| request.members.get(&head));
         members.flat_map(|member| &member.snapshots).any(|(_, taking)| taking == name)

@@ -59,6 +59,7 @@ impl CellClient {
             garbage_allowance: 1.0,
             small_extent_slots: 0,
             under_pressure: false,
+            refuses_shared_trims: Default::default(),
         };
         Self {
             latency: LatencyRecorder::new(host),

@@ -23,6 +23,8 @@ pub enum OpenError {
     NoRoomYet,
     /// The caller should refuse the writes that this write admission rules out.
     Full(WriteAdmission),
+    /// The caller should refuse the clients that wait for an extent for this purpose.
+    Nowhere(Purpose),
     /// The caller should stop, because the volume has closed.
     Closed,
 }
@@ -97,6 +99,10 @@ impl Extents {
             Opened::Full { space } => {
                 cell.set_space(space);
                 Err(OpenError::Full(ownership.write_admission()))
+            }
+            Opened::Nowhere { space, .. } => {
+                cell.set_space(space);
+                Err(OpenError::Nowhere(purpose))
             }
         }
     }

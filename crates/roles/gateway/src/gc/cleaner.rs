@@ -52,6 +52,8 @@ pub struct Cleaner {
     failed_reads: RefCell<BTreeSet<ExtentNumber>>,
     /// Whether the garbage was well over its allowance when this round began.
     is_behind: Cell<bool>,
+    /// The live slots of a victim for which the last round found no room. The next tries smaller ones.
+    too_many_slots: Cell<Option<u32>>,
 }
 
 struct Survivor {
@@ -84,8 +86,10 @@ struct Round<'a> {
     cleaner: &'a Cleaner,
     /// An upper bound on the survivors that have not been written.
     slots_to_come: u32,
-    /// How many slots the output extent was asked to hold.
-    wished_slots: u32,
+    /// The victims that have anything live, in the order in which they are moved, and how many slots that is at most.
+    victims: Vec<(ExtentNumber, u32)>,
+    /// How many of those the output is for.
+    taken_victims: usize,
     /// The mean age of the survivors.
     age: Duration,
     /// The victims are kept by snapshots, so the round frees nothing.
@@ -100,7 +104,7 @@ struct Round<'a> {
 
 enum Filled {
     AsWished,
-    /// Room is short, and the extent was too small for all that it was meant for.
+    /// Room is short, and some of what the extent was meant for needs another.
     Partly,
     Nothing,
 }
@@ -115,7 +119,7 @@ impl Cleaner {
         checkpointer: Rc<Checkpointer>,
         scheduler: Rc<Scheduler>,
     ) -> Self {
-        let (failed_reads, is_behind) = Default::default();
+        let (failed_reads, is_behind, too_many_slots) = Default::default();
         Self {
             ownership,
             extents,
@@ -126,15 +130,20 @@ impl Cleaner {
             scheduler,
             failed_reads,
             is_behind,
+            too_many_slots,
         }
     }
 
-    pub(super) fn failed_to_read(&self, extent: ExtentNumber) -> bool {
-        self.failed_reads.borrow().contains(&extent)
+    /// Whether other extents are to be tried first, since this one could not be read or is unlikely to find room.
+    pub(super) fn is_put_off(&self, extent: &Candidate) -> bool {
+        self.failed_reads.borrow().contains(&extent.number)
+            || self.too_many_slots.get().is_some_and(|slots| extent.live_slots() > slots / 2)
     }
 
-    pub(super) fn forget_failed_reads(&self) {
+    /// Returns whether any extent had been put off for lack of room.
+    pub(super) fn forget_failures(&self) -> bool {
         self.failed_reads.take();
+        self.too_many_slots.take().is_some()
     }
 
     /// Cleans the victims, and returns whether a checkpoint should follow. One should even after a failure, if
@@ -146,6 +155,7 @@ impl Cleaner {
         is_behind: bool,
     ) -> Result<bool, IoError> {
         self.is_behind.set(is_behind);
+        self.too_many_slots.take();
         let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
         while let Some(run) = runs.peek() {
             match self.fill_extent(run, most_slots).await? {
@@ -155,6 +165,7 @@ impl Cleaner {
             }
             has_begun = true;
         }
+        self.too_many_slots.update(|slots| slots.filter(|_| !has_begun));
         Ok(has_begun)
     }
 
@@ -168,7 +179,8 @@ impl Cleaner {
         let mut round = Round {
             cleaner: self,
             slots_to_come,
-            wished_slots: 0,
+            victims: Vec::new(),
+            taken_victims: victims.len(),
             age,
             is_copying_out: victims.iter().any(|victim| !self.extents.keeps(victim.number)),
             batch: Vec::new(),
@@ -191,8 +203,10 @@ impl Cleaner {
                 }
             }
         }
-        let is_too_small =
-            |output: Output| output.room() == 0 && output.slots() < round.wished_slots.min(most_slots);
+        let is_too_small = |output: Output| {
+            round.taken_victims < round.victims.len()
+                || (output.room() == 0 && output.slots() < round.slots_to_come.min(most_slots))
+        };
         match copied {
             Ok(()) if round.output.is_some_and(is_too_small) => Ok(Filled::Partly),
             Ok(()) => Ok(Filled::AsWished),
@@ -247,9 +261,13 @@ impl Cleaner {
 impl Round<'_> {
     async fn copy(&mut self, victims: &[Candidate]) -> Result<(), Stop> {
         let cleaner = self.cleaner;
-        let holds_anything = |(first, _): &(Location, u32)| {
-            cleaner.map.borrow().summary().usage.live_bytes(first.extent()) > 0
+        let live_slots = |extent| {
+            cleaner.map.borrow().summary().usage.live_bytes(extent).div_ceil(BLOCK_BYTES as u64) as u32
         };
+        let holds_anything = |(first, _): &(Location, u32)| live_slots(first.extent()) > 0;
+        let with_live_slots = victims.iter().map(|victim| (victim.number, live_slots(victim.number)));
+        self.victims = with_live_slots.filter(|&(_, slots)| slots > 0).collect();
+        self.slots_to_come = self.victims.iter().map(|&(_, slots)| slots).sum();
         let mut slices = Vec::new();
         for victim in victims {
             match cleaner.unless_cut(cleaner.extent_reader.slices_of(victim.number)).await? {
@@ -266,6 +284,9 @@ impl Round<'_> {
         let slices = slices.into_iter().filter(holds_anything);
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
         while let Some((victim, fetched)) = cleaner.unless_cut(slices.next()).await? {
+            if !self.takes(victim) {
+                break;
+            }
             let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
             cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
             if self.batch.len() >= BATCH_SLOTS {
@@ -277,7 +298,15 @@ impl Round<'_> {
                 break;
             }
         }
-        self.slots_to_come = self.batch.len() as u32;
+        if self.output.is_none() {
+            // Every survivor is known by now.
+            for (victim, slots) in &mut self.victims {
+                *slots =
+                    self.batch.iter().filter(|survivor| survivor.from.extent() == *victim).count() as u32;
+            }
+            self.victims.retain(|&(_, slots)| slots > 0);
+            self.slots_to_come = self.batch.len() as u32;
+        }
         self.write_batch().await?;
         match &mut self.output {
             Some(output) => cleaner.unless_cut(output.finish()).await?.map_err(|_| Stop::Failed),
@@ -336,24 +365,47 @@ impl Round<'_> {
         Ok(())
     }
 
+    fn takes(&self, victim: ExtentNumber) -> bool {
+        !self.victims.iter().skip(self.taken_victims).any(|&(left_out, _)| left_out == victim)
+    }
+
+    /// Opens the output, and decides which victims it is for. Where room is short, one that does not fit whole is not
+    /// begun, since its copies would take room and free none.
+    async fn open_output(&mut self) -> Result<(), Stop> {
+        let (cleaner, cell) = (self.cleaner, &self.cleaner.ownership.cell);
+        let cold = self.age >= cell.settings().encode_after || cell.space().under_pressure;
+        let purpose = if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };
+        let first_slots = self.victims.first().map_or(0, |&(_, slots)| slots);
+        let placed = cleaner.extents.open(purpose, self.slots_to_come, first_slots, Vec::new()).await;
+        let placed = placed.inspect_err(|_| {
+            cleaner.too_many_slots.set(Some(first_slots).filter(|_| !self.is_copying_out))
+        })?;
+        let output = self.output.insert(Output::new(&placed.extent, &cell.nodes));
+        // A stripe that has the full size is filled, since no cleaning gets back the padding of one that falls short.
+        let is_filled = output.room() >= cell.settings().max_extent_slots
+            && (placed.extent.layout.scheme().data_pieces() > 1 || !cell.space().under_pressure);
+        if !is_filled {
+            let mut room = Some(output.room());
+            let fits = |&&(_, slots): &&(ExtentNumber, u32)| {
+                room = room.and_then(|room| room.checked_sub(slots));
+                room.is_some()
+            };
+            self.taken_victims = self.victims.iter().take_while(fits).count().max(1);
+        }
+        Ok(())
+    }
+
     async fn write_batch(&mut self) -> Result<(), Stop> {
         let (cleaner, mut batch) = (self.cleaner, std::mem::take(&mut self.batch));
         if batch.is_empty() {
             return Ok(());
         }
-        let output = match &mut self.output {
-            Some(output) => output,
-            none => {
-                let cold = self.age >= cleaner.ownership.cell.settings().encode_after
-                    || cleaner.ownership.cell.space().under_pressure;
-                self.wished_slots = self.slots_to_come;
-                let purpose =
-                    if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };
-                let placed = cleaner.extents.open(purpose, self.slots_to_come, 0, Vec::new());
-                none.insert(Output::new(&placed.await?.extent, &cleaner.ownership.cell.nodes))
-            }
-        };
-        // If the extent is smaller than we wished, it is the last victims that are left unfinished.
+        if self.output.is_none() {
+            self.open_output().await?;
+        }
+        batch.retain(|survivor| self.takes(survivor.from.extent()));
+        let output = self.output.as_mut().expect("it has been opened");
+        // If the extent is too small, it is the last victim that is left unfinished.
         batch.truncate(output.room() as usize);
         batch.sort_unstable_by_key(|survivor| survivor.block);
         for Survivor { block, from, slot, heat } in batch {

@@ -208,11 +208,11 @@ impl Collector {
         self.next_look_at.set(host.now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
         let params = self.params(stats.live);
 
-        candidates.retain(|extent| !self.cleaner.failed_to_read(extent.number));
+        candidates.retain(|extent| !self.cleaner.is_put_off(extent));
         let mut victims = victims::choose(&candidates, stats, params);
         drop(candidates);
-        if victims.is_empty() {
-            self.cleaner.forget_failed_reads();
+        if victims.is_empty() && self.cleaner.forget_failures() {
+            return Ok(Step::Done);
         }
         let is_optional = !space.under_pressure && victims::is_optional(&victims, stats, params);
         // In an overload a volume may seem to be at rest only because its clients are held up.

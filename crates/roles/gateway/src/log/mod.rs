@@ -63,6 +63,7 @@ pub struct Log {
     unacknowledged_slots: Cell<u32>,
     rate: RefCell<WriteRate>,
     open_extents: Cell<usize>,
+    has_nowhere_to_go: Cell<bool>,
     /// The open extents should be sealed as soon as nothing is in flight.
     wants_to_quiesce: Cell<bool>,
     /// These open extents should take no more records, even while the log is busy.
@@ -84,6 +85,7 @@ impl Log {
             unacknowledged_slots: Cell::new(0),
             rate: RefCell::default(),
             open_extents: Cell::new(0),
+            has_nowhere_to_go: Cell::new(false),
             wants_to_quiesce: Cell::new(false),
             to_close: RefCell::default(),
             to_seal: RefCell::default(),
@@ -146,6 +148,11 @@ impl Log {
     /// Returns how long it is since a client last submitted a record.
     pub fn unwritten_for(&self) -> Duration {
         self.host.now() - self.written_at.get()
+    }
+
+    /// Whether the controller has given up on placing an extent for it, and has placed none since.
+    pub fn has_nowhere_to_go(&self) -> bool {
+        self.has_nowhere_to_go.get()
     }
 
     pub fn has_open_extents(&self) -> bool {

@@ -18,10 +18,13 @@ use crate::extents::Location;
 /// What a run of records asks of the cell's space.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
-    /// This is for checkpoints, and whatever has been in the log once. It is never refused, and waits behind nothing.
+    /// This is for checkpoints, and whatever has been in the log once. It waits behind nothing.
     Gc,
-    /// A trim is never refused, and never waits behind a write.
+    /// A trim is refused only if it cannot be placed at all, and never waits behind a write.
     Trim,
+    /// This trim frees nothing, and makes the volume store its own copy of a part of the map. It is also refused once
+    /// overwrites need the room that is left.
+    SharedTrim,
     Overwrite,
     NewBlocks,
 }
@@ -153,7 +156,7 @@ impl Queue {
     pub fn push(&mut self, entry: Entry) {
         match entry.need {
             Need::Gc => self.gc.push_back(entry),
-            Need::Trim => self.trims.push_back(entry),
+            Need::Trim | Need::SharedTrim => self.trims.push_back(entry),
             Need::Overwrite | Need::NewBlocks => {
                 self.writes.push_back(entry);
                 self.unasked_writes = self.writes.len().min(self.unasked_writes + 1);
@@ -209,6 +212,23 @@ impl Queue {
         self.writes.retain(|write| write.count() > 0);
     }
 
+    pub fn refuse_shared_trims(&mut self) {
+        refuse_among(&mut self.trims, |entry| entry.need == Need::SharedTrim);
+    }
+
+    /// Fails the clients' records that wait for an extent of this grade, and those behind them. Records that have been
+    /// sent wait for [`Grade::Gc`], and must be beyond the recorded end of every extent that has them.
+    pub fn refuse_from(&mut self, grade: Grade) {
+        let lanes = [
+            (&mut self.gc, Grade::Gc),
+            (&mut self.trims, Grade::Trims),
+            (&mut self.writes, Grade::Overwrites),
+        ];
+        for (lane, _) in lanes.into_iter().filter(|&(_, needed)| needed >= grade) {
+            refuse_among(lane, |entry| entry.submission.caller.is_some());
+        }
+    }
+
     pub fn drop_abandoned(&mut self) {
         self.trims.retain(|entry| !entry.is_abandoned());
         self.writes.retain(|entry| !entry.is_abandoned());
@@ -235,4 +255,9 @@ impl Queue {
         entry.was_sent = true;
         Some(entry)
     }
+}
+
+fn refuse_among(lane: &mut VecDeque<Entry>, is_refused: impl Fn(&Entry) -> bool) {
+    lane.iter_mut().filter(|entry| is_refused(entry)).for_each(|entry| entry.complete(Err(IoError::NoSpace)));
+    lane.retain(|entry| entry.count() > 0);
 }

@@ -8,7 +8,7 @@ use std::time::Duration;
 use futures::FutureExt;
 use weir_core::{ExtentNumber, NodeId};
 use weir_host::{Instant, Sleep};
-use weir_wire::control::WriteAdmission;
+use weir_wire::control::{Grade, Purpose, WriteAdmission};
 
 use super::Log;
 use super::cut::{CutConditions, Goal, Next, NoRoom};
@@ -105,8 +105,12 @@ impl Writer {
         now: Instant,
     ) -> Result<(), IoError> {
         self.was_refused_during_cut |= answer.is_err();
+        if self.ownership.refuses_shared_trims() {
+            queue.refuse_shared_trims();
+        }
         match answer {
             Ok(placed) => {
+                self.log.has_nowhere_to_go.set(false);
                 let mut extent = OpenExtent::placed(placed, self.nodes(), now);
                 extent.is_set_aside = is_set_aside;
                 self.state.add_extent(extent);
@@ -119,9 +123,29 @@ impl Writer {
                 self.state.note_refusal(false);
                 queue.refuse(write_admission);
             }
+            Err(OpenError::Nowhere(purpose)) => {
+                self.state.note_refusal(true);
+                self.refuse_clients(queue, purpose);
+                self.events.push(Event::WaitingForRoom);
+            }
             Err(OpenError::Closed) => return Err(IoError::Closed),
         }
         Ok(())
+    }
+
+    /// Refuses the records that wait for an extent which the controller has given up on.
+    fn refuse_clients(&self, queue: &mut Queue, purpose: Purpose) {
+        // A record that has been sent could be replayed, until its extent has been sealed without it.
+        let is_all_sealed = self.state.extents().is_empty() && self.log.to_seal.borrow().is_empty();
+        let grade = match purpose {
+            Purpose::Gc if is_all_sealed => Grade::Gc,
+            Purpose::Gc | Purpose::Trims => Grade::Trims,
+            _ => Grade::Overwrites,
+        };
+        if self.state.room_for(grade) == 0 {
+            self.log.has_nowhere_to_go.set(true);
+            queue.refuse_from(grade);
+        }
     }
 
     fn take_answers(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) {

@@ -245,6 +245,10 @@ impl Ownership {
         self.write_admission() == WriteAdmission::Everything && !self.cell.space().under_pressure
     }
 
+    pub fn refuses_shared_trims(&self) -> bool {
+        self.cell.space().refuses_shared_trims.get() == Some(&true)
+    }
+
     pub fn max_extent_slots(&self) -> u32 {
         let own = (self.blocks() / EXTENTS_PER_VOLUME).clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
         self.cell.settings().max_extent_slots.min(own as u32)

@@ -87,8 +87,10 @@ impl Volume {
         self.is_ahead_of_checkpoints() || !self.backpressure.behind_checkpoint.is_empty()
     }
 
+    /// A write that the log would refuse changes no page, and must not wait for a checkpoint that cannot be stored.
     fn is_ahead_of_checkpoints(&self) -> bool {
         self.scheduler.outranks_clients(Class::Metadata)
+            && !self.log.has_nowhere_to_go()
             && self.map.borrow().changed_pages() >= FREE_CHANGED_PAGES
     }
 

@@ -18,7 +18,12 @@ pub async fn write_log(volume: Rc<Volume>) -> Result<(), IoError> {
                     volume.apply(records.slots(), records.first(), records.heat());
                     records.complete();
                 }
-                Event::WaitingForRoom => volume.collector.wake(),
+                Event::WaitingForRoom => {
+                    volume.collector.wake();
+                    if volume.log.has_nowhere_to_go() {
+                        volume.scheduler.eased.raise();
+                    }
+                }
                 Event::Cut(remainder) => volume.cutter.note_cut(remainder),
             }
         }

@@ -152,7 +152,8 @@ impl Volume {
         Ok(())
     }
 
-    /// Writes zeros to a part of a block, unless the block is a hole. A trim must never allocate one.
+    /// Writes zeros to a part of a block, unless the block is a hole. A trim must never allocate one. If a snapshot
+    /// shares the block, this is its first overwrite.
     async fn trim_part_of_block(&self, range: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let blocks = blocks_of(&range);
         let _pin = self.map.pin(&blocks).await?;
@@ -160,32 +161,47 @@ impl Volume {
         if self.map.borrow().is_allocated(blocks.start) == Ok(false) {
             return self.trim_holes(blocks, caller).await;
         }
-        self.write_exclusively(range.clone(), &zeros_for(&range), Need::Trim, caller, lock).await
+        let need = if self.need_of(&blocks) == Some(Need::NewBlocks) { Need::NewBlocks } else { Need::Trim };
+        self.write_exclusively(range.clone(), &zeros_for(&range), need, caller, lock).await
     }
 
     async fn trim_blocks(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let _pin = self.map.pin(&blocks).await?;
         let _locked = self.lock(blocks.clone(), false, caller).await?;
-        let are_holes = {
-            let map = self.map.borrow();
-            map.mapped_among(&blocks).is_empty() && map.partial().first_among(&blocks).is_none()
-        };
-        if are_holes { self.trim_holes(blocks, caller).await } else { self.log_trim(blocks, caller).await }
+        match self.need_of_trim(&blocks) {
+            Some(need) => self.log_trim(blocks, need, caller).await,
+            None => self.trim_holes(blocks, caller).await,
+        }
+    }
+
+    /// Returns what a trim of these blocks asks of the cell's space, unless they are all holes. Their leaves must be
+    /// pinned.
+    fn need_of_trim(&self, blocks: &Range<u64>) -> Option<Need> {
+        let (map, keeps) = (self.map.borrow(), |extent| self.extents.keeps(extent));
+        let mapped = map.mapped_among(blocks);
+        let is_own = |&block: &u64| map.has_own_room(block, keeps) == Ok(true);
+        match () {
+            _ if map.partial().first_among(blocks).is_some() || mapped.iter().any(is_own) => Some(Need::Trim),
+            _ if mapped.is_empty() => None,
+            // It then asks the controller, since what the gateway has heard may be out of date.
+            _ if self.ownership.refuses_shared_trims() => Some(Need::NewBlocks),
+            _ => Some(Need::SharedTrim),
+        }
     }
 
     /// Trims blocks that are holes already. That changes nothing, but like any other write it is answered only after
     /// all that is in the log ahead of it. Some of that may be from a connection that its client has given up, and
     /// must not become visible later.
     async fn trim_holes(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
-        if self.log.is_quiet() { Ok(()) } else { self.log_trim(blocks, caller).await }
+        if self.log.is_quiet() { Ok(()) } else { self.log_trim(blocks, Need::Trim, caller).await }
     }
 
     /// Logs a trim. The caller has locked the blocks, and pinned their leaves.
-    async fn log_trim(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
+    async fn log_trim(&self, blocks: Range<u64>, need: Need, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
         let mut slot = BytesMut::with_capacity(SLOT_BYTES);
         Record::Trim(blocks).push(&mut slot, self.ownership.info.id, &[]);
         self.log.note_client_write();
-        self.log.append(slot.freeze(), Vec::new(), Need::Trim, Some(caller.clone())).await?;
+        self.log.append(slot.freeze(), Vec::new(), need, Some(caller.clone())).await?;
         self.collector.wake();
         Ok(())
     }

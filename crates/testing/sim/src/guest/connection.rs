@@ -1,6 +1,7 @@
 //! An NBD connection whose every answer is checked.
 //!
 //! The only errors that a client may get are ENOSPC for a request that needs space, or EPERM if it has no right to write.
+//! A trim needs space only if a snapshot may hold its blocks.
 
 use std::rc::Rc;
 
@@ -116,7 +117,7 @@ impl Connection {
                     Outcome::Done
                 }
                 Err(ClientError::Failed { errno: Errno::NoSpace, .. })
-                    if matches!(change, Change::Write | Change::Zero) =>
+                    if matches!(change, Change::Write | Change::Zero) || volume.may_share_blocks() =>
                 {
                     volume.refuse(id, if is_superseded { 0..0 } else { registers });
                     tally.refused += 1;

@@ -48,6 +48,8 @@ pub struct Volume {
 /// What a volume shares with its clones, since they hold its writes.
 struct Family {
     salt: u32,
+    /// Whether a snapshot of any of them has ever been asked for.
+    has_snapshots: Cell<bool>,
     /// Who sent each write, and when, in the order of the writes' identifiers, which start at 1.
     senders: RefCell<Vec<(Rc<Lifetime>, Moment)>>,
 }
@@ -88,7 +90,11 @@ impl Volume {
             acknowledged: Signal::default(),
             tally: RefCell::default(),
             timeline: timeline.clone(),
-            family: Rc::new(Family { salt: timeline.host.random() as u32, senders: RefCell::default() }),
+            family: Rc::new(Family {
+                salt: timeline.host.random() as u32,
+                has_snapshots: Cell::new(false),
+                senders: RefCell::default(),
+            }),
             histories: Rc::new(vec![History::default(); (blocks * REGISTERS_PER_BLOCK) as usize].into()),
             newest_writer: Cell::default(),
             newest_sharers: RefCell::default(),
@@ -119,6 +125,14 @@ impl Volume {
             newest_writer: self.newest_writer.clone(),
             ..self.relative(name, self.shared, &[])
         }
+    }
+
+    pub(crate) fn note_snapshot(&self) {
+        self.family.has_snapshots.set(true);
+    }
+
+    pub(crate) fn may_share_blocks(&self) -> bool {
+        self.family.has_snapshots.get()
     }
 
     pub fn tally(&self) -> Tally {

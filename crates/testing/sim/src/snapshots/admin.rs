@@ -86,6 +86,7 @@ impl Admin {
         };
         let controllers = self.controllers_of(&volumes[0].name).await;
         tracing::info!(?create);
+        volumes.iter().for_each(|volume| volume.note_snapshot());
         let asked = self.timeline.now();
         let mut outcome = controllers.call(&create).await;
         while outcome == Ok(Creation::Pending) {

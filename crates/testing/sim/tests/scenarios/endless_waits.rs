@@ -220,9 +220,7 @@ fn a_volume_that_was_created_after_a_flash_was_drained_is_read_after_two_machine
     assert_eq!(answer(&cluster, "a read", cluster.attach(&volume, 1).begin_read(0..8)), Outcome::Done);
 }
 
-// H5: writes are admitted although too few nodes can append.
 #[test]
-#[should_panic(expected = "a write had no answer")]
 fn a_write_is_answered_when_two_of_four_nodes_have_lost_their_flash() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 16);
@@ -231,12 +229,32 @@ fn a_write_is_answered_when_two_of_four_nodes_have_lost_their_flash() {
     cluster.world.run_for(30 * SECOND);
     (0..2).for_each(|node| fail_flash(&cluster, node));
     cluster.world.run_for(30 * SECOND);
-    answer(&cluster, "a write", guest.begin_write(8..16));
+    assert_eq!(answer(&cluster, "a write", guest.begin_write(8..16)), Outcome::NoSpace);
+    let status = cluster.status();
+    assert_eq!(status.free_bytes["3"], 0);
+    assert!(status.warnings.iter().any(|warning| warning.contains("are refused")), "{:?}", status.warnings);
+
+    cluster.heal();
+    cluster.wait_until("writes to be taken", || guest.try_write(8..16) == Outcome::Done);
 }
 
-// H5: a trim that cannot be placed is never refused.
 #[test]
-#[should_panic(expected = "a trim had no answer")]
+fn a_write_that_was_in_flight_when_two_of_four_nodes_died_is_refused_and_never_appears() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 16);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..1);
+    let homes = cluster.first_extent_nodes();
+    kill(&cluster, &[Node(homes[0]), Node(homes[1])]);
+    assert_eq!(answer(&cluster, "a write", guest.begin_write(0..1)), Outcome::NoSpace);
+    guest.verify(0..1);
+
+    kill(&cluster, &[Gateway(0)]);
+    cluster.heal();
+    cluster.attach(&volume, 1).verify(0..1);
+}
+
+#[test]
 fn a_trim_is_answered_after_two_of_four_nodes_are_lost() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     let volume = replicated(&cluster, 3, 64);

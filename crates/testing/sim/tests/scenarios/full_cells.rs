@@ -33,68 +33,79 @@ fn fill(cluster: &Cluster, volumes: usize, count: u8) -> Vec<(Guest<'_>, u32)> {
     cluster.world.block_on(join_all(guests.into_iter().map(fill)))
 }
 
-/// Each guest overwrites random blocks, one at a time, until it is refused. Returns whether one got no answer.
-fn an_overwrite_hangs(cluster: &Cluster, guests: &[(Guest<'_>, u32)], overwrites: u32) -> bool {
+/// Each guest overwrites random blocks, one at a time. Returns whether one was refused or got no answer.
+fn an_overwrite_fails(cluster: &Cluster, guests: &[(Guest<'_>, u32)], overwrites: u32) -> bool {
     let host = cluster.world.host();
-    let hangs = async |(guest, blocks): &(Guest<'_>, u32)| {
+    let fails = async |(guest, blocks): &(Guest<'_>, u32)| {
         let mut rng = host.rng();
         for _ in 0..overwrites {
             let block = rng.random_range(0..*blocks);
             match host.timeout(FOR_EVER, guest.begin_write(block..block + 1)).await {
                 Ok(Outcome::Done) => {}
-                answer => return answer.is_err(),
+                _ => return true,
             }
         }
         false
     };
-    cluster.world.block_on(join_all(guests.iter().map(hangs))).contains(&true)
+    cluster.world.block_on(join_all(guests.iter().map(fails))).contains(&true)
 }
 
 fn shape(mebibytes: &[u64], max_extent_slots: u32) -> Shape {
     Shape { throttle: false, max_extent_slots, ..Shape::of_mebibytes(mebibytes) }
 }
 
-/// It stops at the first seed that hangs. There are enough that one does, however the timing shifts.
+/// There are enough seeds that one showed the bug, however the timing shifted.
 #[track_caller]
-fn check_that_none_hangs(seeds: u64, hangs: impl Fn(&u64) -> bool) {
-    assert_eq!((0..seeds).find(hangs), None, "the seed in which an overwrite had no answer");
+fn check_that_none_fails(seeds: u64, fails: impl Fn(&u64) -> bool) {
+    assert_eq!((0..seeds).find(fails), None, "the seed in which an overwrite was refused or had no answer");
 }
 
 /// The extents have the size that a real cell of these nodes would give them.
-// H4: deletions that an absent node cannot confirm count as room that is on its way.
 #[test]
-#[should_panic(expected = "an overwrite had no answer")]
 fn an_overwrite_on_a_full_cell_is_answered_while_one_node_is_away_for_maintenance() {
-    check_that_none_hangs(16, |&seed| {
+    check_that_none_fails(16, |&seed| {
         let cluster = Cluster::new(seed, shape(&[32, 16, 32, 48, 32], 256));
         let guests = fill(&cluster, 2, 2);
         cluster.world.run_for(15 * SECOND);
         cluster.ask(&MaintainNode { name: Node(4).to_string(), period: 86_400 * SECOND }).unwrap();
         cluster.process(Node(4)).lose_power();
-        an_overwrite_hangs(&cluster, &guests, 5000)
+        an_overwrite_fails(&cluster, &guests, 5000)
     });
 }
 
 /// Nothing fails here. The GC reserve is four extents.
-// H4: the last reserve is granted to rounds of cleaning that free nothing.
 #[test]
-#[should_panic(expected = "an overwrite had no answer")]
 fn cleaning_on_a_full_cell_does_not_use_up_its_reserve_for_good() {
-    check_that_none_hangs(48, |&seed| {
+    check_that_none_fails(48, |&seed| {
         let cluster = Cluster::new(seed, shape(&[4, 24, 12, 24, 4, 6], 32));
-        an_overwrite_hangs(&cluster, &fill(&cluster, 4, 2), 150)
+        an_overwrite_fails(&cluster, &fill(&cluster, 4, 2), 150)
     });
 }
 
 /// Nothing fails here either, and the extents have the size that a real cell of these nodes would give them.
-// H4: the last reserve is granted to rounds of cleaning that free nothing.
 #[test]
-#[should_panic(expected = "an overwrite had no answer")]
 fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
-    check_that_none_hangs(120, |&seed| {
+    check_that_none_fails(120, |&seed| {
         let cluster = Cluster::new(seed, shape(&[12, 8, 8, 12], 256));
-        an_overwrite_hangs(&cluster, &fill(&cluster, 1, 3), 3000)
+        an_overwrite_fails(&cluster, &fill(&cluster, 1, 3), 3000)
     });
+}
+
+#[test]
+fn trims_are_answered_when_the_repair_of_two_nodes_has_taken_all_the_room() {
+    let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
+    let (_, blocks) = fill(&cluster, 1, 3).remove(0);
+    (0..2).for_each(|node| cluster.destroy(node));
+    cluster.world.run_for(60 * SECOND);
+
+    let client = plain_client(&cluster, 0, "v0");
+    let mut answers =
+        (0..u64::from(blocks)).step_by(2).map(|block| outcome_of(&cluster, client.trim(block * 4096, 4096)));
+    let first_failure = answers.find(|answer| *answer != Some(Ok(())));
+    assert!(
+        matches!(first_failure, None | Some(Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })))),
+        "a trim had no answer: {first_failure:?}"
+    );
 }
 
 fn create(cluster: &Cluster, name: &str, blocks: u32) -> Rc<Volume> {
@@ -106,9 +117,7 @@ fn outcome_of<T>(cluster: &Cluster, request: impl Future<Output = T>) -> Option<
     cluster.world.try_block_on(FOR_EVER, request)
 }
 
-// H4: writes are admitted against the garbage of snapshots, which cannot be freed while it is degraded.
 #[test]
-#[should_panic(expected = "a new block, and another volume's overwrite")]
 fn a_cell_that_fills_while_a_node_is_in_maintenance_refuses_new_blocks_and_takes_overwrites() {
     const BLOCKS: u32 = 4096;
     let shape = Shape { throttle: false, rebuild_after: 600 * SECOND, ..Shape::of_mebibytes(&[32; 6]) };
@@ -157,9 +166,7 @@ fn fill_with_another_volume(cluster: &Cluster) -> Guest<'_> {
     guest
 }
 
-// H3: a trim of part of a shared block takes a new slot from the reserves.
 #[test]
-#[should_panic(expected = "another volume's overwrite, and its overwrite")]
 fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
     const BLOCKS: u32 = 2048;
     let cluster = Cluster::new(1, shape(&[32; 5], 32));
@@ -192,9 +199,7 @@ fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
     );
 }
 
-// H3: a trim in a clone copies a leaf of the map, and takes the room for it from the reserves.
 #[test]
-#[should_panic(expected = "another volume's overwrite")]
 fn trims_of_whole_blocks_in_many_clones_leave_a_full_cell_its_overwrites() {
     const BLOCKS: u32 = 2048;
     let cluster = Cluster::new(1, shape(&[32; 5], 32));
@@ -220,9 +225,7 @@ fn trims_of_whole_blocks_in_many_clones_leave_a_full_cell_its_overwrites() {
     );
 }
 
-// H3: a trim of part of a shared block takes a new slot from the reserves.
 #[test]
-#[should_panic(expected = "the first sector's trim that hung")]
 fn trims_of_single_sectors_under_a_snapshot_leave_a_full_cell_working_for_other_volumes() {
     const SHARED_BLOCKS: u32 = 4000;
     let cluster = Cluster::new(1, Shape::of_mebibytes(&[16; 5]));
@@ -288,9 +291,7 @@ fn a_full_cell_takes_overwrites_after_it_has_admitted_new_blocks_against_thin_ga
     assert_eq!([0, 1, 2, 3, 4, 5].map(|seed| overwrites_taken(seed, false)), [20; 6]);
 }
 
-// H9: a snapshot is accepted although it holds garbage that new blocks were admitted against.
 #[test]
-#[should_panic(expected = "overwrites that were taken")]
 fn it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot() {
     for seed in 0..24 {
         assert_eq!(overwrites_taken(seed, true), 20, "overwrites that were taken in seed {seed}");

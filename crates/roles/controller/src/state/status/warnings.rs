@@ -168,6 +168,14 @@ impl ControllerState {
         let is_at_risk = |copies: u8| {
             domains <= usize::from(copies) + 1 || !self.space.map().keeps_headroom_after_largest_loss()
         };
+        let unplaced =
+            self.volumes.copies_in_use().filter(|&copies| self.space.has_given_up(self.cx.now, copies));
+        warnings.extend(either(unplaced).map(|copies| {
+            format!(
+                "Writes or trims of volumes with {copies} copies are refused, since too few nodes have had the room and \
+                 the flash to take them. Bring back a node or its flash, add a node, or delete a volume or a snapshot."
+            )
+        }));
         // Volumes that are in the same position get one warning, however many copies they have.
         for write_admission in [
             WriteAdmission::Nothing,

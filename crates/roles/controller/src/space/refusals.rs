@@ -1,0 +1,108 @@
+//! When a log has asked for an extent in vain for long enough that its clients are refused.
+//!
+//! [Admission](super::admission) predicts from the accounts which writes will find room. This goes by what has really
+//! happened, so a request ends even if the prediction is wrong, and whatever the reason for which nothing can be placed.
+
+use std::time::Duration;
+
+use weir_core::Policy;
+use weir_host::Instant;
+use weir_wire::control::{Grade, Purpose};
+use weir_wire::status::NodeState;
+
+use super::admission::TIMEOUT_WHILE_RECOVERING;
+use super::{Backlog, SpaceAccounts};
+use crate::extents::Extents;
+use crate::membership::Membership;
+
+/// With no room even to clean, and nothing under way, clients wait only for this long.
+const TIMEOUT_WITHOUT_ROOM: Duration = Duration::from_secs(10);
+/// A round of cleaning that fills several of the largest extents frees nothing until its end. So each extent counts as
+/// progress, but only for this long after room last came back.
+const LONGEST_ROUND: Duration = Duration::from_secs(120);
+/// A log that waits asks many times a second, so after this long nobody is waiting.
+const ABANDONED_AFTER: Duration = Duration::from_secs(10);
+
+/// The waits of the logs with one number of copies: for checkpoints, for trims and for writes.
+#[derive(Default)]
+pub(super) struct Waits([Option<Wait>; 3]);
+
+const GRADES: [Grade; 3] = [Grade::Gc, Grade::Trims, Grade::Overwrites];
+
+#[derive(Clone, Copy)]
+struct Wait {
+    /// The most free bytes, less any deficit, that there have been since it began.
+    best_bytes: i128,
+    improved_at: Instant,
+    progressed_at: Instant,
+    asked_at: Instant,
+    is_refused: bool,
+}
+
+impl Wait {
+    fn is_current(&self, now: Instant) -> bool {
+        now - self.asked_at < if self.is_refused { TIMEOUT_WHILE_RECOVERING } else { ABANDONED_AFTER }
+    }
+}
+
+impl SpaceAccounts {
+    /// Notes that an extent has been placed. The levels must be those from before it.
+    pub(super) fn note_placed(&mut self, now: Instant, policy: Policy, purpose: Purpose, grade: Grade) {
+        if let Purpose::Cleaning { .. } | Purpose::CopyingOut = purpose {
+            let waits = self.waits.iter_mut().flat_map(|waits| &mut waits.0).flatten();
+            let in_time = waits.filter(|wait| now - wait.improved_at < LONGEST_ROUND);
+            return in_time.for_each(|wait| wait.progressed_at = now);
+        }
+        // What a quiet volume gets out of the GC reserve does nothing for the others.
+        let level = self.level(policy.copies());
+        let grade = if level.free_bytes > level.gc_bytes { grade } else { grade.min(Grade::Trims) };
+        let waits = self.waits[Self::index_of(policy.copies())].0.iter_mut().zip(GRADES);
+        waits.filter(|&(_, needed)| needed <= grade).for_each(|(wait, _)| *wait = None);
+    }
+
+    /// Notes that an extent could not be placed. Returns whether the clients that wait for it are to be refused.
+    pub fn gives_up(
+        &mut self,
+        now: Instant,
+        backlog: Backlog,
+        nodes: &Membership,
+        extents: &Extents,
+        policy: Policy,
+        purpose: Purpose,
+    ) -> bool {
+        let index = match purpose {
+            Purpose::Gc => 0,
+            Purpose::Trims => 1,
+            Purpose::Writes => 2,
+            Purpose::Growth | Purpose::Cleaning { .. } | Purpose::CopyingOut => return false,
+        };
+        // A suspect will soon be back or lost, but a node in maintenance may stay away for a day.
+        let is_unsettled = backlog.is_halted
+            || nodes
+                .iter()
+                .any(|(_, node)| node.state == NodeState::Suspect && node.record.maintenance.is_none());
+        let level = self.level(policy.copies());
+        let under_way_bytes =
+            self.pending_free_bytes - self.written_off_bytes + self.building_bytes + extents.open_raw_bytes();
+        let is_hopeless = self.domains < policy.copies().into()
+            || (level.free_bytes <= level.checkpoint_bytes() && under_way_bytes == 0);
+        let timeout = if is_hopeless { TIMEOUT_WITHOUT_ROOM } else { TIMEOUT_WHILE_RECOVERING };
+        let best_bytes = i128::from(level.free_bytes) - i128::from(self.deficit_bytes);
+
+        let wait = &mut self.waits[Self::index_of(policy.copies())].0[index];
+        wait.take_if(|wait| is_unsettled || !wait.is_current(now) || best_bytes > wait.best_bytes);
+        let new = Wait { best_bytes, improved_at: now, progressed_at: now, asked_at: now, is_refused: false };
+        let wait = wait.get_or_insert(new);
+        (wait.asked_at, wait.is_refused) = (now, now - wait.progressed_at >= timeout);
+        wait.is_refused
+    }
+
+    /// Whether clients of volumes with so many copies have lately been refused for want of an extent.
+    pub fn has_given_up(&self, now: Instant, copies: u8) -> bool {
+        self.waits[Self::index_of(copies)]
+            .0
+            .iter()
+            .flatten()
+            .any(|wait| wait.is_refused && wait.is_current(now))
+    }
+}

@@ -1,0 +1,21 @@
+# Overwrites hung on a full cell, and what could not be placed was never refused (H4, and part of H5)
+
+**How it showed.** An independent review overwrote a full cell while a node was in maintenance, and got no answer until it was back. In small cells that happened with no fault at all.
+Trims hung after two of four nodes were lost, or when a repair had taken all the room, and so did writes when too few nodes had flash.
+
+| Cause | Fix |
+|---|---|
+| An absent node confirms no deletion, so every overwrite of a block on it lowered the level | The headroom counts that room as free, as it counts the node's other free room, and as a new controller would. Nothing is placed in it before the node has confirmed |
+| New blocks were admitted against the garbage of snapshots, which is not squeezed while it is degraded | It does not count while anything is degraded, and [never for the room that overwrites need](bug-snapshot-freezes-garbage.md) |
+| Several volumes each moved a part of a victim, which takes room and frees none | A cleaner says how large its first victim is, and gets the last reserve only if that and a checkpoint fit. Where room is short it begins no victim that does not fit whole. After a refusal it tries smaller ones |
+| A checkpoint of two slots got 16 or 32 from the last reserve, and its volume kept the rest | It gets what is waiting, and two more |
+| In a small cell the last reserve was less than one extent | It is at least a largest extent and a checkpoint, as far as the GC reserve goes |
+| Only admission refused anything, and it refused no trim | `space/refusals.rs` gives up once logs have asked in vain for a minute without progress, whatever the reason. Their clients get ENOSPC, status says so, and it offers no space |
+
+It is 10 s if there is no room even to clean, and nothing is under way. The time begins only when the store is trusted and no node is suspect, apart from those in maintenance. A write that had been sent is refused only once its extent has been sealed without it.
+
+**The tests.** Those in `full_cells.rs` now demand that each overwrite is carried out. The review's trial fix had only the last row, and with the first two as well, 27 of their 168 seeds without a fault
+ended in ENOSPC. Three in `endless_waits.rs` have the refusals. `weir-sim --full` runs random full cells with snapshots, clones and a node in maintenance, and its clients never give up.
+
+**The cost.** A trim can get ENOSPC after a loss, since repair still takes all the room that it needs. `Opened` has a new variant, so those refusals begin at `weir upgrade finish`.
+When an absent node returns, a rebuild can use its written-off room only once it has deleted the pieces. Progress is still argued and not proved, but a mistake now ends in a refusal.

@@ -1,0 +1,14 @@
+# A snapshot made a nearly full cell refuse every overwrite (H9)
+
+**How it showed.** An independent review took a snapshot just after new blocks had been admitted against its volume's garbage. No volume could overwrite anything afterwards.
+
+**The cause.** A snapshot keeps its garbage unless that is a fifth of an extent. So the room never came, and the new blocks had taken that of the overwrites.
+
+**The fix.** Halfway between the GC reserve and the growth reserve lies a floor against which only sure room counts. That leaves out the garbage of snapshots, and of volumes whose snapshots have been ordered.
+A snapshot is refused if the cell would be below it without its volumes' garbage. New blocks that would need a snapshot's garbage to stay above it wait for the squeezing, for up to a minute.
+
+The review's trial fix wanted the whole growth reserve to be really free. Busy volumes fill four fifths of the spare room with garbage, so that would have refused snapshots on cells that are far from full.
+
+**The test.** `it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot`.
+
+**The cost.** A cell that is within about 6% of full may refuse a snapshot of a busy volume that has most of its garbage. It says to try again once that has been cleaned.
