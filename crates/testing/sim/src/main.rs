@@ -60,11 +60,15 @@ struct Kind {
     /// Operators also take snapshots, clone them, roll back to them and delete them.
     #[arg(long)]
     snapshots: bool,
+    /// A cell that is full, with snapshots and perhaps a node in maintenance, and with no other fault.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots"])]
+    full: bool,
 }
 
 impl Kind {
     fn run(self, seed: u64) {
         match (self.cells, self.snapshots) {
+            _ if self.full => weir_sim::run_full(seed),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
             (true, false) => weir_sim::run_cells(seed),
@@ -73,7 +77,8 @@ impl Kind {
     }
 
     fn flags(self) -> impl Iterator<Item = &'static str> {
-        self.cells.then_some("--cells").into_iter().chain(self.snapshots.then_some("--snapshots"))
+        let flags = [(self.cells, "--cells"), (self.snapshots, "--snapshots"), (self.full, "--full")];
+        flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }
 }
 

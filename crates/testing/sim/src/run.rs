@@ -141,7 +141,7 @@ fn run_seed(seed: u64, has_snapshots: bool) -> Report {
 }
 
 /// Everything must be readable, free space must be true, and all of it must come back.
-fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) {
+pub(crate) fn finish(cluster: &Cluster, volumes: &[Rc<Volume>], rng: &mut SmallRng) {
     for volume in volumes {
         cluster.read_back(volume, rng.random_range(0..cluster.shape.gateways));
     }

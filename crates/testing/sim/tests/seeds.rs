@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use weir_sim::{replay_command, run, run_cells, run_cells_with_snapshots, run_with_snapshots};
+use weir_sim::{replay_command, run, run_cells, run_cells_with_snapshots, run_full, run_with_snapshots};
 
 /// `make test DRAW=new` moves every range.
 fn drawn(seeds: Range<u64>) -> Range<u64> {
@@ -80,6 +80,17 @@ fn clusters_of_several_cells_keep_every_promise_with_snapshots() {
     for seed in drawn(0..10) {
         let outcome = std::panic::catch_unwind(|| run_cells_with_snapshots(seed));
         assert!(outcome.is_ok(), "replay with: {} --cells --snapshots", replay_command(seed));
+    }
+}
+
+#[test]
+fn full_cells_end_every_request_and_take_overwrites() {
+    for seed in drawn(0..20) {
+        assert!(
+            std::panic::catch_unwind(|| run_full(seed)).is_ok(),
+            "replay with: {} --full",
+            replay_command(seed)
+        );
     }
 }
 

@@ -55,8 +55,13 @@ impl Cluster {
 
     #[track_caller]
     pub fn clone_snapshot(&self, snapshot: &Snapshot, name: &str) -> Rc<Volume> {
-        let cloned = self.wait("a clone", Admin::of(self).clone_snapshot(snapshot, &[name.into()], false));
-        cloned.unwrap_or_else(|why| panic!("clone {name} was refused: {why}")).remove(0)
+        self.try_clone_snapshot(snapshot, name)
+            .unwrap_or_else(|why| panic!("clone {name} was refused: {why}"))
+    }
+
+    #[track_caller]
+    pub(crate) fn try_clone_snapshot(&self, snapshot: &Snapshot, name: &str) -> Result<Rc<Volume>, String> {
+        Ok(self.wait("a clone", Admin::of(self).clone_snapshot(snapshot, &[name.into()], false))?.remove(0))
     }
 
     /// The volume's guests must have been dropped.
