@@ -5,6 +5,7 @@
 //! ca-crl.pem          the list of what is in revoked/, for every holder of credentials
 //! issued/SERIAL.pem   each certificate that has been issued, so that it can be revoked once its holder has lost it
 //! revoked/SERIAL.pem
+//! successor           the path of the authority that has taken over from this one, if any has
 //! ```
 
 use std::cmp::Reverse;
@@ -13,7 +14,7 @@ use std::fs;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use weir_core::Identity;
 use weir_host::tls::Credentials;
 use weir_tls::{Authority, Issued};
@@ -24,6 +25,7 @@ use crate::files;
 const KEY: &str = "ca-key.pem";
 const ISSUED: &str = "issued";
 const REVOKED: &str = "revoked";
+const SUCCESSOR: &str = "successor";
 
 pub struct AuthorityDirectory {
     directory: PathBuf,
@@ -36,13 +38,44 @@ impl AuthorityDirectory {
         directory.join(KEY).exists()
     }
 
-    pub fn create(directory: &Path, lifetime: Duration) -> Result<()> {
+    fn check_is_free(directory: &Path) -> Result<()> {
         let is_taken = Self::is_at(directory) || credentials::are_in(directory);
         ensure!(!is_taken, "{} holds a key already", directory.display());
+        Ok(())
+    }
+
+    pub fn create(directory: &Path, lifetime: Duration) -> Result<()> {
+        Self::check_is_free(directory)?;
         let authority = Authority::create(lifetime)?;
         files::create_directory(&std::path::absolute(directory)?)?;
         files::replace(&directory.join(AUTHORITY_CERTIFICATE), authority.certificate.as_bytes())?;
         files::replace_secret(&directory.join(KEY), authority.key.as_bytes())
+    }
+
+    /// Makes an authority that takes over this one's certificates, so that one list serves for both. etcd reads only
+    /// the first list in a file. Returns the path of the new list.
+    pub fn create_successor(self, directory: &Path, lifetime: Duration) -> Result<PathBuf> {
+        self.check_is_in_office()?;
+        let (issued, revoked) = (self.stored_in(ISSUED)?, self.stored_in(REVOKED)?);
+        // Its key comes last, so a successor that has one lacks nothing.
+        Self::check_is_free(directory)?;
+        for (folder, certificates) in [(ISSUED, issued), (REVOKED, revoked)] {
+            let folder = std::path::absolute(directory)?.join(folder);
+            files::create_directory(&folder)?;
+            certificates.iter().try_for_each(|certificate| store(&folder, certificate))?;
+        }
+        Self::create(directory, lifetime)?;
+        let successor = Self::open(directory)?;
+        files::replace(&self.directory.join(SUCCESSOR), successor.directory.as_os_str().as_encoded_bytes())?;
+        successor.revoke(&[])
+    }
+
+    /// A list from an authority that has a successor would lack what the successor has revoked.
+    fn check_is_in_office(&self) -> Result<()> {
+        match read(&self.directory, SUCCESSOR) {
+            Ok(successor) => bail!("this authority has been succeeded by the one in {successor}: use that"),
+            Err(_) => Ok(()),
+        }
     }
 
     /// Opens the authority. It waits for any other command that has it open, so that neither's revocation list lacks
@@ -70,6 +103,7 @@ impl AuthorityDirectory {
         hosts: &[String],
         lifetime: Duration,
     ) -> Result<Credentials> {
+        self.check_is_in_office()?;
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
         credentials.revocations = Some(self.authority.revocation_list(&self.stored_in(REVOKED)?)?);
         // The certificate is recorded before it is handed out, so that every one that is in use can be revoked.
@@ -94,6 +128,7 @@ impl AuthorityDirectory {
 
     /// Revokes the certificates, and returns the path of the new revocation list.
     pub fn revoke(&self, certificates: &[Issued]) -> Result<PathBuf> {
+        self.check_is_in_office()?;
         certificates.iter().try_for_each(|certificate| self.store_in(REVOKED, certificate))?;
         let path = self.directory.join(REVOCATIONS);
         files::replace(&path, self.authority.revocation_list(&self.stored_in(REVOKED)?)?.as_bytes())?;
@@ -101,8 +136,7 @@ impl AuthorityDirectory {
     }
 
     fn store_in(&self, folder: &str, certificate: &Issued) -> Result<()> {
-        let serial: String = certificate.serial.iter().map(|byte| format!("{byte:02x}")).collect();
-        files::replace(&self.directory.join(format!("{folder}/{serial}.pem")), certificate.pem.as_bytes())
+        store(&self.directory.join(folder), certificate)
     }
 
     fn stored_in(&self, folder: &str) -> Result<Vec<Issued>> {
@@ -119,4 +153,9 @@ impl AuthorityDirectory {
         }
         Ok(certificates)
     }
+}
+
+fn store(folder: &Path, certificate: &Issued) -> Result<()> {
+    let serial: String = certificate.serial.iter().map(|byte| format!("{byte:02x}")).collect();
+    files::replace(&folder.join(format!("{serial}.pem")), certificate.pem.as_bytes())
 }

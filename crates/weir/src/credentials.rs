@@ -4,10 +4,11 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
 
-use anyhow::{Context, Error, Result};
+use anyhow::{Context, Error, Result, ensure};
 use tokio::sync::mpsc;
 use weir_host::Host;
 use weir_host::tls::{Credentials, Tls};
+use weir_tls::Revocations;
 
 use crate::files;
 
@@ -59,6 +60,12 @@ fn follow(host: &Host, directory: PathBuf, own: Credentials, revocations: Option
             thread::sleep(POLL_INTERVAL);
             let own = Found::Own(read_own(&directory).map_err(in_words));
             let revocations = Found::Revocations(read_revocations(&directory).map_err(in_words));
+            // A list may have been turned down only because it came before its authority's certificate.
+            if let (Found::Own(Ok(before)), Found::Own(Ok(now))) = (&known[0], &own)
+                && before.authorities != now.authorities
+            {
+                known[1] = Found::Revocations(Ok(None));
+            }
             for (known, found) in
                 known.iter_mut().zip([own, revocations]).filter(|(known, found)| *known != found)
             {
@@ -94,13 +101,35 @@ fn take(tls: &dyn Tls, found: Found) {
 
 /// Writes credentials to a directory. The key is written last, so a directory that has one is whole.
 pub fn save(directory: &Path, credentials: &Credentials) -> Result<()> {
+    let list = list_to_save(directory, credentials)?;
     files::create_directory(&std::path::absolute(directory)?)?;
     files::replace(&directory.join(AUTHORITY_CERTIFICATE), credentials.authorities.as_bytes())?;
-    if let Some(list) = &credentials.revocations {
+    if let Some(list) = list {
         files::replace(&directory.join(REVOCATIONS), list.as_bytes())?;
     }
     files::replace(&directory.join(CERTIFICATE), credentials.certificate.as_bytes())?;
     files::replace_secret(&directory.join(KEY), credentials.key.as_bytes())
+}
+
+/// Credentials carry the list of the day on which they were issued, so the directory may have a newer one.
+fn list_to_save<'a>(directory: &Path, credentials: &'a Credentials) -> Result<Option<&'a str>> {
+    let (Some(list), authorities) = (&credentials.revocations, &credentials.authorities) else {
+        return Ok(None);
+    };
+    let offered = Revocations::parse(list, authorities)?;
+    let present =
+        read(directory, REVOCATIONS).ok().and_then(|list| Revocations::parse(&list, authorities).ok());
+    let Some(present) = present.filter(|present| present.is_from(authorities) && !offered.cover(present))
+    else {
+        return Ok(Some(list));
+    };
+    ensure!(
+        present.cover(&offered),
+        "{} and the new revocation list each name a certificate that the other lacks: revoke again what the \
+         authority has forgotten",
+        directory.join(REVOCATIONS).display()
+    );
+    Ok(None)
 }
 
 pub fn are_in(directory: &Path) -> bool {

@@ -30,6 +30,12 @@ pub enum CredentialsError {
     WrongIdentity(Identity),
     #[error("the revocation list is empty or damaged")]
     RevocationList,
+    #[error(
+        "the revocation list is older than the one in force: put the newest back before this process restarts"
+    )]
+    OlderRevocationList,
+    #[error("the revocation list is damaged, or is from an authority that is not trusted")]
+    ForeignRevocationList,
     #[error("the certificate has been revoked")]
     Revoked,
     #[error(transparent)]
@@ -92,11 +98,12 @@ impl Parsed {
     /// kept for strangers. An authority that has given no list has revoked nothing.
     pub fn configs(&self, revocations: Arc<Revocations>) -> Result<HandshakeConfigs, CredentialsError> {
         let Self { provider, roots, certificate, key, .. } = self;
+        let lists = revocations.signed_by(&self.credentials.authorities);
         let of_servers = WebPkiServerVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(revocations.encoded.clone())
+            .with_crls(lists.clone())
             .allow_unknown_revocation_status();
         let of_clients = WebPkiClientVerifier::builder_with_provider(roots.clone(), provider.clone())
-            .with_crls(revocations.encoded.clone())
+            .with_crls(lists)
             .allow_unknown_revocation_status();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
             .with_protocol_versions(&[&rustls::version::TLS13])?

@@ -60,6 +60,16 @@ impl Trust {
         open.filter(|peer| !self.accepts(peer)).inspect(|peer| peer.revoke()).count()
     }
 
+    fn take_list(&mut self, list: &str) -> Result<(), CredentialsError> {
+        let authorities = &self.own.credentials.authorities;
+        let offered = Revocations::parse(list, authorities)?;
+        if !offered.is_from(authorities) {
+            return Err(CredentialsError::ForeignRevocationList);
+        }
+        self.configs = self.own.configs(self.configs.revocations.joined_by(offered)?.into())?;
+        Ok(())
+    }
+
     /// Returns the handshake configurations for credentials that have not been revoked.
     fn configs_for(
         own: &Parsed,
@@ -80,7 +90,8 @@ impl Endpoint {
 
     pub fn new(host: &Host, credentials: Credentials) -> Result<Self, CredentialsError> {
         let own = Parsed::from(&credentials)?;
-        let revocations = credentials.revocations.as_deref().map(Revocations::parse);
+        let revocations =
+            credentials.revocations.as_deref().map(|list| Revocations::parse(list, &credentials.authorities));
         let configs = Trust::configs_for(&own, revocations.transpose()?.unwrap_or_default().into())?;
         let identity = own.identity.clone();
         let trust = Mutex::new(Trust { own, configs, peers: Vec::new(), etcd_members: BTreeMap::new() });
@@ -161,9 +172,8 @@ impl Tls for Endpoint {
     }
 
     fn revoke(&self, list: &str) -> io::Result<usize> {
-        let revocations = Revocations::parse(list).map_err(io::Error::other)?;
         let mut trust = self.trust();
-        trust.configs = trust.own.configs(revocations.into()).map_err(io::Error::other)?;
+        trust.take_list(list).map_err(io::Error::other)?;
         Ok(trust.close_unaccepted_peers())
     }
 

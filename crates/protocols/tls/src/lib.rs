@@ -19,5 +19,6 @@ mod validity;
 pub use authority::{Authority, AuthorityError};
 pub use certificate::{Issued, STORE_CLIENT};
 pub use credentials::CredentialsError;
+pub use revocation::Revocations;
 pub use secured::secure;
 pub use validity::Validity;

@@ -23,6 +23,9 @@ pub enum Command {
         directory: PathBuf,
         #[arg(long, default_value = "20years", value_name = "DURATION", value_parser = humantime::parse_duration)]
         valid_for: Duration,
+        /// Take over from the authority in this directory, so that one revocation list serves for the certificates of both
+        #[arg(long, value_name = "DIR")]
+        succeeds: Option<PathBuf>,
     },
     /// Issue credentials, as a directory for --credentials, QEMU or libnbd
     Issue(Issue),
@@ -78,7 +81,18 @@ pub struct Revoke {
 impl Command {
     pub fn run(self, output: Output) -> Result<()> {
         match self {
-            Self::Create { directory, valid_for } => {
+            Self::Create { directory, valid_for, succeeds: Some(old) } => {
+                let list = AuthorityDirectory::open(&old)?.create_successor(&directory, valid_for)?;
+                output.show(&json!({ "authority": directory, "list": list }), || {
+                    format!(
+                        "Made an authority in {}. Keep its key off the cluster.\nFrom now on {} is the only \
+                         revocation list that is needed.",
+                        directory.display(),
+                        list.display()
+                    )
+                })
+            }
+            Self::Create { directory, valid_for, succeeds: None } => {
                 AuthorityDirectory::create(&directory, valid_for)?;
                 output.show(&json!({ "authority": directory }), || {
                     format!("Made an authority in {}. Keep its key off the cluster.", directory.display())

@@ -108,9 +108,7 @@ fn opens(cluster: &Cluster, credentials: &Path, volume: &str) -> bool {
     })
 }
 
-// S7: a list's signature is first checked in each handshake.
 #[test]
-#[should_panic(expected = "an honest tenant is shut out")]
 fn a_damaged_list_shuts_nobody_out() {
     let cluster = secured("");
     let blue = cluster.issue("tenant", "blue");
@@ -123,9 +121,7 @@ fn a_damaged_list_shuts_nobody_out() {
     assert!(opens(&cluster, &blue, "blue"), "an honest tenant is shut out");
 }
 
-// S7: any list replaces the one in force, whatever its number.
 #[test]
-#[should_panic(expected = "the revoked key gets in again")]
 fn an_older_list_lets_no_revoked_key_back_in() {
     let cluster = secured("");
     let (red, older) = (cluster.issue("tenant", "red"), list_of(&cluster, "g0"));
@@ -136,17 +132,50 @@ fn an_older_list_lets_no_revoked_key_back_in() {
     assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
 }
 
-// S7: etcd reads only the first list in a file.
 #[test]
-#[should_panic(expected = "the revoked operator gets into etcd")]
-fn etcd_heeds_a_list_that_comes_second_in_its_file() {
+fn credentials_that_are_saved_over_a_newer_list_leave_it_in_place() {
+    let cluster = secured("");
+    let (red, blue) = (cluster.issue("tenant", "red"), cluster.issue("tenant", "blue"));
+    succeed(Command::new("cp").arg("-r").arg(cluster.path("cluster/tls/ca")).arg(cluster.path("earlier")));
+    succeed(&mut revoke(&cluster, "tenant red --yes"));
+    hand_list_to(&cluster, "g0");
+    let mut renew = cluster.command("ca issue gateway g0 --renew --ca earlier --out cluster/tls/g0");
+    succeed(renew.current_dir(cluster.path("")));
+    cluster.run("restart g0");
+    assert!(opens(&cluster, &blue, "blue"));
+    assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
+}
+
+/// This follows `docs/security.md`. It must make do with one list, since etcd reads no second.
+#[test]
+fn no_revoked_key_gets_into_etcd_or_a_gateway_while_the_authority_is_changed() {
     let cluster = secured("metadata = \"etcd\"");
-    let eve = cluster.issue("operator", "eve");
-    let foreign = fs::read_to_string(cluster.forge("operator", "ada").join("ca-crl.pem")).unwrap();
+    let [ada, eve, ida] = ["ada", "eve", "ida"].map(|name| cluster.issue("operator", name));
     succeed(&mut revoke(&cluster, "operator eve --yes"));
-    let (revoking, file) = (list_of(&cluster, "ca"), cluster.path("cluster/tls/e0/ca-crl.pem"));
-    fs::write(&file, format!("{revoking}{foreign}")).unwrap();
-    assert!(!etcd_lets_in(&cluster, Some(&eve)));
-    fs::write(&file, format!("{foreign}{revoking}")).unwrap();
-    assert!(!etcd_lets_in(&cluster, Some(&eve)), "the revoked operator gets into etcd");
+    let weir = |words: &str| succeed(cluster.command(words).current_dir(cluster.path("")));
+    weir("ca create new --succeeds cluster/tls/ca");
+    assert_says(refuse(&mut revoke(&cluster, "operator ida --yes")), "has been succeeded");
+    let [bob, max] = ["bob", "max"].map(|name| cluster.issue_from("new", "operator", name));
+    for name in ["ida", "max"] {
+        weir(&format!("ca revoke operator {name} --ca new --yes"));
+    }
+
+    let certificates =
+        ["cluster/tls/ca", "new"].map(|home| fs::read(cluster.path(home).join("ca-cert.pem")).unwrap());
+    let servers = ["e0", "g0"].map(|name| cluster.path("cluster/tls").join(name));
+    for holder in servers.iter().chain([&bob, &max]) {
+        fs::write(holder.join("ca-cert.pem"), certificates.concat()).unwrap();
+    }
+    fs::copy(cluster.path("new/ca-crl.pem"), servers[0].join("ca-crl.pem")).unwrap();
+    fs::copy(cluster.path("new/ca-crl.pem"), servers[1].join("ca-crl.pem")).unwrap();
+    cluster.run("restart e0");
+    await_log(&cluster, "g0", "took new credentials");
+    for honest in [&ada, &bob] {
+        assert!(etcd_lets_in(&cluster, Some(honest)));
+        eventually("an honest operator gets into the gateway", || opens(&cluster, honest, "red"));
+    }
+    for revoked in [&eve, &ida, &max] {
+        assert!(!etcd_lets_in(&cluster, Some(revoked)), "{} gets into etcd", revoked.display());
+        eventually("the gateway has the list", || !opens(&cluster, revoked, "red"));
+    }
 }
