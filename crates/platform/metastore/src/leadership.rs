@@ -201,6 +201,11 @@ impl Leadership {
         self.0.leader_term.clone().wait_for(self.0.leader_term.ask_for_round())
     }
 
+    /// Ends the term. What is not yet durable may be lost, and nobody is told that it is durable.
+    pub fn resign(&self, why: &str) {
+        self.0.leader_term.end(why);
+    }
+
     /// Waits until the term is known to be over.
     pub fn deposed(&self) -> impl Future<Output = ()> + use<> {
         let leader_term = self.0.leader_term.clone();

@@ -29,6 +29,8 @@ pub struct Config {
     /// No job is taken on its worker's word. That is pointless without credentials, since anybody can then delete
     /// any piece.
     pub checks_jobs: bool,
+    /// A leader ends its term once it has issued this many fencing tokens. A term has room for fewer than 2^32.
+    pub fencing_tokens_per_term: u32,
     /// By default, it follows from the size of the smallest node.
     pub max_extent_slots: Option<u32>,
     /// By default, it follows from the size of flash.
@@ -50,6 +52,7 @@ impl Config {
             failure_domain: FailureDomain::Node,
             may_lower_failure_domain: false,
             checks_jobs: true,
+            fencing_tokens_per_term: 1 << 31,
             max_extent_slots: None,
             heat_half_life: None,
         }

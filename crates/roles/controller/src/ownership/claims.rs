@@ -55,8 +55,13 @@ impl Volumes {
         fencing_token
     }
 
+    /// No token lies in the next term's range. The term is over long before the last one could be given twice.
     fn next_fencing_token(&self, cx: &Context) -> FencingToken {
-        FencingToken((cx.term.0 << 32) + self.fencing_tokens + 1)
+        FencingToken((cx.term.0 << 32) + (self.fencing_tokens + 1).min(u32::MAX.into()))
+    }
+
+    pub fn has_used_up_fencing_tokens(&self, cx: &Context) -> bool {
+        self.fencing_tokens > cx.config.fencing_tokens_per_term.into()
     }
 
     #[cfg(test)]

@@ -115,6 +115,10 @@ impl ControllerState {
         self.volumes.lookup(&self.cx, &self.sessions, self.cell.cluster_version(), call)
     }
 
+    pub fn has_used_up_fencing_tokens(&self) -> bool {
+        self.volumes.has_used_up_fencing_tokens(&self.cx)
+    }
+
     pub fn live_owner_of(&self, volume: VolumeId) -> Option<SessionId> {
         self.volumes.live_owner_of(self.cx.now, &self.sessions, volume)
     }

@@ -80,6 +80,7 @@ impl Cluster {
                 FailureDomain::Node
             },
             checks_jobs: shape.checks_jobs,
+            fencing_tokens_per_term: shape.fencing_tokens_per_term,
             max_extent_slots: Some(shape.max_extent_slots),
             ..weir_controller::Config::new(process.name(), &machine.address())
         };

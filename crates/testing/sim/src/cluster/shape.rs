@@ -38,6 +38,7 @@ pub struct Shape {
     pub encode_after: Duration,
     /// Whether the controllers check the work of jobs, as they do in a cluster with credentials.
     pub checks_jobs: bool,
+    pub fencing_tokens_per_term: u32,
 }
 
 impl Shape {
@@ -66,6 +67,7 @@ impl Shape {
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(3600),
             checks_jobs: false,
+            fencing_tokens_per_term: u32::MAX / 2,
         }
     }
 
@@ -112,6 +114,7 @@ impl Shape {
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
             checks_jobs: false,
+            fencing_tokens_per_term: u32::MAX / 2,
         }
     }
 

@@ -384,3 +384,17 @@ fn a_client_that_races_with_a_deletion_either_finds_no_volume_or_keeps_it() {
         assert!((1..200).contains(&deletions), "{deletions} deletions");
     }
 }
+
+#[test]
+fn a_leader_that_has_used_up_its_fencing_tokens_begins_a_new_term_and_guests_write_on() {
+    let cluster = Cluster::new(1, Shape { fencing_tokens_per_term: 20, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", 16, weir_core::Policy::new(2, None).unwrap(), false);
+    let (first_term, lookup) = (cluster.status().term, weir_wire::control::Lookup::of("disk"));
+    cluster.attach(&volume, 0).write(0..16);
+    let tokens = Vec::from_iter((0..50).map(|_| cluster.ask(&lookup).unwrap().fencing_token));
+    assert!(tokens.is_sorted_by(|earlier, later| earlier < later));
+    assert!(cluster.status().term.0 >= first_term.0 + 2, "the terms have no end");
+    let guest = cluster.attach(&volume, 1);
+    guest.write(0..8);
+    guest.verify(0..16);
+}

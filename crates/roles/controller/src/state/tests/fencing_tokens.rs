@@ -4,9 +4,7 @@ use weir_wire::control::Lookup;
 
 use super::rig::*;
 
-// S8: a term's count of tokens has no bound, and runs into the next term's range.
 #[test]
-#[should_panic(expected = "a later connection has a lower token")]
 fn tokens_rise_through_a_failover_however_many_were_issued() {
     let mut rig = Rig::new(&[64; 4]);
     rig.attach(copies(2));
