@@ -158,6 +158,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-hung-writes](bug-hung-writes.md) (R7): flash whose writes hung stayed in service
 - [bug-late-spindles](bug-late-spindles.md) (R8): late spindles made a volume wait for a dead node
 - [bug-bad-sectors](bug-bad-sectors.md) (R9): two bad sectors on flash kept a node from starting
+- [bug-forgetful-scrub](bug-forgetful-scrub.md) (R10): a scrub vouched for a node that it had skipped, and its findings were lost at a failover
 - [bug-no-page-for-a-dead-cell](bug-no-page-for-a-dead-cell.md) (R12): no alert paged when all the controllers of one cell were down
 - [bug-strict-umask](bug-strict-umask.md) (R13): under a strict umask, `weir join` left roles that could not start
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist

@@ -36,7 +36,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | R2 | Headroom and free space count the room of every member, but pieces go only to nodes that accept them. | [`writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another_node`](../crates/testing/sim/tests/scenarios/unusable_room.rs), and 3 more there |
 | R3 | Only silence makes a node suspect, and calls to it that fail do not. | [`a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`](../crates/roles/controller/src/state/tests/membership.rs) |
 | R4 | A new leader takes every node to be up and to have no disks until it hears otherwise, and learns of a drain only from a later heartbeat. | [`drains_that_are_given_together_are_checked_together`](../crates/roles/controller/src/state/tests/disks.rs), and 1 more there; [`the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover`](../crates/roles/controller/src/state/tests/membership.rs); [`a_disk_is_not_denied_just_after_a_failover`](../crates/weir/tests/real/disks.rs) |
-| R10 | A pass drops a node that is away without telling the command, and only the leader remembers that a piece is wrong. | [`parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes`](../crates/roles/controller/src/state/tests/encoding.rs); [`a_scrub_does_not_vouch_for_a_node_that_it_has_left_out`](../crates/weir/tests/real/fleet.rs) |
 
 **What the tests do not show.** No test has the rack or the many snapshots of H1, or the queue of writes of S4.
 Those of H1 and H2 count the work in one step at a small size, and do not show the loops that follow at true size. That of H2 takes reallocations for a measure of work.

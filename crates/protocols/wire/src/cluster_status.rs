@@ -1,6 +1,6 @@
 //! Adds up the statuses of several cells into one for the cluster.
 
-use crate::status::{RebalanceReport, ScrubReport, SpaceReport, Status};
+use crate::status::{LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
     /// Sums the statuses of the given numbered cells. The controller that it names is the first cell's.
@@ -86,6 +86,13 @@ impl ScrubReport {
             checked_bytes: self.checked_bytes + other.checked_bytes,
             total_bytes: self.total_bytes + other.total_bytes,
             damaged_pieces: self.damaged_pieces + other.damaged_pieces,
+            left_out: match other.left_out.get() {
+                Some(theirs) => self.left_out.map(|own| LeftOut {
+                    nodes: own.nodes + theirs.nodes,
+                    stripes: own.stripes + theirs.stripes,
+                }),
+                None => other.left_out,
+            },
         }
     }
 }

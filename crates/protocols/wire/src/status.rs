@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize, Serializer};
+use weir_core::compat::Added;
 use weir_core::{Incarnation, Term};
 
 use crate::disk::DiskReport;
@@ -172,6 +173,15 @@ pub struct ScrubReport {
     pub checked_bytes: u64,
     pub total_bytes: u64,
     pub damaged_pieces: u64,
+    pub left_out: Added<9, LeftOut>,
+}
+
+/// What a pass of scrub could not check, because it was away or was being repaired or moved.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct LeftOut {
+    pub nodes: u64,
+    /// The stripes whose parity was not compared with their data.
+    pub stripes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -6,7 +6,7 @@ use anyhow::Result;
 use futures::future::join_all;
 use serde_json::json;
 use weir_wire::admin::StartScrub;
-use weir_wire::status::ScrubReport;
+use weir_wire::status::{LeftOut, ScrubReport};
 
 use crate::client::Client;
 use crate::terminal::phrase::count;
@@ -41,16 +41,30 @@ impl Args {
         join_all(passes).await.into_iter().collect::<Result<()>>()?;
         drop(progress);
         let report = sum();
-        output.show(&report, || match report.damaged_pieces {
-            0 => "Scrubbed: nothing is damaged.".into(),
-            damaged => {
-                format!(
-                    "Scrubbed: found {}. Repair follows by itself, unless `weir status` warns of it.",
-                    count(damaged, "damaged piece")
-                )
-            }
-        })
+        output.show(&report, || verdict(report))
     }
+}
+
+fn verdict(report: ScrubReport) -> String {
+    let gap = match report.left_out.get() {
+        Some(LeftOut { nodes: 0, stripes: 0 }) => None,
+        Some(&LeftOut { nodes, stripes }) => Some(format!(
+            "It left out the pieces of {} and the parity of {}. Scrub again once all nodes are up and nothing is \
+             being repaired or moved.",
+            count(nodes, "node"),
+            count(stripes, "stripe")
+        )),
+        None => Some("Until the upgrade is finished, it cannot tell whether it has left out a node.".into()),
+    };
+    let found = match (report.damaged_pieces, &gap) {
+        (0, None) => "Scrubbed: nothing is damaged.".into(),
+        (0, Some(_)) => "Scrubbed: found no damage in what was checked.".into(),
+        (damaged, _) => format!(
+            "Scrubbed: found {}. Repair follows by itself, unless `weir status` warns of it.",
+            count(damaged, "damaged piece")
+        ),
+    };
+    gap.into_iter().fold(found, |found, gap| format!("{found}\n{gap}"))
 }
 
 async fn whole_pass(client: &Client, hear: impl Fn(ScrubReport)) -> Result<()> {

@@ -96,19 +96,19 @@ fn a_scrub_finds_damage_and_has_it_repaired() {
     cluster.verify("g0", "resting");
 }
 
-// R10: a pass drops a node that is away, and the command does not look at what was checked.
 #[test]
-#[should_panic(expected = "a node was left out, and the scrub says")]
 fn a_scrub_does_not_vouch_for_a_node_that_it_has_left_out() {
     let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 4]));
     cluster.store("disk", 4, "--copies 3 --stripe none");
     cluster.run("restart g0");
+    assert!(cluster.run("scrub --wait").contains("nothing is damaged"));
     let holder = cluster.json("extents")[0]["nodes"][0].as_str().unwrap().to_owned();
     cluster.kill(&[&holder]);
     cluster.await_status("the node is missed", |status| node(status, &holder)["state"] == "suspect");
     let scrub = cluster.command("scrub --wait").output().unwrap();
     let said = String::from_utf8_lossy(&scrub.stdout);
     assert!(!said.contains("nothing is damaged"), "a node was left out, and the scrub says: {said}");
+    assert!(said.contains("left out the pieces of 1 node"), "{said}");
 }
 
 #[test]

@@ -65,6 +65,10 @@ impl<const V: u8, T> Added<V, T> {
     pub fn get(&self) -> Option<&T> {
         self.0.as_ref()
     }
+
+    pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Added<V, U> {
+        Added(self.0.map(change))
+    }
 }
 
 impl<const V: u8, T> Default for Added<V, T> {

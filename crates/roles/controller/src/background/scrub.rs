@@ -8,18 +8,19 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::size::MIB;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
-use weir_wire::status::{NodeState, ScrubReport};
+use weir_wire::status::{LeftOut, NodeState, ScrubReport};
 
 use super::{Jobs, Repairs};
 use crate::context::{Context, NodeCommand};
 use crate::extents::{Extents, is_open};
-use crate::membership::Membership;
-use crate::records::Key;
+use crate::membership::{Membership, PieceFault};
+use crate::records::{Key, WrongParity};
 use crate::space::SpaceAccounts;
 
 const BACKGROUND_PERIOD: Duration = Duration::from_secs(14 * 24 * 3600);
@@ -60,6 +61,9 @@ struct Pass {
     /// The last extent whose parity has been looked at. The outer option is None once all of them have been.
     parity_after: Option<Option<ExtentId>>,
     parity_checks: usize,
+    /// The nodes that have not checked all of their pieces, and have been given up.
+    left_out_nodes: Vec<NodeId>,
+    left_out_stripes: u64,
 }
 
 #[derive(Default)]
@@ -68,6 +72,8 @@ pub struct Scrubbing {
     /// Stripes whose data disagrees with all of their parity, so that it is not known which piece is wrong. They are
     /// recorded, since a background scrub would take up to two weeks to find them again.
     inconsistent: BTreeSet<ExtentId>,
+    /// The parity pieces that are on record as wrong, so that no later term rebuilds anything from them.
+    wrong_parity: BTreeSet<PieceId>,
     passes: u64,
     pass: Option<Pass>,
     background_cursors: BTreeMap<NodeId, Cursor>,
@@ -77,8 +83,33 @@ pub struct Scrubbing {
 }
 
 impl Scrubbing {
-    pub fn new(inconsistent: BTreeSet<ExtentId>) -> Self {
-        Self { inconsistent, ..Self::default() }
+    pub fn new(inconsistent: BTreeSet<ExtentId>, wrong_parity: BTreeSet<PieceId>) -> Self {
+        Self { inconsistent, wrong_parity, ..Self::default() }
+    }
+
+    /// Call this at the start of a term, before it looks for extents that need repair.
+    pub fn recall_wrong_parity(&mut self, cx: &mut Context, nodes: &mut Membership) {
+        for piece in self.wrong_parity.clone() {
+            match nodes.holder_of(piece) {
+                Some(node) => _ = nodes.note_fault(node, piece, PieceFault::Wrong),
+                None => self.forget_wrong_parity(cx, piece),
+            }
+        }
+    }
+
+    pub fn record_wrong_parity(&mut self, cx: &mut Context, version: ClusterVersion, piece: PieceId) {
+        if let Ok(gate) = Gate::open(version)
+            && self.wrong_parity.insert(piece)
+        {
+            cx.put(Key::WrongParity(piece), &WrongParity { gate });
+        }
+    }
+
+    /// Call this when the piece leaves its layout.
+    pub fn forget_wrong_parity(&mut self, cx: &mut Context, piece: PieceId) {
+        if self.wrong_parity.remove(&piece) {
+            cx.delete(Key::WrongParity(piece));
+        }
     }
 
     pub fn report(&self) -> ScrubReport {
@@ -91,7 +122,13 @@ impl Scrubbing {
 
     /// Begins a pass, and returns its number. One that is under way starts again, since what it has checked may have
     /// been damaged since.
-    pub fn begin_pass(&mut self, nodes: &Membership, extents: &Extents, space: &SpaceAccounts) -> u64 {
+    pub fn begin_pass(
+        &mut self,
+        version: ClusterVersion,
+        nodes: &Membership,
+        extents: &Extents,
+        space: &SpaceAccounts,
+    ) -> u64 {
         self.passes += 1;
         self.pass = Some(Pass {
             number: self.passes,
@@ -99,9 +136,12 @@ impl Scrubbing {
             cursors: nodes.ids().map(|id| (id, Cursor::default())).collect(),
             parity_after: Some(None),
             parity_checks: 0,
+            left_out_nodes: Vec::new(),
+            left_out_stripes: 0,
         });
         let (finished_pass, total_bytes) = (self.report.finished_pass, extents.raw_bytes());
-        self.report = ScrubReport { finished_pass, total_bytes, ..ScrubReport::default() };
+        let left_out = Added::if_switched_on(version, LeftOut::default());
+        self.report = ScrubReport { finished_pass, total_bytes, left_out, ..ScrubReport::default() };
 
         self.passes
     }
@@ -139,7 +179,11 @@ impl Scrubbing {
                 let step = cursor.step(cx.now, PASS_STEP_BYTES);
                 cx.send_all(step.map(|call| (id, NodeCommand::Scrub { pass: number, call })));
             }
-            node.is_up() || (node.state == NodeState::Suspect && cx.now - node.absent_since < MAX_ABSENCE)
+            let is_awaited = node.state == NodeState::Suspect && cx.now - node.absent_since < MAX_ABSENCE;
+            if !node.is_up() && !is_awaited {
+                pass.left_out_nodes.push(id);
+            }
+            node.is_up() || is_awaited
         });
 
         // Checksums come first, because a stripe with a damaged piece is repaired and not compared.
@@ -159,11 +203,17 @@ impl Scrubbing {
             {
                 cx.send(worker, command);
                 pass.parity_checks += 1;
+            } else if old.is_some_and(|(_, extent)| is_sealed_stripe(extent)) {
+                pass.left_out_stripes += 1;
             }
         }
         if pass.parity_after.is_some() || pass.parity_checks > 0 {
             return Some(pass);
         }
+        let has_old_pieces = |&&id: &&NodeId| nodes[id].pieces.keys().any(|&piece| piece < pass.horizon);
+        let nodes = pass.left_out_nodes.iter().filter(has_old_pieces).count() as u64;
+        self.report.left_out =
+            self.report.left_out.map(|_| LeftOut { nodes, stripes: pass.left_out_stripes });
         self.report.finished_pass = pass.number;
         None
     }
@@ -249,6 +299,7 @@ impl Scrubbing {
             };
             if is_finished {
                 current.cursors.remove(&id);
+                current.left_out_nodes.extend(outcome.is_none().then_some(id));
             }
         }
     }
@@ -257,7 +308,6 @@ impl Scrubbing {
     pub fn note_parity_checked(
         &mut self,
         cx: &mut Context,
-        nodes: &Membership,
         extents: &Extents,
         pass: Option<u64>,
         extent: ExtentId,
@@ -270,11 +320,16 @@ impl Scrubbing {
                 cx.put(Key::Inconsistent(extent), &());
             }
         }
-        let wrong = outcome.and_then(Result::ok).unwrap_or_default().into_iter();
-        let wrong = Vec::from_iter(wrong.filter_map(|id| Some(Piece { id, node: nodes.holder_of(id)? })));
+        let layout = extents.get(&extent).map(|extent| &extent.layout);
+        let is_left_out = layout.is_some() && !matches!(outcome, Some(Ok(_) | Err(JobError::Inconsistent)));
+        // The worker is believed only about the parity that it was asked to check.
+        let named = outcome.and_then(Result::ok).unwrap_or_default();
+        let parity = layout.map_or(&[][..], |layout| &layout.pieces()[layout.scheme().data_pieces()..]);
+        let wrong = Vec::from_iter(parity.iter().copied().filter(|piece| named.contains(&piece.id)));
         self.report.damaged_pieces += wrong.len() as u64;
         if let Some(current) = self.pass.as_mut().filter(|current| Some(current.number) == pass) {
             current.parity_checks -= 1;
+            current.left_out_stripes += u64::from(is_left_out);
         }
         wrong
     }
@@ -288,6 +343,10 @@ impl Scrubbing {
     }
 }
 
+fn is_sealed_stripe(extent: &Extent) -> bool {
+    matches!(extent.layout.scheme(), Scheme::Stripe(_)) && !is_open(extent)
+}
+
 fn parity_check(
     now: Instant,
     nodes: &Membership,
@@ -297,9 +356,8 @@ fn parity_check(
     extent: &Extent,
     pass: Option<u64>,
 ) -> Option<(NodeId, NodeCommand)> {
-    let is_stripe = matches!(extent.layout.scheme(), Scheme::Stripe(_));
-    let is_whole = !is_open(extent) && !repairs.pending.contains_key(&id);
-    let worker = extent.layout.nodes().last().filter(|_| is_stripe && is_whole)?;
+    let is_whole = !repairs.pending.contains_key(&id);
+    let worker = extent.layout.nodes().last().filter(|_| is_sealed_stripe(extent) && is_whole)?;
     Some((
         worker,
         NodeCommand::CheckParity {

@@ -29,6 +29,8 @@ pub enum Key {
     Extent(ExtentId),
     /// A stripe whose data disagrees with all of its parity.
     Inconsistent(ExtentId),
+    /// A parity piece that disagrees with its stripe's data, and has not been replaced yet.
+    WrongParity(PieceId),
 }
 
 impl Key {
@@ -60,6 +62,7 @@ impl Key {
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
             ("i", id) => Key::Inconsistent(extent(id)?),
+            ("w", id) => Key::WrongParity(PieceId(id.parse().ok()?)),
             _ => return None,
         })
     }
@@ -81,6 +84,7 @@ impl fmt::Display for Key {
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),
             Key::Inconsistent(id) => write!(f, "i/{id}"),
+            Key::WrongParity(id) => write!(f, "w/{id}"),
         }
     }
 }

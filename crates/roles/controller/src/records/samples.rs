@@ -36,6 +36,7 @@ fn formats_match_their_samples() {
             versions,
             extents,
             inconsistent: _,
+            wrong_parity,
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
@@ -43,6 +44,7 @@ fn formats_match_their_samples() {
         one(samples, "quotas", Some(quotas));
         one(samples, "trash", Some(trash_clock));
         one(samples, "i/1.2.3", Some(()));
+        table(samples, "w/1", wrong_parity);
         table(samples, "p/1", issued);
         table(samples, "n/1", nodes);
         table(samples, "s/1", sessions);

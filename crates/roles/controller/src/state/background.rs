@@ -86,7 +86,8 @@ impl ControllerState {
 
     /// Begins a pass over all data, and returns its number.
     pub fn start_scrub(&mut self) -> u64 {
-        let pass = self.scrubbing.begin_pass(&self.nodes, &self.extents, &self.space);
+        let pass =
+            self.scrubbing.begin_pass(self.cell.cluster_version(), &self.nodes, &self.extents, &self.space);
         self.dispatch();
         pass
     }
@@ -107,15 +108,11 @@ impl ControllerState {
         extent: ExtentId,
         outcome: Option<Result<Vec<PieceId>, JobError>>,
     ) {
-        let wrong = self.scrubbing.note_parity_checked(
-            &mut self.cx,
-            &self.nodes,
-            &self.extents,
-            pass,
-            extent,
-            outcome,
-        );
+        let wrong = self.scrubbing.note_parity_checked(&mut self.cx, &self.extents, pass, extent, outcome);
         for piece in wrong {
+            // A job that has begun since the check may be decoding from it.
+            self.abandon_job_on(extent);
+            self.scrubbing.record_wrong_parity(&mut self.cx, self.cell.cluster_version(), piece.id);
             self.mark_faulty(piece.node, piece.id, PieceFault::Wrong);
         }
         self.dispatch();
@@ -185,6 +182,7 @@ impl ControllerState {
         let (new, replaced) = job.switched(&old);
         for &piece in &replaced {
             self.nodes.clear_fault(piece);
+            self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
             self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&old));
         }
         job.new_pieces.iter().for_each(|&piece| self.nodes.note_final_piece(piece));

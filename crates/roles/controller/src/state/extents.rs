@@ -92,6 +92,7 @@ impl ControllerState {
         self.scrubbing.forget_inconsistency(&mut self.cx, id);
         for &piece in extent.layout.pieces() {
             self.nodes.clear_fault(piece);
+            self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
             self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&extent));
             self.space.allow_delete(piece);
         }

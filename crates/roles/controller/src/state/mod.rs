@@ -123,13 +123,14 @@ impl ControllerState {
             repairs: Repairs::default(),
             rewrites: Rewrites::default(),
             rebalancing: Rebalancing::default(),
-            scrubbing: Scrubbing::new(records.inconsistent),
+            scrubbing: Scrubbing::new(records.inconsistent, records.wrong_parity.into_keys().collect()),
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
             failure_domain_warning,
         };
         state.jobs.set_cluster_version(state.cell.cluster_version());
+        state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
         state.resume(records.volumes);
         state
     }

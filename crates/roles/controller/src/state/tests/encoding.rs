@@ -26,9 +26,7 @@ fn cold_extents_become_stripes_and_their_copies_go_only_after_the_switch() {
     rig.assert_at_rest();
 }
 
-// R10: only the leader remembers that a piece is wrong.
 #[test]
-#[should_panic(expected = "the wrong parity is still there")]
 fn parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes() {
     let mut rig = Rig::new(&[64; 8]);
     let (_, owned) = rig.attach(striped(2));
@@ -50,6 +48,18 @@ fn parity_that_was_found_wrong_is_rebuilt_although_the_leader_changes() {
         "the wrong parity is still there, and degraded_bytes is {}",
         rig.cell.status().degraded_bytes
     );
+}
+
+#[test]
+fn a_check_of_parity_condemns_no_piece_that_it_was_not_about() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (_, owned) = rig.attach(striped(3));
+    let numbers = Vec::from_iter(rig.write(owned, 2).iter().map(|extent| extent.number));
+    rig.run(16.0);
+    let [own, other] = [0, 1].map(|nth| rig.extent(owned, numbers[nth]).layout.pieces());
+    let named = own[..4].iter().chain(other).map(|piece| piece.id).collect();
+    rig.cell.parity_checked(None, ExtentId { volume: owned.volume, number: numbers[0] }, Some(Ok(named)));
+    assert_eq!(rig.cell.status().degraded_bytes, 0);
 }
 
 #[test]
