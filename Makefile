@@ -1,6 +1,9 @@
 CLUSTER ?= local
 VOLUME ?= demo
 FUZZ_SECONDS ?= 60
+FUZZ_TARGETS ?= $(basename $(notdir $(wildcard fuzz/targets/*.rs)))
+# Where the fuzzers' build, their inputs and their crashes go.
+FUZZ_DIR ?= fuzz
 # `make test` always runs the same property cases and seeds, so that it cannot fail by luck. `make test DRAW=new` draws
 # others, and prints the number that repeats them.
 DRAW ?= 0
@@ -48,13 +51,22 @@ test: fuzz/Cargo.lock
 samples:
 	WEIR_WRITE_SAMPLES=1 cargo test --quiet --workspace --lib formats_match_their_samples
 
-# Runs each target in turn. It needs a nightly toolchain.
+# These have the stable compiler report coverage to libFuzzer. Naming the target keeps them from build scripts.
+FUZZ_FLAGS := -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=4 \
+  -Cllvm-args=-sanitizer-coverage-inline-8bit-counters -Cllvm-args=-sanitizer-coverage-pc-table \
+  -Cllvm-args=-sanitizer-coverage-trace-compares --cfg fuzzing -Cdebug-assertions -Coverflow-checks
+FUZZ_PLATFORM = $(shell rustc -vV | sed -n 's/^host: //p')
+
+# Runs each target in turn.
 # The roles are large and slow. The entropic schedule stalls on their many features, and inputs would grow too late.
 fuzz: fuzz/Cargo.lock
-	@cargo fuzz --version >/dev/null 2>&1 || cargo install --locked cargo-fuzz
-	for target in $$(cargo fuzz list); do \
-	  cargo +nightly fuzz run --sanitizer none $$target -- \
-	    -max_total_time=$(FUZZ_SECONDS) -timeout=10 -use_value_profile=1 -entropic=0 -len_control=0 || exit; \
+	RUSTFLAGS="$(FUZZ_FLAGS)" cargo build --release --manifest-path fuzz/Cargo.toml \
+	  --target $(FUZZ_PLATFORM) --target-dir $(FUZZ_DIR)/target $(addprefix --bin ,$(FUZZ_TARGETS))
+	for target in $(FUZZ_TARGETS); do \
+	  mkdir -p $(FUZZ_DIR)/corpus/$$target $(FUZZ_DIR)/artifacts/$$target && \
+	  $(FUZZ_DIR)/target/$(FUZZ_PLATFORM)/release/$$target -artifact_prefix=$(FUZZ_DIR)/artifacts/$$target/ \
+	    -max_total_time=$(FUZZ_SECONDS) -timeout=10 -use_value_profile=1 -entropic=0 -len_control=0 \
+	    $(FUZZ_DIR)/corpus/$$target || exit; \
 	done
 
 # So that what is fuzzed is what is built.

@@ -49,3 +49,9 @@ entropic schedule spent the rest of the minute on its own lists of rare features
 the two, which was then refused. A run now stays within its extent. No real extent is a quarter that long. Both halves have a test in the map's `tests.rs`.
 
 At b4160df all twelve targets ran for ten minutes each, clean: from 167,556 runs of `gateway_calls` to 147,654,017 of `nbd_requests`.
+
+## On the stable toolchain
+
+An independent review found that the stable compiler can give libFuzzer its coverage, so `make fuzz` now needs neither a nightly one nor `cargo fuzz`. It also found two targets that failed
+by their own mistakes. `controller_records` took a second restore to be always possible, though a forged counter may be too near its limit. `node_recovery` could overwrite a header's version
+and then forge its checksum, and a node rightly refuses a later version.

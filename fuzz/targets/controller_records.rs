@@ -2,6 +2,7 @@
 #![no_main]
 
 use libfuzzer_sys::fuzz_target;
+use weir_controller::RecordError;
 use weir_fuzz::Splice;
 use weir_fuzz::cell::{Ownership, start_controller, start_nodes};
 use weir_metastore::{MemoryStore, Records, backup};
@@ -28,6 +29,11 @@ fuzz_target!(|damages: Vec<(u8, bool, Splice)>| {
     }
     let mut records = Records::from_iter(records);
     if weir_controller::restore(&mut records).is_ok() {
-        weir_controller::restore(&mut records).expect("what was restored can be read");
+        // Each restore moves the counters on, so one that was forged near its limit rightly stops the second.
+        let again = weir_controller::restore(&mut records);
+        assert!(
+            matches!(again, Ok(()) | Err(RecordError::Exhausted(_))),
+            "what was restored is refused: {again:?}"
+        );
     }
 });

@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
+use weir_core::compat::VERSION;
 use weir_core::{Incarnation, PieceId, checksum};
 use weir_fuzz::node::{ADDRESS, METADATA_VERSION, slots, start_alone};
 use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, SealAndDelete};
@@ -100,8 +101,8 @@ fn inflict(disks: &Drives, damages: &[Damage<'_>]) {
     }
 }
 
-/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit. Its version stays,
-/// since a node rightly refuses to start on a later one.
+/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit. Its version is
+/// never a later one, whatever other damage has done to it, since a node rightly refuses to start on that.
 fn forge(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
     let mut prefix = drive.read(offset, PREFIX_BYTES);
     let header_bytes = u32::from_le_bytes(prefix[8..12].try_into().unwrap()) as usize;
@@ -109,6 +110,7 @@ fn forge(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
         let header_offset = offset + 2 * PREFIX_BYTES as u64;
         let mut header = drive.read(header_offset, header_bytes);
         changes.iter().for_each(|&(at, value)| header[1 + usize::from(at) % (header_bytes - 1)] = value);
+        header[0] = header[0].min(VERSION);
         prefix[12..16].copy_from_slice(&checksum(&header).to_le_bytes());
         let sum = checksum(&prefix[..20]);
         prefix[20..].copy_from_slice(&sum.to_le_bytes());
