@@ -17,8 +17,16 @@ name. And the directory took a name in a list for proof that its own creation ha
 `a_volume_that_is_created_after_a_restore_is_a_new_one` and `neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed`.
 
 **Cost.** A restored cell serves nothing while the directory is down, or has yet to hear some cell in its term. Version 9 adds a field to the cell's record, to the volume list
-and to the directory's changes. None of this holds in a cell of version 8, which includes one that is restored from a backup of that version. Where two cells that were not restored have a name, as 0.1.0 could leave them,
-each serves it until the directory has told it, which takes up to a second after both have been listed. Clients that are connected by then stay so.
+and to the directory's changes.
 
 **An independent review** read the fix for a restore that drops what is pending, and found none: a restored cell remembers an earlier version of the directory's store,
-which that follows. It showed that the second before both cells have been told is real, and that is [still open](open-bugs.md).
+which that follows. It showed that a cell served a shared name until the directory had told it, and for good at version 8.
+
+**The rest.** No order of telling two cells closes that gap, so the burden of proof is turned round. A cell's answer to a lookup now says whether a directory that had heard every
+cell has checked its names. If not, the gateway asks all other cells itself, which needs no new format. For a silent cell it takes the word of a directory that has heard them all.
+So a client only ever gets a volume that was alone with its name, and nobody need be disconnected when a rival turns up.
+The tests are `neither_of_two_volumes_that_share_a_name_is_served_once_one_cell_says_so` and `..._before_a_directory_has_checked_them`.
+
+Until `weir upgrade finish`, each connection costs a call to every cell, and waits if another cell is down and the directory is down too or has restarted since. A client that
+waits for a shared name then shows only in the gateway's log. Without the directory, a cell that hangs delays the first connection to a name by a second for each of its controllers.
+The directory lists no names until it has heard every cell, since after the loss of its store that list was short.

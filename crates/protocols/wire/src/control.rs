@@ -455,6 +455,8 @@ pub struct LookedUp {
     /// These tell the client early what it may do. What counts is the answer to its [`Claim`].
     pub attachments: Attachments,
     pub standing: Added<9, Standing>,
+    /// Whether a directory has compared the cell's names with those of all others. If not, the gateway must.
+    pub is_name_checked: Added<9, bool>,
 }
 
 /// Whether a volume's owner must [hear of](crate::forward::Operation::Open) a new connection that may write, before its
@@ -467,7 +469,7 @@ pub enum Standing {
     NoWriterBefore(Epoch),
 }
 
-/// Lists the names of all volumes.
+/// Lists the names of all volumes, in order. A directory lists a name once for each cell that has it.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct ListNames;
 

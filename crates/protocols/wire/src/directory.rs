@@ -108,6 +108,8 @@ pub struct Unsettled {
     pub is_restored: bool,
     /// Another cell has these too.
     pub shared: BTreeSet<String>,
+    /// A directory that had heard every cell has made this record, so no other name is shared.
+    pub is_complete: bool,
 }
 
 /// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.

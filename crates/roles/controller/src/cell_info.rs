@@ -69,6 +69,7 @@ impl CellInfo {
             cell.save(cx);
         }
         cell.record_failure_domain(cx);
+        cell.forget_check_if_alone(cx);
         cell
     }
 

@@ -131,7 +131,7 @@ impl Dispatcher {
                 self.answer(to, async move |leader| leader.find_cell(volume_name_of(&call.name)).await);
             }
             DirectoryCall::ListNames(_, to) => {
-                self.answer(to, async |leader| leader.read(|volume_index| volume_index.names()).await);
+                self.answer(to, async |leader| leader.names().await);
             }
             DirectoryCall::FindBearers(call, to) => {
                 self.answer(to, async move |leader| leader.find_bearers(&call.names).await);

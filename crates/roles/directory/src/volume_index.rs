@@ -124,8 +124,12 @@ impl VolumeIndex {
         check_seen(seen, names.iter().map(String::as_str), |name| self.bearer_of(name))
     }
 
+    /// Lists a name once for each cell that has it.
     pub fn names(&self) -> Vec<String> {
-        self.entries.keys().cloned().collect()
+        let rivals = self.rivals.values().flat_map(BTreeMap::keys);
+        let mut names = Vec::from_iter(self.entries.keys().chain(rivals).cloned());
+        names.sort();
+        names
     }
 
     /// Groups the names by cell, and leaves out those that do not exist.

@@ -131,7 +131,7 @@ fn check_names(cluster: &Cluster, orders: &BTreeMap<String, bool>) {
     cluster.wait_until("the cells to hold the directory's names, each once", || {
         let mut held: Vec<_> = cluster.volumes().into_iter().map(|volume| volume.info.name).collect();
         held.sort();
-        held == cluster.ask_front(&ListNames)
+        held.is_sorted_by(|one, next| one < next) && held == cluster.ask_front(&ListNames)
     });
     for volume in cluster.volumes() {
         let (cell, lookup) = (volume.info.id.cell.0.into(), Lookup::of(&volume.info.name));

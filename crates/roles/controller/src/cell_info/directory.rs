@@ -59,6 +59,19 @@ impl CellInfo {
         self.save(cx);
     }
 
+    pub fn are_names_checked(&self, cx: &Context) -> Added<9, bool> {
+        Added::if_switched_on(self.cluster_version(), self.unsettled(cx).is_some_and(|it| it.is_complete))
+    }
+
+    /// A term without a directory gives out names that nobody compares with those of other cells.
+    pub(super) fn forget_check_if_alone(&mut self, cx: &mut Context) {
+        if let Some(checked) =
+            self.record.unsettled.get().filter(|it| it.is_complete && !cx.config.has_directory)
+        {
+            self.set_unsettled(cx, Unsettled { is_complete: false, ..checked.clone() });
+        }
+    }
+
     /// Whether the name cannot mean a volume in another cell, if this one has it.
     pub fn is_settled(&self, cx: &Context, name: &str) -> bool {
         self.unsettled(cx).is_none_or(|unsettled| !unsettled.is_restored && !unsettled.shared.contains(name))
@@ -73,7 +86,7 @@ impl CellInfo {
                     .into(),
             );
         }
-        let Some(Unsettled { is_restored, shared }) = self.unsettled(cx) else { return warnings };
+        let Some(Unsettled { is_restored, shared, .. }) = self.unsettled(cx) else { return warnings };
         if *is_restored {
             warnings.push(
                 "This cell has been restored, and opens no volume until the directory has compared its names with \

@@ -46,7 +46,8 @@ impl Volumes {
         };
         let standing = Added::if_switched_on(version, standing);
         self.note_lookup(info.id);
-        Some(LookedUp { info, attachments, standing, fencing_token: self.issue_fencing_token(cx) })
+        let (is_name_checked, fencing_token) = (Added::default(), self.issue_fencing_token(cx));
+        Some(LookedUp { info, attachments, standing, is_name_checked, fencing_token })
     }
 
     pub(super) fn issue_fencing_token(&mut self, cx: &Context) -> FencingToken {

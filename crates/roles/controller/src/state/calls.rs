@@ -112,7 +112,8 @@ impl ControllerState {
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
-        self.volumes.lookup(&self.cx, &self.sessions, self.cell.cluster_version(), call)
+        let found = self.volumes.lookup(&self.cx, &self.sessions, self.cell.cluster_version(), call)?;
+        Some(LookedUp { is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
     }
 
     pub fn has_used_up_fencing_tokens(&self) -> bool {

@@ -120,6 +120,12 @@ impl Leader {
         self.read(find).await?.ok_or(NotActive)
     }
 
+    /// Has the caller ask again until every cell has been heard, since the store may lack any of them.
+    pub async fn names(&self) -> Answer<Vec<String>> {
+        let names = |index: &VolumeIndex| self.check_knows_all_names(index).ok().map(|()| index.names());
+        self.read(names).await?.ok_or(NotActive)
+    }
+
     pub fn cluster_version(&self) -> Option<ClusterVersion> {
         self.volume_index.borrow().cluster_version()
     }

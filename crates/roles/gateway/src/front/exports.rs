@@ -99,7 +99,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         (found, quota)
     };
     let (
-        Found { guard, session, volume: LookedUp { info, fencing_token, attachments, standing } },
+        Found { guard, session, volume: LookedUp { info, fencing_token, attachments, standing, .. } },
         connecting,
     ) = found;
     let is_read_only = match attachments.check(attachment, &locator.config.name) {

@@ -11,6 +11,7 @@ use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, GetStatus, ListVolumes};
+use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList};
 use weir_wire::names::RenameVolume;
 use weir_wire::seen::FindBearers;
@@ -279,25 +280,55 @@ fn a_restored_cell_serves_no_name_until_the_directory_has_heard_every_cell() {
 
 /// Gives both cells a volume `db` behind the directory's back, as release 0.1.0 could.
 fn two_cells_that_share_a_name() -> Cluster {
-    let cluster = two_cells();
+    let cluster = give_both_cells_a_name(two_cells());
+    cluster.heal();
+    cluster
+}
+
+/// Leaves the directory down.
+fn give_both_cells_a_name(cluster: Cluster) -> Cluster {
     assert!(create(&cluster, "db", 0));
     cluster.process(Directory(0)).crash();
     let list = GetVolumeList { cell: CellId(1), directory: Default::default() };
     let permit = cluster.ask_cell(1, &list).unwrap().permit;
     let create = vec![creation(&cluster, "db", 1)];
     cluster.ask_cell(1, &ChangeVolumes { create, ..ChangeVolumes::empty(permit) }).unwrap();
-    cluster.heal();
     cluster
 }
 
-// M7: a cell serves a name until the directory has told it that another cell has the name too.
 #[test]
-#[should_panic(expected = "whether the volume is opened")]
 fn neither_of_two_volumes_that_share_a_name_is_served_once_one_cell_says_so() {
     let cluster = two_cells_that_share_a_name();
     cluster.wait_until("a cell to say so", || (0..2).any(|cell| warns_of(&cluster, cell, "such as 'db'")));
     cluster.process(Directory(0)).crash();
     assert_eq!(opens(&cluster, "db"), None, "whether the volume is opened");
+}
+
+#[test]
+fn neither_of_two_volumes_that_share_a_name_is_served_before_a_directory_has_checked_them() {
+    for version in [8, 9] {
+        let cluster = two_cells_at_version_8();
+        assert!(create(&cluster, "own", 0));
+        let cluster = give_both_cells_a_name(cluster);
+        for cell in 0..2 {
+            cluster.ask_cell(cell.into(), &SwitchOn { version, cell: Some(CellId(cell)) }).unwrap();
+        }
+        let opened = || ["db", "own"].map(|name| opens(&cluster, name));
+        assert_eq!(opened(), [None, Some(true)], "without a directory");
+        cluster.process(Controller(1)).crash();
+        assert_eq!(opens(&cluster, "db"), None, "with nobody to tell of the other volume");
+        cluster.heal();
+        assert_eq!(opened(), [None, Some(true)], "with everything up");
+        cluster.process(Controller(1)).crash();
+        assert_eq!(opened(), [None, Some(true)], "while the other cell is down");
+
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        let rename =
+            RenameVolume { request: 1, from: "db".into(), to: "other".into(), seen: Default::default() };
+        cluster.ask_front(&rename).unwrap();
+        assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
+    }
 }
 
 #[test]
@@ -410,6 +441,11 @@ fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_
         (client_of(&cluster, Directory(0)), FindBearers { gate, names: vec!["db".into()] });
     let refusal = cluster.wait("an answer", directory.try_once(&call, 15 * SECOND)).unwrap().unwrap_err();
     assert!(refusal.contains("yet to learn"), "{refusal}");
+    assert_eq!(
+        cluster.world.try_block_on(15 * SECOND, directory.call(&ListNames)),
+        None,
+        "the list of names"
+    );
 }
 
 // M16: only the directory takes off the mark of a deletion.
