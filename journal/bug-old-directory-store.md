@@ -22,8 +22,7 @@ listed counted as knowing that cell's names.
 
 **Cost.** If the directory restarts or fails over while a cell is down, no name is given and none of that cell's volumes is deleted until the cell is back, and a client that asks
 for an unknown name waits. Letting a quorum of cells vouch for the store would not help a cluster of two. A directory that has lost its store waits 4 s. Each cell gets one small
-call a second. Version 9 adds that call, and fields to the volume list and to the records of cells and volumes. Until `weir upgrade finish`, only the first point holds:
-an old store can still carry out an old deletion, and a second store is still obeyed.
+call a second. Version 9 adds that call, and fields to the volume list and to the records of cells and volumes.
 
 **An independent review** read the fix for failovers, restores, endless lists and records of version 8, and found two wrong answers, which are fixed.
 
@@ -32,4 +31,12 @@ an old store can still carry out an old deletion, and a second store is still ob
 - A directory that had lost its store still told a command that a volume in a cell that was down did not exist. It now says which cell it has yet to hear:
   `a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_is_down`.
 
-What is left at version 8 is [still open](open-bugs.md).
+**At version 8** a cell can record nothing, so an old store still carried out an old deletion, and a second store was obeyed. The cell's permit stands in for the record, since it
+rises whenever anybody lists the cell.
+
+- A request that has outlived its command, or that an earlier term recorded, is given up unless this term has seen every permit since. The deletion that `fall_behind` gives up
+  goes the same way, and no longer blames a snapshot.
+- While any cell has version 8, the directory lists all other cells between taking a permit and giving a name with it. Of two directories, one sees the other's name or has voided its permit.
+
+The tests are those that end in `at_version_8`. Until `weir upgrade finish`, no name is given while any cell is down, and a failover of the directory may leave a command for several
+cells half done, which the command reports. A directory process of 0.1.0 has neither check.

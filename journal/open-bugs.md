@@ -11,7 +11,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L7 | A node cannot tell a slot that has rotted in its very last commit from a write that a power cut has torn. | [`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`](../crates/testing/sim/tests/scenarios/lost_log_tail.rs) |
 | L11 | What is left of it: a gateway that is silent may be dead for good, and only the leader remembers what it was serving. See [the rest](bug-in-use-at-a-silent-gateway.md). | [`what_a_missing_gateway_served_is_still_in_use_after_a_failover`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |
 | M3 | What is left of it: a node whose disks have gone back looks like one that never had the last extent, so it counts as heard. | [`a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
-| M4 | What is left of it: a cell of version 8 can neither record the directory's store nor tell which call gave a name. See [the rest](bug-old-directory-store.md). | [`a_directory_that_has_gone_back_in_time_deletes_no_volume_at_version_8`](../crates/testing/sim/tests/scenarios/directory_stores.rs) |
 | M9 | A store is validated without the nodes that a policy may lose, and without the gateways. Whoever then keeps its version refuses the right store. | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: only one checkpoint is kept, and nothing rebuilds a map from the extents' tags. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | A drain waits until its node uses nothing, and pieces of which the store has no record never go. | [`a_drain_ends_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |

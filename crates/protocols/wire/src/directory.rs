@@ -139,6 +139,14 @@ impl ChangeVolumes {
         Self { permit, create, clone, rename, undelete, delete, unmark, unsettled }
     }
 
+    /// Returns the names that it gives to volumes.
+    pub fn new_names(&self) -> BTreeSet<&String> {
+        let created = self.create.iter().flat_map(|call| &call.names);
+        let cloned = self.clone.iter().flat_map(|(_, call)| &call.names);
+        let renamed = self.rename.iter().map(|call| &call.to);
+        created.chain(cloned).chain(renamed).chain(self.undelete.iter().map(|call| &call.name)).collect()
+    }
+
     pub fn is_empty(&self) -> bool {
         let Self { permit: _, create, clone, rename, undelete, delete, unmark, unsettled } = self;
         [create.len(), clone.len(), rename.len(), undelete.len(), delete.len(), unmark.len()] == [0; 6]

@@ -139,6 +139,10 @@ impl Reconciler {
                 tracing::warn!("{}", self.describe_error());
             }
             match last_error {
+                // Two directories that compare names in step would void each other's permits for ever.
+                Some(_) if leader.look(|volume_index| volume_index.must_compare_names_for(self.cell)) => {
+                    leader.host.sleep(RETRY_PAUSE * (1 + (leader.host.random() % 64) as u32) / 32).await
+                }
                 Some(_) => leader.host.sleep(RETRY_PAUSE).await,
                 None => {
                     _ = leader
@@ -171,6 +175,10 @@ impl Reconciler {
             let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
             let directory = self.gate.get().map(|gate| Added::new(gate, version)).unwrap_or_default();
             let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
+            leader
+                .drop_stale_requests(self.cell, &volume_list)
+                .await
+                .map_err(|deposed| deposed.to_string())?;
             self.gate.set(Gate::open(volume_list.cluster_version).ok());
             match volume_list.directory.get().copied() {
                 Some(seen) if directory.get().is_none() || seen != version.replaces => {
@@ -187,8 +195,17 @@ impl Reconciler {
         }
     }
 
+    /// Returns the cell's names, and voids its permit.
+    pub async fn peek(&self) -> Result<Vec<String>, String> {
+        let list =
+            self.ask(&GetVolumeList { cell: self.cell, directory: Added::default() }, CALL_TIMEOUT).await;
+        list.map(|list| list.names).map_err(|why| format!("cell {} may have the name: {why}", self.cell))
+    }
+
     async fn reconcile(&self, leader: &Leader) -> Result<(), String> {
+        let must_compare = || leader.look(|volume_index| volume_index.must_compare_names_for(self.cell));
         loop {
+            let comparing = if must_compare() { Some(leader.comparing.lock().await) } else { None };
             let _permit_in_use = self.permit_in_use.lock().await;
             let volume_list = self.list(leader).await?;
             // The term is confirmed after the volume list, so any later leader's first list comes after this one and
@@ -197,9 +214,28 @@ impl Reconciler {
                 let changes = volume_index.reconcile(self.cell, &volume_list);
                 let mut changes = changes.unwrap_or_else(|| ChangeVolumes::empty(volume_list.permit));
                 volume_index.settle_names(self.cell, leader.cells(), &volume_list, &mut changes);
-                changes
+                (changes, volume_index.must_compare_names_for(self.cell))
             };
-            let change_volumes = leader.change(step).await.map_err(|deposed| deposed.to_string())?;
+            let (mut change_volumes, must_compare) =
+                leader.change(step).await.map_err(|deposed| deposed.to_string())?;
+            if !change_volumes.new_names().is_empty() && must_compare {
+                let is_alone = match comparing {
+                    Some(_) => leader.compare_names(self.cell, &change_volumes).await,
+                    None => Ok(false),
+                };
+                match is_alone {
+                    Ok(true) => {}
+                    Ok(false) => continue,
+                    Err(why) if change_volumes.delete.is_empty() && change_volumes.unmark.is_empty() => {
+                        return Err(why);
+                    }
+                    // Deletions need no other cell.
+                    Err(_) => {
+                        let ChangeVolumes { permit, delete, unmark, .. } = change_volumes;
+                        change_volumes = ChangeVolumes { delete, unmark, ..ChangeVolumes::empty(permit) };
+                    }
+                }
+            }
             if change_volumes.is_empty() {
                 return Ok(());
             }

@@ -15,6 +15,7 @@
 //! Its store may also be an old one, so each term hears from every cell before it gives out a name.
 //! `docs/formats/metadata.md` has the layout.
 
+mod overdue;
 mod shared_names;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -25,7 +26,7 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{ChangeVolumes, Declined, Unsettled, VolumeList};
+use weir_wire::directory::{ChangeVolumes, Declined, Permit, Unsettled, VolumeList};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
@@ -98,8 +99,12 @@ pub struct VolumeIndex {
     unsettled: BTreeMap<CellId, Unsettled>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
-    /// The names whose last deletion this term has given up, because the cell seemed to have another volume by that name.
+    /// The names whose last deletion this term has given up, because the cell may have another volume by that name.
     called_off: BTreeSet<String>,
+    /// The names with something pending that an earlier term has recorded, or that its command has stopped waiting for.
+    overdue: BTreeSet<String>,
+    /// The permit of each cell's last volume list in this term.
+    permits: BTreeMap<CellId, Permit>,
     quotas: Quotas,
     pub changes: Vec<Change>,
 }
@@ -159,7 +164,9 @@ impl VolumeIndex {
 
     pub fn check_not_called_off(&self, names: &[String]) -> Result<(), String> {
         names.iter().find(|&name| self.called_off.contains(name)).map_or(Ok(()), |name| {
-            Err(format!("volume '{name}' was not deleted: it has been rolled back, or is another volume now"))
+            Err(format!(
+                "volume '{name}' was not deleted: it has been rolled back, or may be another volume now"
+            ))
         })
     }
 
@@ -185,10 +192,7 @@ impl VolumeIndex {
     /// done or called off long ago, so it is given up. And any cell may have names that are not known here.
     pub fn fall_behind(&mut self, cell: CellId) {
         let pending = self.entries.iter().filter(|(_, it)| it.cell == cell && it.stage != Stage::There);
-        let given_up = pending.map(|(name, entry)| {
-            (name.clone(), (entry.stage == Stage::Going).then_some(Entry { stage: Stage::There, ..*entry }))
-        });
-        Vec::from_iter(given_up).into_iter().for_each(|(name, entry)| self.set(&name, entry));
+        self.give_up(&Vec::from_iter(pending.map(|(name, _)| name.clone())));
         self.heard.clear();
         self.doubts += 1;
     }
@@ -495,6 +499,7 @@ impl VolumeIndex {
                 names.remove(name).map(|request| Entry { cell, request, stage: Stage::There })
             })
         });
+        self.overdue.remove(name);
         self.changes.push((format!("n/{name}"), entry.as_ref().map(compat::encode)));
         match entry {
             Some(entry) => self.entries.insert(name.into(), entry),
@@ -552,7 +557,8 @@ impl Standby {
             .map_or(Ok(()), |cluster| cluster.admit(VERSION).map_err(Unreadable::Release))
     }
 
-    pub fn into_volume_index(self) -> Result<VolumeIndex, Unreadable> {
+    pub fn into_volume_index(mut self) -> Result<VolumeIndex, Unreadable> {
+        self.volume_index.note_overdue(&self.volume_index.names());
         self.check_readable().map(|()| self.volume_index)
     }
 }
@@ -572,8 +578,6 @@ impl Follower for Standby {
 
 #[cfg(test)]
 mod tests {
-    use weir_wire::directory::Permit;
-
     use super::*;
 
     const CELL: CellId = CellId(1);

@@ -17,7 +17,7 @@ use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
-use weir_wire::directory::{CheckClone, Room};
+use weir_wire::directory::{ChangeVolumes, CheckClone, Room, VolumeList};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
@@ -39,6 +39,8 @@ pub struct Leader {
     changed: Signal,
     /// This is held from the check of a quota until the cell has what was admitted.
     admitting: Mutex<()>,
+    /// This is held while names are [compared](Self::compare_names), since two that did so would void each other's permits.
+    pub comparing: Mutex<()>,
     /// There is one for each cell, in the order of the cells' numbers.
     reconcilers: Vec<Reconciler>,
 }
@@ -59,6 +61,7 @@ impl Leader {
             volume_index,
             changed,
             admitting: Mutex::default(),
+            comparing: Mutex::default(),
             reconcilers,
         })
     }
@@ -109,6 +112,31 @@ impl Leader {
         tracing::warn!(%cell, "the cell has obeyed another store or a newer one, so all names are learned again");
         self.reconcilers.iter().for_each(Reconciler::wake);
         Ok(())
+    }
+
+    /// Gives up the requests that a list has left in doubt.
+    pub async fn drop_stale_requests(&self, cell: CellId, list: &VolumeList) -> Answer<()> {
+        let stale = self.volume_index.borrow_mut().stale_requests(cell, list);
+        if stale.is_empty() { Ok(()) } else { self.change(|volume_index| volume_index.give_up(&stale)).await }
+    }
+
+    /// Lists every other cell, and returns whether none has a name that `changes` would give.
+    ///
+    /// This keeps names unique although cells of version 8 obey any directory. Of two that each list their own cell and
+    /// then the other's, one sees the other's name, or has voided the permit that would give it.
+    pub async fn compare_names(&self, cell: CellId, changes: &ChangeVolumes) -> Result<bool, String> {
+        let others = self.reconcilers.iter().filter(|other| other.cell != cell);
+        let lists =
+            join_all(others.map(async |other| Ok::<_, String>((other.cell, other.peek().await?)))).await;
+        let (wanted, mut taken) = (changes.new_names(), Vec::new());
+        for list in lists {
+            let (other, names) = list?;
+            taken.extend(names.into_iter().filter(|name| wanted.contains(name)).map(|name| (name, other)));
+        }
+        let cede =
+            |index: &mut VolumeIndex| taken.iter().for_each(|(name, other)| index.cede(name, cell, *other));
+        self.change(cede).await.map_err(|deposed| deposed.to_string())?;
+        Ok(taken.is_empty())
     }
 
     /// Has the caller ask again until the cells have borne out what the store says.
@@ -345,9 +373,14 @@ impl Leader {
         lagging_cells().for_each(Reconciler::wake);
         let done = self.changed.until(|| lagging_cells().next().is_none());
         let _ = self.host.timeout(CELL_TIMEOUT, select(pin!(done), pin!(self.leadership.deposed()))).await;
+        self.volume_index.borrow_mut().note_overdue(names);
         let reason = |reconciler: &Reconciler| {
+            let doubt = match self.look(|volume_index| volume_index.has_switched_on(reconciler.cell, 9)) {
+                true => "",
+                false => ". Before `weir upgrade finish` that may be given up, so look again then",
+            };
             format!(
-                "recorded, but some will be {verb} only when their cell is back ({})",
+                "recorded, but some will be {verb} only when their cell is back ({}){doubt}",
                 reconciler.describe_error()
             )
         };

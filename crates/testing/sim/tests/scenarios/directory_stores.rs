@@ -1,5 +1,6 @@
 //! Whatever becomes of the directory's store or of a cell's, a name leads to one volume, and quotas hold.
 
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -135,9 +136,7 @@ fn a_directory_that_has_gone_back_in_time_deletes_no_volume() {
     put_back_a_store_with_a_pending_deletion(two_cells());
 }
 
-// M4: a cell of version 8 can neither record the directory's store nor tell which call gave a name.
 #[test]
-#[should_panic(expected = "volumes that are left")]
 fn a_directory_that_has_gone_back_in_time_deletes_no_volume_at_version_8() {
     put_back_a_store_with_a_pending_deletion(two_cells_at_version_8());
 }
@@ -185,6 +184,60 @@ fn directories_with_different_stores_give_no_name_out_twice() {
     create_at(&cluster, Directory(1), "db", 1);
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
     assert!(cluster.status().warnings.iter().any(|warning| warning.contains("A second directory")));
+}
+
+#[test]
+fn directories_with_different_stores_give_no_name_out_twice_at_version_8() {
+    let cluster = two_cells_at_version_8();
+    start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
+    cluster.world.run_for(10 * SECOND);
+    assert!(create(&cluster, "db", 0));
+    assert!(!create_at(&cluster, Directory(1), "db", 1), "the name is given again");
+
+    let names = Vec::from_iter((0..20).map(|nth| format!("raced-{nth}")));
+    for (name, head_start) in names.iter().zip(0..) {
+        let (first, call) = (client_of(&cluster, Directory(0)), creation(&cluster, name, 0));
+        cluster.world.host().spawn(async move { drop(first.call(&call).await) });
+        cluster.world.run_for(Duration::from_millis(head_start));
+        create_at(&cluster, Directory(1), name, 1);
+    }
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(Vec::from_iter(names.iter().map(|name| volumes_named(&cluster, name))), [1; 20]);
+}
+
+#[test]
+fn a_deletion_that_waits_at_one_of_two_directories_takes_no_later_volume_at_version_8() {
+    let cluster = two_cells_at_version_8();
+    assert!(create(&cluster, "db", 1));
+    cluster.partition(Directory(0), Controller(1));
+    begin_deletion(&cluster, &["db"], true);
+    let second = start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
+    cluster.world.run_for(20 * SECOND);
+    let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
+    cluster.wait("the deletion", client_of(&cluster, Directory(1)).call(&deletion)).unwrap();
+    assert!(create_at(&cluster, Directory(1), "db", 1));
+    second.crash();
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes that are left");
+}
+
+#[test]
+fn a_deletion_that_another_store_makes_the_directory_give_up_does_not_blame_a_snapshot() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    cluster.partition(Directory(0), Controller(1));
+    let second = start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
+    cluster.world.run_for(10 * SECOND);
+    second.crash();
+    cluster.world.run_for(10 * SECOND);
+    let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
+    let directory = client_of(&cluster, Directory(0));
+    let mut answer = pin!(directory.try_once(&deletion, 15 * SECOND));
+    assert!(cluster.world.try_block_on(SECOND, &mut answer).is_none());
+    cluster.heal();
+    let refusal = cluster.wait("an answer", answer).unwrap().unwrap_err();
+    assert!(refusal.contains("may be another volume"), "{refusal}");
 }
 
 #[test]
