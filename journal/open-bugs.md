@@ -15,7 +15,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M12 | What is left of it: only one checkpoint is kept, and nothing rebuilds a map from the extents' tags. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | A drain waits until its node uses nothing, and pieces of which the store has no record never go. | [`a_drain_ends_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | M15 | Only the directory's store has the quotas, while a cell goes on checking those that it had before it had a directory. | [`a_quota_outlives_the_store_of_the_directory`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
-| M16 | A gateway asks for the list of cells only once, and only the directory takes off a deletion's mark. | [`a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 2 more there |
 | M17 | The report of several cells has only the lowest of their versions. | [`going_back_is_not_called_safe_once_one_cell_has_switched`](../crates/weir/src/commands/upgrade.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs) |
 | S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive, nor what is read from a closed socket in search of a goodbye. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |

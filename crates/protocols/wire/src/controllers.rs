@@ -6,8 +6,9 @@
 //!
 //! The controllers relay for one another, so one dead link to the active one does not cut a caller off.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
@@ -43,7 +44,7 @@ pub struct Unreachable {
 /// A client of all of a cell's controllers.
 pub struct Controllers {
     host: Host,
-    controllers: Vec<Controller>,
+    controllers: RefCell<Rc<[Controller]>>,
     preferred: Cell<usize>,
     quiet_until: Cell<Instant>,
 }
@@ -92,6 +93,24 @@ impl Controller {
 
 impl Controllers {
     pub fn new(host: &Host, addresses: &[String]) -> Self {
+        let controllers = RefCell::new(Self::link_to(host, addresses));
+        Self { host: host.clone(), controllers, preferred: Cell::new(0), quiet_until: Cell::default() }
+    }
+
+    /// Sends all further attempts, including those of calls that are under way, to other addresses. They may have any store.
+    pub fn readdress(&self, addresses: &[String]) {
+        self.controllers.replace(Self::link_to(&self.host, addresses));
+    }
+
+    pub fn addresses(&self) -> Vec<String> {
+        self.all().iter().map(|controller| controller.link.address().into()).collect()
+    }
+
+    fn all(&self) -> Rc<[Controller]> {
+        self.controllers.borrow().clone()
+    }
+
+    fn link_to(host: &Host, addresses: &[String]) -> Rc<[Controller]> {
         assert!(!addresses.is_empty(), "a cell has a controller");
         let all = addresses.to_vec();
         let relays = Relays::new(Role::Controller, move || all.clone());
@@ -100,24 +119,23 @@ impl Controllers {
             let link = if addresses.len() > 1 { link.with_relays(relays.clone()) } else { link };
             Controller { link, last_miss: Cell::default() }
         };
-        let controllers = addresses.iter().map(controller).collect();
-        Self { host: host.clone(), controllers, preferred: Cell::new(0), quiet_until: Cell::default() }
+        addresses.iter().map(controller).collect()
     }
 
     /// From now on, a controller of any other store answers as one that is not active.
     pub fn keep_to_cell_of(&self, store: StoreId) {
-        self.controllers.iter().for_each(|controller| controller.link.keep_to_cell_of(store));
+        self.all().iter().for_each(|controller| controller.link.keep_to_cell_of(store));
     }
 
     /// Has the next call go to another controller. The one that has just refused the caller's store may belong to
     /// another cell, while ours is active at another address.
     pub fn pass_over_last(&self) {
-        self.preferred.set((self.preferred.get() + 1) % self.controllers.len());
+        self.preferred.set((self.preferred.get() + 1) % self.all().len());
     }
 
     /// See [`Link::close_if_idle`].
     pub fn close_idle_links(&self) {
-        self.controllers.iter().for_each(|controller| controller.link.close_if_idle());
+        self.all().iter().for_each(|controller| controller.link.close_if_idle());
     }
 
     /// Asks until a controller answers, however long that takes. The call may take effect more than once.
@@ -137,7 +155,7 @@ impl Controllers {
         C: Call<Reply = Result<T, NotActive>>,
     {
         let mut outcome = self.try_once(call, limit).await;
-        for _ in 1..self.controllers.len() {
+        for _ in 1..self.all().len() {
             if outcome.is_err() {
                 outcome = self.try_once(call, limit).await;
             }
@@ -164,12 +182,12 @@ impl Controllers {
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
-        let asked = self.choose();
-        let controller = &self.controllers[asked];
+        let (all, asked) = (self.all(), self.choose());
+        let controller = &all[asked];
         let (link, mut pending) = (&controller.link, controller.link.call_with(call, Bytes::new()));
         let outcome = {
             let answer = pin!(controller.wait_for(&self.host, &mut pending, limit));
-            match select(answer, Box::pin(self.ask_successor_of(asked, call, limit))).await {
+            match select(answer, Box::pin(self.ask_successor_of(&all, asked, call, limit))).await {
                 Either::Left((outcome, _)) => outcome,
                 Either::Right((reply, _)) => return Ok(reply),
             }
@@ -197,39 +215,41 @@ impl Controllers {
             );
         }
         if self.preferred.get() == asked && !is_rerouted {
-            self.preferred.set((asked + 1) % self.controllers.len());
+            self.preferred.set((asked + 1) % self.all().len());
         }
         Err(Unreachable { address: link.address().into(), why, is_mismatch })
     }
 
     /// Sends `call` to the controller that was asked last. Whatever comes of it has no bearing on who is asked next.
     pub fn send_again<C: Call>(&self, call: &C) -> Pending<C> {
-        self.controllers[self.preferred.get()].link.call_with(call, Bytes::new())
+        let all = self.all();
+        all[self.preferred.get() % all.len()].link.call_with(call, Bytes::new())
     }
 
     /// A slow controller may be replaced during the extra time that it is given. So after `limit` the others are asked
     /// too, until one of them is active.
-    async fn ask_successor_of<C, T>(&self, slow: usize, call: &C, limit: Duration) -> T
+    async fn ask_successor_of<C, T>(&self, all: &[Controller], slow: usize, call: &C, limit: Duration) -> T
     where
         C: Call<Reply = Result<T, NotActive>>,
     {
         self.host.sleep(limit + PAUSE_BETWEEN_ROUNDS).await;
         let keep_asking = async |nth: usize| loop {
-            if let Ok(Ok(reply)) = self.controllers[nth].link.call(call).await {
+            if let Ok(Ok(reply)) = all[nth].link.call(call).await {
                 self.preferred.set(nth);
                 return reply;
             }
             self.host.sleep(ASK_OTHERS_EVERY).await;
         };
         let others: FuturesUnordered<_> =
-            (0..self.controllers.len()).filter(|&nth| nth != slow).map(keep_asking).collect();
+            (0..all.len()).filter(|&nth| nth != slow).map(keep_asking).collect();
         others.chain(stream::pending()).next().await.expect("the stream never ends")
     }
 
     fn choose(&self) -> usize {
-        let (first, count, now) = (self.preferred.get(), self.controllers.len(), self.host.now());
+        let all = self.all();
+        let (first, count, now) = (self.preferred.get() % all.len(), all.len(), self.host.now());
         let mut in_turn = (first..count).chain(0..first);
-        self.preferred.set(in_turn.find(|&nth| !self.controllers[nth].is_skipped(now)).unwrap_or(first));
+        self.preferred.set(in_turn.find(|&nth| !all[nth].is_skipped(now)).unwrap_or(first));
         self.preferred.get()
     }
 }

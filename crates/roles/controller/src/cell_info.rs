@@ -42,6 +42,7 @@ pub struct CellInfo {
     directory_called_at: Instant,
     /// When a directory with another store was last refused.
     directory_refused_at: Option<Instant>,
+    marks_lapsed_at: Option<Instant>,
 }
 
 impl CellInfo {
@@ -64,6 +65,7 @@ impl CellInfo {
             is_known_to_a_member: false,
             directory_called_at: cx.now,
             directory_refused_at: None,
+            marks_lapsed_at: None,
         };
         if is_new {
             cell.save(cx);

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
 use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY};
@@ -16,6 +16,9 @@ use crate::context::Context;
 
 /// A directory that has been silent for this long may be replaced by one with another store.
 const REPLACED_AFTER: Duration = WATCH_EVERY.saturating_mul(4);
+
+/// A directory that has been silent for this long may have died before it decided on a deletion.
+const MARKS_LAPSE_AFTER: Duration = Duration::from_secs(120);
 
 impl CellInfo {
     /// Records the version of a directory that lists the cell, and returns the one that was on record.
@@ -47,6 +50,14 @@ impl CellInfo {
             self.directory_called_at = now;
         }
         !is_obeyed || self.record.unsettled.get().is_some_and(|unsettled| unsettled.is_restored)
+    }
+
+    /// Returns a gate once in each long silence of the directory.
+    pub fn take_lapse_of_marks(&mut self, now: Instant) -> Option<Gate<9>> {
+        let gate = Gate::open(self.cluster_version()).ok()?;
+        let is_due = now - self.directory_called_at >= MARKS_LAPSE_AFTER
+            && self.marks_lapsed_at.is_none_or(|lapsed_at| lapsed_at < self.directory_called_at);
+        is_due.then(|| self.marks_lapsed_at = Some(now)).map(|()| gate)
     }
 
     /// A cell that stands alone has all its names to itself.

@@ -1,6 +1,8 @@
 //! Renaming a volume. Gateways know a volume by its identifier once a client has opened it, so they need do nothing.
 
+use rand::Rng;
 use weir_core::VolumeId;
+use weir_core::compat::{Added, Gate};
 use weir_wire::names::RenameVolume;
 use weir_wire::writers::AttachmentId;
 
@@ -32,6 +34,14 @@ impl Volumes {
             self.save_volume(cx, id);
         }
         names.into_iter().for_each(|(id, name)| self.give_name(cx, sessions, id, name));
+    }
+
+    /// Takes off a deletion's mark, and gives the name a number for which no deletion has been recorded.
+    pub fn outlast_deletion(&mut self, cx: &mut Context, gate: Gate<9>, id: VolumeId) {
+        let record = &mut self.volume_mut(id).record;
+        tracing::warn!(volume = record.info.name, "a deletion is called off, since the directory is silent");
+        record.named_by = Added::new(gate, cx.rng.random());
+        self.set_marked(cx, id, false);
     }
 
     fn give_name(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId, name: String) {

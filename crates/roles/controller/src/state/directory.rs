@@ -90,6 +90,21 @@ impl ControllerState {
         Ok(Declined { missing, spared })
     }
 
+    /// Serves the marked volumes again if the directory has been silent for long. It may have recorded their deletion, so
+    /// each is listed from now on as another volume than the one which was found unused.
+    pub(super) fn watch_marks(&mut self) {
+        let Some(gate) = self.is_validated().then(|| self.cell.take_lapse_of_marks(self.cx.now)).flatten()
+        else {
+            return;
+        };
+        let marked = self.volumes.iter().filter(|(_, volume)| volume.record.is_marked_for_deletion);
+        let marked = Vec::from_iter(marked.filter(|(_, volume)| volume.record.is_listed).map(|(id, _)| id));
+        if !marked.is_empty() && self.cell.void_permit(&mut self.cx).is_ok() {
+            marked.iter().for_each(|&id| self.volumes.outlast_deletion(&mut self.cx, gate, id));
+            self.hide_until_saved(marked);
+        }
+    }
+
     /// The volumes have just been found unused.
     pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, String> {
         self.cell.check_answers_as(&self.cx, self.cell.id())?;

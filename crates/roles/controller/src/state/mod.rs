@@ -178,6 +178,7 @@ impl ControllerState {
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);
         self.watch_versions();
         self.watch_trash();
+        self.watch_marks();
         self.repairs.observe_clients(self.cx.now, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
         self.space.watch_room(self.cx.now, &mut self.volumes);

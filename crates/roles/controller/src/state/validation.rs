@@ -54,6 +54,8 @@ impl ControllerState {
             && self.nodes.has_heard_any_node()
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
+            // Nobody knows yet whether a volume that is marked will be deleted.
+            && volume.is_none_or(|volume| self.volumes[volume].check_is_staying().is_ok())
     }
 
     /// Clients must not act on a change to a volume before it is saved, since their writes would be lost with it.

@@ -13,7 +13,7 @@ use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, GetStatus, ListVolumes};
 use weir_wire::control::ListNames;
-use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList};
+use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
 use weir_wire::names::RenameVolume;
 use weir_wire::seen::FindBearers;
 use weir_wire::tenants::{SetQuota, TenantQuota};
@@ -457,9 +457,7 @@ fn a_quota_from_before_a_cluster_became_a_cell_can_be_raised() {
     assert_eq!(cluster.ask(&ListVolumes).len(), 2, "the old quota still applies");
 }
 
-// M16: a gateway asks for the list of cells only once, and any directory process answers unchecked.
 #[test]
-#[should_panic(expected = "whether the volume is opened")]
 fn a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
@@ -468,9 +466,7 @@ fn a_gateway_finds_volumes_once_the_order_of_the_cells_has_been_put_right() {
     assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
 }
 
-// M16: a gateway learns of a new cell only when the directory sends it there.
 #[test]
-#[should_panic(expected = "whether the volume is opened")]
 fn a_gateway_finds_the_volumes_of_a_cell_that_was_added_while_the_directory_is_down() {
     let cluster = two_cells();
     start_gateway_while_the_cells_are(&cluster, &[0]);
@@ -501,9 +497,7 @@ fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_
     );
 }
 
-// M16: only the directory takes off the mark of a deletion.
 #[test]
-#[should_panic(expected = "whether the volume is opened")]
 fn a_volume_whose_deletion_has_failed_is_served_while_the_directory_is_down() {
     let cluster = two_cells();
     assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
@@ -517,4 +511,37 @@ fn a_volume_whose_deletion_has_failed_is_served_while_the_directory_is_down() {
     cluster.world.run_for(600 * SECOND);
     assert_eq!(volumes_named(&cluster, "a"), 1);
     assert_eq!(opens(&cluster, "a"), Some(true), "whether the volume is opened");
+}
+
+#[test]
+fn a_client_waits_for_a_volume_that_is_marked_and_its_recorded_deletion_spares_it_once_it_has_been_served() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    assert_eq!(opens(&cluster, "db"), Some(true));
+    cluster.world.run_for(10 * SECOND);
+    cluster.process(Directory(0)).crash();
+    let list = GetVolumeList { cell: CellId(1), directory: Default::default() };
+    let permit = cluster.ask_cell(1, &list).unwrap().permit;
+    let marking = MarkForDeletion { permit, names: vec!["db".into()] };
+    assert_eq!(cluster.ask_cell(1, &marking), Ok(Marking::Done));
+    let number = || cluster.ask_cell(1, &list).unwrap().requests.get().unwrap()[0];
+    let (marked, permit) = (number(), cluster.ask_cell(1, &list).unwrap().permit);
+    assert_eq!(opens(&cluster, "db"), None, "whether the marked volume is opened");
+
+    cluster.world.run_for(120 * SECOND);
+    assert_eq!(opens(&cluster, "db"), Some(true));
+    let late = ChangeVolumes { delete: vec!["db".into()], ..ChangeVolumes::empty(permit) };
+    assert!(cluster.ask_cell(1, &late).is_err());
+    assert_ne!(number(), marked, "the number by which a recorded deletion would find it");
+}
+
+#[test]
+fn a_gateway_keeps_to_its_cells_while_the_directory_has_them_in_the_wrong_order() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
+    assert_eq!(opens(&cluster, "a"), Some(true));
+    cluster.process(Directory(0)).crash();
+    start_directory(&cluster, Directory(0), &cluster.stores[DIRECTORY], &[1, 0]);
+    cluster.world.run_for(100 * SECOND);
+    assert_eq!(["a", "b"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
