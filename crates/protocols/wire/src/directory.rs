@@ -13,7 +13,7 @@ use crate::control::{Answer, ListNames, Ping, VolumeInfo};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
-use crate::tenants::{ListQuotas, SetQuota, SetTenant};
+use crate::tenants::{ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, SwitchOn};
 
 crate::service! {
@@ -99,6 +99,15 @@ pub struct VolumeList {
     /// The version of the directory's store that the cell had on record before this call.
     pub directory: Added<9, Option<MetadataVersion>>,
     pub unsettled: Added<9, Unsettled>,
+    pub quotas: Added<9, QuotaCopy>,
+}
+
+/// A cell's copy of the whole cluster's quotas.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct QuotaCopy {
+    /// This rises with each change. It is zero for the quotas that a cell had before it had a directory.
+    pub revision: u64,
+    pub quotas: Quotas,
 }
 
 /// The names that a cell answers no lookup for, because they may mean a volume in another cell.
@@ -130,13 +139,15 @@ pub struct ChangeVolumes {
     pub unmark: Vec<String>,
     /// This replaces what the cell has on record.
     pub unsettled: Added<9, Unsettled>,
+    /// So does this.
+    pub quotas: Added<9, QuotaCopy>,
 }
 
 impl ChangeVolumes {
     /// Returns one that asks for nothing.
     pub fn empty(permit: Permit) -> Self {
-        let (create, clone, rename, undelete, delete, unmark, unsettled) = Default::default();
-        Self { permit, create, clone, rename, undelete, delete, unmark, unsettled }
+        let (create, clone, rename, undelete, delete, unmark, unsettled, quotas) = Default::default();
+        Self { permit, create, clone, rename, undelete, delete, unmark, unsettled, quotas }
     }
 
     /// Returns the names that it gives to volumes.
@@ -148,9 +159,10 @@ impl ChangeVolumes {
     }
 
     pub fn is_empty(&self) -> bool {
-        let Self { permit: _, create, clone, rename, undelete, delete, unmark, unsettled } = self;
+        let Self { permit: _, create, clone, rename, undelete, delete, unmark, unsettled, quotas } = self;
         [create.len(), clone.len(), rename.len(), undelete.len(), delete.len(), unmark.len()] == [0; 6]
             && unsettled.get().is_none()
+            && quotas.get().is_none()
     }
 }
 

@@ -158,9 +158,7 @@ impl Dispatcher {
                 self.answer(to, async move |leader| leader.set_quota(&call).await);
             }
             DirectoryCall::ListQuotas(_, to) => {
-                self.answer(to, async |leader| {
-                    leader.read(|volume_index| volume_index.quotas().clone()).await
-                });
+                self.answer(to, async |leader| leader.list_quotas().await);
             }
             DirectoryCall::DeleteVolumes(call, to) => {
                 self.answer(to, async move |leader| leader.delete(&call).await);

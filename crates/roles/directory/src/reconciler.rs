@@ -161,8 +161,12 @@ impl Reconciler {
             let Some(gate) = self.gate.get() else { continue };
             let call = WatchCell { gate, store: leader.metadata_version().store };
             let is_wanted = matches!(self.controllers.try_each(&call, WATCH_EVERY).await, Ok(true));
-            // Another cell's list may have shown that this one shares a name, or no longer does.
-            if is_wanted || leader.look(|index| index.unsettled_due(self.cell, leader.cells()).is_some()) {
+            // Another cell's list may have shown that this one shares a name, no longer does, or has old quotas.
+            let is_behind = |index: &VolumeIndex| {
+                index.unsettled_due(self.cell, leader.cells()).is_some()
+                    || index.lacks_quotas(self.cell, leader.cells())
+            };
+            if is_wanted || leader.look(is_behind) {
                 self.wake();
             }
         }
@@ -214,6 +218,7 @@ impl Reconciler {
                 let changes = volume_index.reconcile(self.cell, &volume_list);
                 let mut changes = changes.unwrap_or_else(|| ChangeVolumes::empty(volume_list.permit));
                 volume_index.settle_names(self.cell, leader.cells(), &volume_list, &mut changes);
+                volume_index.share_quotas(self.cell, leader.cells(), &volume_list, &mut changes);
                 (changes, volume_index.must_compare_names_for(self.cell))
             };
             let (mut change_volumes, must_compare) =

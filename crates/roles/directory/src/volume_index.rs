@@ -16,6 +16,7 @@
 //! `docs/formats/metadata.md` has the layout.
 
 mod overdue;
+mod quotas;
 mod shared_names;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -26,11 +27,11 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{ChangeVolumes, Declined, Permit, Unsettled, VolumeList};
+use weir_wire::directory::{ChangeVolumes, Declined, Permit, QuotaCopy, Unsettled, VolumeList};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
-use weir_wire::tenants::{Allocation, Quotas, TenantQuota};
+use weir_wire::tenants::{Allocation, Quotas};
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -106,6 +107,10 @@ pub struct VolumeIndex {
     /// The permit of each cell's last volume list in this term.
     permits: BTreeMap<CellId, Permit>,
     quotas: Quotas,
+    /// A term learns this from the cells.
+    quota_revision: u64,
+    /// What each cell of version 9 had at its last volume list.
+    quota_copies: BTreeMap<CellId, QuotaCopy>,
     pub changes: Vec<Change>,
 }
 
@@ -234,18 +239,6 @@ impl VolumeIndex {
         let additions = self.entries.values().filter_map(|entry| entry.stage.addition());
         let own = additions.filter(|&(_, owner)| owner == Some(tenant));
         own.map(|(size_bytes, _)| Allocation::of(1, size_bytes)).fold(Allocation::default(), Allocation::plus)
-    }
-
-    pub fn quotas(&self) -> &Quotas {
-        &self.quotas
-    }
-
-    pub fn set_quota(&mut self, tenant: &str, quota: Option<TenantQuota>) {
-        self.changes.push((format!("q/{tenant}"), quota.as_ref().map(compat::encode)));
-        match quota {
-            Some(quota) => self.quotas.insert(tenant.into(), quota),
-            None => self.quotas.remove(tenant),
-        };
     }
 
     /// Records new volumes. The names must be free, and `cells` must have one cell for each name.
@@ -578,6 +571,8 @@ impl Follower for Standby {
 
 #[cfg(test)]
 mod tests {
+    use weir_wire::tenants::TenantQuota;
+
     use super::*;
 
     const CELL: CellId = CellId(1);
@@ -604,6 +599,7 @@ mod tests {
             requests: Default::default(),
             directory: Default::default(),
             unsettled: Default::default(),
+            quotas: Default::default(),
         }
     }
 

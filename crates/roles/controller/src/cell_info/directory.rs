@@ -70,6 +70,15 @@ impl CellInfo {
         self.save(cx);
     }
 
+    pub fn quota_revision(&self) -> u64 {
+        self.record.quota_revision.get().copied().unwrap_or_default()
+    }
+
+    pub fn set_quota_revision(&mut self, cx: &mut Context, revision: u64) {
+        self.record.quota_revision = Added::if_switched_on(self.cluster_version(), revision);
+        self.save(cx);
+    }
+
     pub fn are_names_checked(&self, cx: &Context) -> Added<9, bool> {
         Added::if_switched_on(self.cluster_version(), self.unsettled(cx).is_some_and(|it| it.is_complete))
     }

@@ -1,4 +1,4 @@
-//! Tenants' volumes and their quotas. A cell that has a directory has no quotas, because the directory checks them.
+//! Tenants' volumes and their quotas. A cell that has a directory only keeps a copy of the quotas, which the directory checks.
 
 use weir_wire::tenants::{Allocation, Allocations, Quotas, SetQuota};
 
@@ -9,11 +9,17 @@ use crate::records::Key;
 
 pub struct Tenants {
     quotas: Quotas,
+    has_directory: bool,
 }
 
 impl Tenants {
-    pub fn new(quotas: Quotas) -> Self {
-        Self { quotas }
+    pub fn new(quotas: Quotas, has_directory: bool) -> Self {
+        Self { quotas, has_directory }
+    }
+
+    pub fn replace_quotas(&mut self, cx: &mut Context, quotas: Quotas) {
+        self.quotas = quotas;
+        cx.put(Key::Quotas, &self.quotas);
     }
 
     pub fn quotas(&self) -> &Quotas {
@@ -37,6 +43,7 @@ impl Tenants {
         tenant: Option<&str>,
         more: Allocation,
     ) -> Result<(), String> {
+        let tenant = tenant.filter(|_| !self.has_directory);
         let Some((tenant, quota)) = tenant.and_then(|tenant| self.quotas.get_key_value(tenant)) else {
             return Ok(());
         };

@@ -5,7 +5,7 @@
 use weir_core::compat::Added;
 use weir_core::{Policy, StoreId, VolumeId};
 use weir_wire::directory::{
-    ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, Room, VolumeList,
+    ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room, VolumeList,
 };
 
 use super::ControllerState;
@@ -49,19 +49,26 @@ impl ControllerState {
                 cluster_version,
                 self.cell.unsettled(&self.cx).cloned().unwrap_or_default(),
             ),
+            quotas: Added::if_switched_on(
+                cluster_version,
+                QuotaCopy { revision: self.cell.quota_revision(), quotas: self.tenants.quotas().clone() },
+            ),
         })
     }
 
-    pub fn change_volumes(
-        &mut self,
-        ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark, unsettled }: ChangeVolumes,
-    ) -> Result<Declined, String> {
+    pub fn change_volumes(&mut self, call: ChangeVolumes) -> Result<Declined, String> {
+        let ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark, unsettled, quotas } =
+            call;
         if !self.cx.config.has_directory || permit != self.cell.permit() {
             return Err("there has been another volume list".into());
         }
         self.cell.void_permit(&mut self.cx)?;
         if let Some(unsettled) = unsettled.get() {
             self.cell.set_unsettled(&mut self.cx, unsettled.clone());
+        }
+        if let Some(copy) = quotas.get() {
+            self.cell.set_quota_revision(&mut self.cx, copy.revision);
+            self.tenants.replace_quotas(&mut self.cx, copy.quotas.clone());
         }
         self.volumes
             .find_volumes(&unmark)?

@@ -102,6 +102,7 @@ impl ControllerState {
         let piece_floor = records.cell.as_ref().map(|cell| cell.piece_floor).unwrap_or_default();
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
+        let tenants = Tenants::new(records.quotas, cx.config.has_directory);
         let mut state = Self {
             cell: CellInfo::new(&mut cx, records.cell, history),
             nodes: Membership::new(
@@ -115,7 +116,7 @@ impl ControllerState {
             volumes: Volumes::default(),
             unsaved_volumes: BTreeMap::new(),
             versions: Versions::new(&records.versions, &records.volumes),
-            tenants: Tenants::new(records.quotas),
+            tenants,
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::new(records.extents),
             space: SpaceAccounts::new(space_map, piece_ids),

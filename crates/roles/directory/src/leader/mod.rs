@@ -177,8 +177,12 @@ impl Leader {
             return Ok(Err(malformed));
         }
         let rooms = self.cells_with_room(call.policy.copies(), call.cell).await;
-        let admission =
-            self.admit(call.tenant.as_deref(), Allocation::of(call.names.len(), call.size_bytes)).await;
+        let admission = match &rooms {
+            Ok(_) => {
+                self.admit(call.tenant.as_deref(), Allocation::of(call.names.len(), call.size_bytes)).await
+            }
+            Err(why) => Err(why.clone()),
+        };
         let record = |volume_index: &mut VolumeIndex| {
             let mut rooms = rooms?;
             admission.as_ref()?;

@@ -5,11 +5,13 @@ use std::time::Duration;
 use futures::future::try_join_all;
 use futures::lock::MutexGuard;
 use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
-use weir_wire::control::VolumeInfo;
+use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::rpc::Call;
-use weir_wire::tenants::{Allocation, ListAllocations, SetQuota, SetTenant};
+use weir_wire::tenants::{Allocation, ListAllocations, Quotas, SetQuota, SetTenant};
 
 use super::{CELL_TIMEOUT, Leader};
+use crate::reconciler::Reconciler;
+use crate::volume_index::VolumeIndex;
 
 /// A change of tenant may wait out the lease of a gateway. This outlasts that, and is within a command's time-out.
 const CHANGE_TIMEOUT: Duration = Duration::from_secs(12);
@@ -20,9 +22,31 @@ pub struct Admission<'a> {
 }
 
 impl Leader {
+    /// Has the caller ask again until every cell has been heard, since any of them may have newer ones.
+    pub async fn list_quotas(&self) -> Answer<Quotas> {
+        let quotas =
+            |index: &VolumeIndex| self.check_knows_all_names(index).ok().map(|()| index.quotas().clone());
+        self.read(quotas).await?.ok_or(NotActive)
+    }
+
     pub async fn set_quota(&self, call: &SetQuota) -> Outcome<()> {
-        self.change(|volume_index| call.check().map(|()| volume_index.set_quota(&call.tenant, call.limits())))
-            .await
+        let _checked_again_below = self.learn_all_names().await;
+        let set = |index: &mut VolumeIndex| {
+            call.check()
+                .and(self.check_knows_all_names(index))
+                .map(|()| index.set_quota(&call.tenant, call.limits()))
+        };
+        let revision = match self.change(set).await? {
+            Ok(revision) => revision,
+            Err(refusal) => return Ok(Err(refusal)),
+        };
+        self.reconcilers.iter().for_each(Reconciler::wake);
+        let is_kept = self.changed.until(|| self.look(|index| index.is_quota_kept(revision)));
+        let kept = self.host.timeout(CELL_TIMEOUT, is_kept).await;
+        self.confirmed(
+            kept.map_err(|_| "the quota may not last, since no cell has taken a copy: repeat this".into()),
+        )
+        .await
     }
 
     /// Checks that a tenant may have `more`. If it has a quota, that takes an answer from every cell.
@@ -31,6 +55,9 @@ impl Leader {
         tenant: Option<&str>,
         more: Allocation,
     ) -> Result<Admission<'_>, String> {
+        if tenant.is_some() {
+            self.learn_all_names().await?;
+        }
         let with_quota =
             tenant.and_then(|tenant| Some((tenant, *self.volume_index.borrow().quotas().get(tenant)?)));
         let Some((tenant, quota)) = with_quota else { return Ok(Admission { _guard: None }) };
@@ -71,6 +98,7 @@ impl Leader {
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
     ) -> Result<(), String> {
         let missing = || format!("there is no volume '{name}'");
+        self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
         let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
         let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
         let (tenant, more) = wanted(report.ok_or_else(missing)?.info);

@@ -16,7 +16,7 @@ use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
 use weir_wire::names::RenameVolume;
 use weir_wire::seen::FindBearers;
-use weir_wire::tenants::{SetQuota, TenantQuota};
+use weir_wire::tenants::{ListQuotas, SetQuota, TenantQuota};
 use weir_wire::upgrade::SwitchOn;
 use weir_world::Process;
 
@@ -423,9 +423,7 @@ fn quota_of(volumes: u64) -> SetQuota {
     SetQuota { tenant: "blue".into(), quota: TenantQuota { volumes: Some(volumes), size_bytes: None } }
 }
 
-// M15: only the directory's store has the quotas.
 #[test]
-#[should_panic(expected = "the quota has been lifted")]
 fn a_quota_outlives_the_store_of_the_directory() {
     let cluster = two_cells();
     cluster.ask_front(&quota_of(1)).unwrap();
@@ -437,10 +435,20 @@ fn a_quota_outlives_the_store_of_the_directory() {
     assert!(!create(&cluster, "second", 0), "the quota has been lifted");
 }
 
-// M15: a cell goes on checking the quotas that it had before it had a directory, and nobody can change them.
 #[test]
-#[should_panic(expected = "the old quota still applies")]
-fn a_quota_from_before_a_cluster_became_a_cell_can_be_raised() {
+fn a_quota_does_not_go_back_with_the_store_of_the_directory() {
+    let cluster = two_cells();
+    cluster.ask_front(&quota_of(10)).unwrap();
+    let old = cluster.stores[DIRECTORY].image();
+    cluster.ask_front(&quota_of(1)).unwrap();
+    cluster.process(Directory(0)).crash();
+    cluster.stores[DIRECTORY].replace(old);
+    cluster.heal();
+    assert_eq!(cluster.ask_front(&ListQuotas)["blue"], quota_of(1).quota);
+}
+
+/// Tenant blue has had a quota of one volume since cell 0 stood alone.
+fn two_cells_with_an_old_quota() -> Cluster {
     let cluster = two_cells();
     [Controller(0), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
     let alone = cluster.world.start("c0");
@@ -450,7 +458,19 @@ fn a_quota_from_before_a_cluster_became_a_cell_can_be_raised() {
     cluster.ask(&quota_of(1)).unwrap();
     alone.crash();
     cluster.heal();
+    cluster
+}
 
+#[test]
+fn a_quota_from_before_a_cluster_became_a_cell_holds_in_every_cell() {
+    let cluster = two_cells_with_an_old_quota();
+    cluster.wait_until("the cell to take a volume", || create(&cluster, "first", 1));
+    assert!(!create(&cluster, "second", 1), "the quota has been lifted");
+}
+
+#[test]
+fn a_quota_from_before_a_cluster_became_a_cell_can_be_raised() {
+    let cluster = two_cells_with_an_old_quota();
     cluster.ask_front(&quota_of(10)).unwrap();
     cluster.wait_until("the cell to take a volume", || create(&cluster, "first", 0));
     create(&cluster, "second", 0);
