@@ -3,7 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::CellId;
-use weir_core::compat::{ClusterVersion, Software};
+use weir_core::compat::{Added, ClusterVersion, Software};
 
 /// Asks a controller or a directory process which release it runs. It answers even while it stands by.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
@@ -23,6 +23,8 @@ pub struct SwitchOn {
 pub struct UpgradeReport {
     /// In a report on several cells, this is the lowest of their versions.
     pub cluster_version: ClusterVersion,
+    /// The highest of their versions, if that is another.
+    pub partly_switched_to: Added<9, u8>,
     /// A controller lists itself, its nodes and its gateways. The other controllers are asked by [`GetSoftware`].
     pub processes: Vec<ProcessReport>,
 }
@@ -65,8 +67,13 @@ impl ProcessReport {
 impl UpgradeReport {
     /// A gateway that is in both cells is listed once, and is away only if both say so.
     pub fn plus(mut self, other: Self) -> Self {
+        let highest = self.cluster_version.max(other.cluster_version);
+        let cluster_version = self.cluster_version.min(other.cluster_version);
+        let gap = (highest > cluster_version).then(|| Added::if_switched_on(highest, highest.get()));
+        let partly_switched_to =
+            gap.unwrap_or_default().max(self.partly_switched_to).max(other.partly_switched_to);
         self.processes.extend(other.processes);
-        Self { cluster_version: self.cluster_version.min(other.cluster_version), ..self }.tidied()
+        Self { cluster_version, partly_switched_to, ..self }.tidied()
     }
 
     /// Sorts the processes, and lists each of them once for each release that it runs.

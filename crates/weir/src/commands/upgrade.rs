@@ -120,7 +120,12 @@ pub fn under_way(report: &UpgradeReport) -> Option<Vec<String>> {
 
 fn what_is_next(report: &UpgradeReport) -> String {
     let (cluster, newest) = (report.cluster_version, newest_version(report));
-    if newest <= cluster.get() {
+    if let Some(highest) = report.partly_switched_to.get() {
+        format!(
+            "Some cells have switched version {highest} on and others have not, so there is no going back. \
+             Run `weir upgrade finish` again."
+        )
+    } else if newest <= cluster.get() {
         format!("Version {cluster} is switched on.")
     } else if report.behind(newest).next().is_some() {
         format!("Version {cluster} stays in use until all have version {newest}, and going back is safe.")
@@ -159,13 +164,12 @@ mod tests {
 
     use super::*;
 
-    // M17: the report of several cells has only the lowest of their versions.
     #[test]
-    #[should_panic(expected = "one cell has switched, and status says")]
     fn going_back_is_not_called_safe_once_one_cell_has_switched() {
         let cell = |name, version| UpgradeReport {
             cluster_version: ClusterVersion::try_from(version).unwrap(),
             processes: vec![ProcessReport::of_this_process(ProcessRole::Controller, name)],
+            ..UpgradeReport::default()
         };
         let said = what_is_next(&cell("c0", VERSION).plus(cell("c1", VERSION - 1)));
         assert!(!said.contains("going back is safe"), "one cell has switched, and status says: {said}");

@@ -24,7 +24,8 @@ impl ControllerState {
         });
         let own = ProcessReport::of_this_process(ProcessRole::Controller, &self.cx.config.name);
         let processes = nodes.chain(gateways).chain([own]).collect();
-        UpgradeReport { cluster_version: self.cell.cluster_version(), processes }.tidied()
+        UpgradeReport { cluster_version: self.cell.cluster_version(), processes, ..UpgradeReport::default() }
+            .tidied()
     }
 
     pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), String> {
