@@ -129,23 +129,39 @@ fn a_cell_that_is_full_of_small_pieces_says_so_takes_overwrites_and_can_rebuild_
     guest.verify(0..2048);
 }
 
-// M14: a drain is over when its node uses nothing, and pieces of which the store has no record never go.
-#[test]
-#[should_panic(expected = "bytes that the drain still waits for")]
-fn a_drain_ends_after_a_restore() {
+/// Returns a node that has pieces of which the restored store has no record.
+fn restored_from_before_its_volume() -> (Cluster, usize) {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let backup = cluster.stores[0].image();
     cluster.attach(&replicated(&cluster, 3, 1024), 0).write(0..1024);
     cluster.stop_gateway(0);
-    let name = Node(cluster.first_extent_nodes()[0]).to_string();
+    let node = cluster.first_extent_nodes()[0];
     cluster.black_out();
     cluster.stores[0].replace(backup);
     cluster.restore_store_from_itself();
     cluster.heal();
     cluster.world.run_for(30 * SECOND);
+    (cluster, node)
+}
 
+#[test]
+fn a_drain_ends_after_a_restore() {
+    let (cluster, node) = restored_from_before_its_volume();
+    let name = Node(node).to_string();
     cluster.ask(&DrainNode { name: name.clone() }).unwrap();
     cluster.world.run_for(600 * SECOND);
     let node = cluster.status().nodes.into_iter().find(|node| node.name == name).unwrap();
     assert_eq!(node.used_bytes, 0, "bytes that the drain still waits for");
+}
+
+// M14: a disk is drained when it is empty, and pieces of which the store has no record never go.
+#[test]
+#[should_panic(expected = "whether the disk is removed")]
+fn a_disk_is_drained_and_removed_after_a_restore() {
+    let (cluster, node) = restored_from_before_its_volume();
+    let spindles = cluster.disks_of(node).into_iter().filter(|disk| disk.path.starts_with("slow/"));
+    let path = spindles.max_by_key(|disk| disk.used_bytes).unwrap().path;
+    cluster.command_disk(node, &path, DiskAction::Drain).unwrap();
+    cluster.world.run_for(600 * SECOND);
+    assert_eq!(cluster.command_disk(node, &path, DiskAction::Remove), Ok(()), "whether the disk is removed");
 }
