@@ -21,6 +21,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P15 | [The check of the promises](promise-check.md) found it. A forwarded write that may have arrived is not sent again, since it could be applied twice. | [`a_client_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | P25 | The fix for L3 takes no blank disk for a replacement, however long the real one stays away. | [`a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device`](../crates/testing/sim/tests/scenarios/blackout.rs) |
+| P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |
 | H2 | A trim of 256 MiB counts as one record towards a checkpoint, and a takeover replays hundreds of them without yielding. | [`a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | H10 | The check takes a new policy's stripe to be possible, and a raw byte to cost the same in every scheme. | [`where_there_are_too_few_nodes_for_the_stripe`](../crates/roles/controller/src/state/tests/conversions_that_fit.rs), and 1 more there |

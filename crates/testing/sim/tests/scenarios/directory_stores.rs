@@ -565,3 +565,29 @@ fn a_gateway_keeps_to_its_cells_while_the_directory_has_them_in_the_wrong_order(
     cluster.world.run_for(100 * SECOND);
     assert_eq!(["a", "b"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
+
+// P52: a directory that has just become active cannot tell which names a silent cell has.
+#[test]
+#[should_panic(expected = "no volume is created")]
+fn a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "first", 0));
+    cluster.process(Controller(1)).crash();
+    cluster.restart(Directory(0));
+    cluster.world.run_for(60 * SECOND);
+    assert!(create(&cluster, "second", 0), "no volume is created");
+}
+
+// P52: any name of a restored cell may have gone to the cell that is silent.
+#[test]
+#[should_panic(expected = "whether the volume is opened")]
+fn a_restored_cell_serves_while_another_is_down_and_the_directory_has_failed_over() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    cluster.stop_gateway(0);
+    [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
+    cluster.restore_store_from_itself();
+    [Controller(0), Directory(0), Gateway(0)].into_iter().for_each(|it| cluster.ensure_running(it));
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
+}
