@@ -10,7 +10,7 @@ appeared before the old ones, and nodes with `--dir` whose whole directory was a
 - Disks that could not be opened were dropped before the node asked whether it was new, so one blank disk founded a new node, which never looked for the old disks.
 - The takeover believed the "0 slots" that such nodes answered.
 
-**The fix.** On the node, only `weir disk add` and `weir disk remove` give a member up.
+**The fix.** A node gives a member up only when it is told to, as by `weir disk add` and `weir disk remove`.
 
 - A blank device at an absent member's path is closed unwritten. The member counts as missing, a fence gets an error, and the path is opened every 5 s
   until it has the member's label. So are the configured paths that could not be opened, since a late disk may get another name.
@@ -28,7 +28,7 @@ when it starts on them. The takeover does not end a log on such a node's word, w
 
 **The tests.** Those in `crates/roles/node/tests/node/late_disks.rs`. `a_node_whose_spindles_are_emptied_is_empty_and_works` asserted the bug, and now adds its blank spindles by command.
 
-**The cost.** A disk that is swapped for a blank one while its node is off needs `weir disk add`. A new node with one dead disk does not start until that is taken out
+**The cost.** A disk that is swapped for a blank one while its node is off is used only after `rebuild_after`, or after `weir disk add`. A new node with one dead disk does not start until that is taken out
 of its flags. No format or protocol changed.
 
 **What was rejected.** Not creating the file of `PATH=SIZE` would have left block devices, and files that an earlier start had made. Using the blank disk beside the missing one
@@ -44,7 +44,27 @@ It serves what it has, and takes no new piece, until the disks return, those ext
 
 **The cost.** After a real loss of all disks of more nodes than a policy survives, those nodes need that command. A node's record has a new field from version 9. Before that, a failover ends the doubt.
 
-**What remains.** Nodes whose former disks have no last copy are not doubted, as in a cell that holds next to nothing, or with two blank nodes and 3 copies, whose writes still have a third.
-Doubting every blank node would end that, and also the promise that an empty node rejoins by itself. An expected failure shows it.
+**Nodes that held next to nothing** had no last copy, and so still took writes. Now a node's record keeps the disks that it has left, until every other node has been heard again or is lost.
+If as many failure domains are in that state as a volume has copies, they are all in doubt. That ends when enough of them are back on their own disks, or are resumed. A node that was forgotten,
+or that a working cell has drained or rebuilt, is expected to be empty. The cost is that two nodes which are erased together in a cell without volumes need the command too.
 
 A second review found that status advised `weir node resume` while the store was not validated, when that command can only wait. It no longer does, as `nodes_that_started_on_empty_disks_are_heard_once_their_own_return` shows.
+
+## When some disks stay blank (P25)
+
+**How it showed.** [The check of the promises](promise-check.md) found that the first fix had broken one. A node whose spindles came back blank stayed lost, and after a blackout that emptied
+one node's flash, volumes with 2 copies waited for `weir disk add`.
+
+**The fix.** The blank disk is a *stand-in*, and the missing one is treated like a silent node.
+
+1. After `rebuild_after` the node answers a fence with what it has, as a copy that is not intact (`node/store/stand_ins`). That ends no log by itself, and gives nothing up.
+2. The controller then orders the addition, once each of the node's pieces has been rebuilt elsewhere, is whole without the disk, or can be rebuilt only there (`membership/stand_ins.rs`).
+   It orders none while more failure domains look blank than a policy survives.
+3. If the real disk is mounted later, it joins again. The stand-in is drained while it is still open.
+
+**The tests.** Those in `scenarios/stand_ins.rs`, and `a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device`. The simulator's seeds add blank disks by command only where `rebuild_after` is longer than the 15 s within which they expect an answer.
+
+**The cost.** Such a volume waits for `rebuild_after`, and for ten minutes until version 9 is on. To answer at once would serve old bytes if the disk is only late and the other copy has gone back. Blank disks that too many nodes get within that time need the command. A report of a missing disk now carries the opening of its stand-in, which version 8 ignores.
+
+**What no fix can do.** A node that gets new disks and one whose mounts are late for ever look the same for ever, and the first must rejoin by itself. So if that happens to one node after another, with
+the cell whole in between, each is taken. Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted. An entry in `/etc/fstab` prevents it.

@@ -15,4 +15,4 @@ far end of its free space, which is no help on a spindle that is nearly full. It
 
 **An independent review** of the fix found two more things, and each has a test. The check of a spindle wrote zeros to a page that looked unused, and now leaves that out while the journal is unread.
 And with no other target, repair kept choosing the node that now refuses, which held up the extent's other pieces. The controller no longer rebuilds in place on a node whose journal is missing.
-If flash that was never read is reported as failed and not as missing, repair may still keep trying there until `weir disk remove`. That has no test.
+Flash that was never read may also be reported as failed, so from version 9 a heartbeat says whether the node lacks its journal.

@@ -44,7 +44,8 @@ pub struct DiskReport {
     pub size_bytes: u64,
     /// The bytes that must be moved before the disk can be removed.
     pub used_bytes: u64,
-    /// This is drawn at random when the node opens the disk, which is when its counters start from zero.
+    /// This is drawn at random when the node opens the disk, which is when its counters start from zero. A missing
+    /// disk has that of its [stand-in](Self::has_stand_in), or 0.
     pub opening: u64,
     /// In a heartbeat, these count from when the disk was opened. In status, they are all that the controllers have
     /// heard of.
@@ -67,6 +68,8 @@ pub struct Disks {
     pub inventory_version: u64,
     /// How many more pieces the node can list. It says so only while some spindle's table is fuller than its pages.
     pub free_entries: Added<9, u64>,
+    /// The node has started without its journal, and has not read it since.
+    pub lacks_journal: Added<9, bool>,
 }
 
 /// A command from the controller to a node. Repeating one does no harm.
@@ -93,6 +96,13 @@ pub enum DiskAction {
     Remove,
     /// Makes the disk answer every request with an I/O error, until it is replaced or the node restarts.
     InjectFailure,
+}
+
+impl DiskReport {
+    /// Whether the disk is missing, and its path leads to one that is blank or in service.
+    pub fn has_stand_in(&self) -> bool {
+        self.state == DiskState::Missing && self.opening != 0
+    }
 }
 
 impl DiskState {

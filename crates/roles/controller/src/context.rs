@@ -6,6 +6,7 @@ use rand::rngs::SmallRng;
 use serde::Serialize;
 use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
 use weir_host::Instant;
+use weir_wire::disk::DiskCommand;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Scrub};
 
 use crate::background::JobId;
@@ -32,6 +33,7 @@ pub enum NodeCommand {
     DigestPiece(JobId, DigestPiece),
     Scrub { pass: Option<u64>, call: Scrub },
     CheckParity { pass: Option<u64>, extent: ExtentId, call: CheckParity },
+    Disk(DiskCommand),
 }
 
 /// The public fields are inputs. Effects can only be added, and the server takes them after each step.

@@ -3,16 +3,22 @@
 //! A node whose file systems are not mounted yet starts on blank files, which the mounts will hide. One such node is
 //! like one that fails. But if so many come back blank that data is lost with their former disks, a mistake is the
 //! likelier cause, and all copies of a new write could be hidden at once. Those nodes are then **in doubt**.
+//!
+//! So are nodes that held next to nothing, if more of them come back blank from one outage than a policy survives.
 
 use rustc_hash::FxHashSet;
 use weir_core::compat::{Added, ClusterVersion};
-use weir_core::{NodeId, Piece, PieceId};
+use weir_core::{DiskId, NodeId, Piece, PieceId};
+use weir_host::Instant;
 use weir_wire::control::Extent;
+use weir_wire::disk::DiskReport;
 use weir_wire::node::Holding;
 
+use super::witnesses::count_domains;
 use super::{Membership, Node};
 use crate::context::Context;
 use crate::extents::Extents;
+use crate::ownership::Volumes;
 use crate::records::NodeRecord;
 
 /// What a node lacks since it last came back on other disks.
@@ -22,12 +28,18 @@ pub struct DiskSwap {
     up_to: Option<PieceId>,
     /// The pieces up to that one which the last inventory showed.
     held: FxHashSet<PieceId>,
+    /// This too is as in the record.
+    left_disks: Option<DiskId>,
+    /// When it left those, if that was in this term.
+    returned_at: Instant,
+    is_one_of_many: bool,
     pub is_in_doubt: bool,
 }
 
 impl DiskSwap {
     pub(super) fn of(record: &NodeRecord) -> Self {
-        Self { up_to: record.swapped_up_to.get().copied().flatten(), ..Self::default() }
+        let left_disks = record.left_disks.get().copied().flatten();
+        Self { up_to: record.swapped_up_to.get().copied().flatten(), left_disks, ..Self::default() }
     }
 
     fn lacks(&self, piece: PieceId) -> bool {
@@ -47,9 +59,74 @@ impl Node {
     pub(super) fn forget_swap(&mut self) {
         (self.swap.up_to, self.swap.held, self.record.swapped_up_to) = Default::default();
     }
+
+    pub(super) fn forget_blank_return(&mut self) {
+        (self.swap.left_disks, self.record.left_disks) = Default::default();
+    }
+
+    fn looks_blank(&self) -> bool {
+        let is_blank = |disk: &DiskReport| disk.has_stand_in() && !self.has_disk_in_service_at(&disk.path);
+        let has_blank_disk = self.disks.stand_in_is_due.is_some() && self.disks.reports.iter().any(is_blank);
+        (self.swap.left_disks.is_some() || has_blank_disk) && !self.record.forgotten
+    }
 }
 
 impl Membership {
+    /// Notes that a node has come back on `disks`, which are not those in its record. New disks are expected of one that a
+    /// working cell has done without.
+    pub(super) fn note_blank_return(
+        &mut self,
+        now: Instant,
+        version: ClusterVersion,
+        id: NodeId,
+        disks: DiskId,
+    ) {
+        let node = &self[id];
+        let is_expected = node.record.forgotten
+            || node.is_leaving() && node.pieces.is_empty() && self.are_most_nodes_sound(now);
+        let node = self.node_mut(id);
+        let left = node.swap.left_disks.unwrap_or(node.record.disk);
+        (node.swap.left_disks, node.swap.returned_at) =
+            ((left != disks && !is_expected).then_some(left), now);
+        node.record.left_disks = Added::if_switched_on(version, node.swap.left_disks);
+    }
+
+    /// Whether the nodes that have just come back blank, in whole or in part, could hold every copy of a write.
+    pub(super) fn are_too_many_blank(&self, volumes: &Volumes) -> bool {
+        let domains = count_domains(self.all.iter().filter(|node| node.looks_blank()));
+        domains >= 2 && domains >= volumes.copies_in_use().min().unwrap_or(2).into()
+    }
+
+    /// A node's return is forgotten once the outage is over, and has left few nodes blank. Returns whether the doubts
+    /// must be reviewed.
+    pub fn review_blank_returns(&mut self, cx: &mut Context, volumes: &Volumes) -> bool {
+        let (are_many, mut has_changed) = (self.are_too_many_blank(volumes), false);
+        for id in self.ids() {
+            let swap = &self[id].swap;
+            let is_accounted_for = |other: &Node| {
+                other.record.lost || other.is_overdue || other.heard && other.last_heard >= swap.returned_at
+            };
+            if swap.left_disks.is_some()
+                && !are_many
+                && self.all.iter().all(is_accounted_for)
+                && self.are_most_nodes_sound(cx.now)
+            {
+                self.node_mut(id).forget_blank_return();
+                self.save_node(cx, id);
+            }
+            let swap = &mut self.node_mut(id).swap;
+            let is_one_of_many = are_many && swap.left_disks.is_some();
+            has_changed |= std::mem::replace(&mut swap.is_one_of_many, is_one_of_many) != is_one_of_many;
+        }
+        has_changed
+    }
+
+    fn are_most_nodes_sound(&self, now: Instant) -> bool {
+        let members = || self.all.iter().filter(|node| !node.record.forgotten);
+        2 * members().filter(|node| node.answers(now) && !node.swap.is_one_of_many).count()
+            > members().count()
+    }
+
     /// Notes which of its old pieces a node has. If that is all of them, they are its own disks.
     pub fn check_swap(&mut self, cx: &mut Context, id: NodeId, held: &[Holding]) {
         let node = self.node_mut(id);
@@ -68,8 +145,9 @@ impl Membership {
             extent.layout.pieces().iter().filter(is_left).count() < extent.layout.scheme().data_pieces()
         };
         let Node { swap, pieces, .. } = &self[id];
-        let is_in_doubt = swap.up_to.is_some()
-            && pieces.iter().any(|(&piece, extent)| swap.lacks(piece) && is_lost(&extents[extent]));
+        let is_in_doubt = swap.is_one_of_many
+            || swap.up_to.is_some()
+                && pieces.iter().any(|(&piece, extent)| swap.lacks(piece) && is_lost(&extents[extent]));
         std::mem::replace(&mut self.node_mut(id).swap.is_in_doubt, is_in_doubt) != is_in_doubt
     }
 }

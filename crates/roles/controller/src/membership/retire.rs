@@ -55,6 +55,7 @@ impl Membership {
         }
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
         self.node_mut(id).forget_swap();
+        self.node_mut(id).forget_blank_return();
         self.save_node(cx, id);
         Ok(id)
     }

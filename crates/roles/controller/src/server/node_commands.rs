@@ -71,6 +71,11 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             let outcome = ask(&leader, node, &call, call.source.slots).await;
             leader.decide(|state| state.parity_checked(pass, extent, outcome));
         }
+        NodeCommand::Disk(call) => {
+            if let Some(Err(why)) = ask(&leader, node, &call, 0).await {
+                tracing::warn!(disk = call.path, why, "a node has not taken the disk at the path of its own");
+            }
+        }
     }
 }
 

@@ -10,6 +10,7 @@ use weir_device::{Device, Tier};
 use weir_host::{Instant, Signal, Task};
 
 use super::checkpoint::TableCursor;
+use super::stand_ins::StandIn;
 use crate::format::{DeviceId, FlashGeometry, SpindleGeometry};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -33,6 +34,7 @@ pub struct Disk {
     /// This is None if the disk is missing.
     pub device: Option<Device>,
     pub condition: RefCell<Condition>,
+    pub stand_in: Cell<Option<StandIn>>,
     pub is_draining: Cell<bool>,
     /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
     pub is_suspended: Cell<bool>,
@@ -68,6 +70,11 @@ impl Disk {
         }
     }
 
+    /// A disk that has turned up, and that the next store will read.
+    pub fn unread(id: DeviceId, device: Device, size_bytes: u64) -> Self {
+        Self::new(id, device, size_bytes, Condition::Unusable("it is being read".into()))
+    }
+
     pub fn missing(id: DeviceId, path: String, tier: Tier, size_bytes: u64) -> Self {
         Self {
             id,
@@ -76,6 +83,7 @@ impl Disk {
             size_bytes,
             device: None,
             condition: RefCell::new(Condition::Missing),
+            stand_in: Cell::new(None),
             is_draining: Cell::new(false),
             is_suspended: Cell::new(false),
             failures: Cell::new(0),

@@ -11,7 +11,7 @@ use crate::guest::{Change, Connection, Orchestrator, Outcome, registers};
 use crate::{Cluster, Volume};
 
 /// This allows for a controller's election, the lease that it must wait out, and a recovery.
-const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
+pub(crate) const ANSWERED_WITHIN: Duration = Duration::from_secs(15);
 const BETWEEN_TRIES: Duration = Duration::from_millis(100);
 
 impl Cluster {

@@ -2,7 +2,7 @@
 
 pub mod cut;
 pub mod history;
-mod liveness;
+pub(crate) mod liveness;
 pub mod placement;
 mod redundancy;
 mod space;

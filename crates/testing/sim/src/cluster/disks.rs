@@ -6,6 +6,7 @@ use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_world::Drive;
 
 use super::{Cluster, Machine};
+use crate::check::liveness::ANSWERED_WITHIN;
 
 fn command(node: usize, path: &str, action: DiskAction) -> CommandDisk {
     tracing::info!("{action:?} for {path} of n{node}");
@@ -56,16 +57,21 @@ impl Cluster {
         self.try_command_disk(node, path, addition_of(path));
     }
 
-    /// Tells the nodes of the drives that have taken the places of their own, which they never use unasked. Such a
-    /// drive is blank, or has been set back to a time at which the node had another identity.
+    /// Waits until the nodes use the drives that have taken the places of their own. They must take a blank one by
+    /// themselves, unless `rebuild_after` is longer than clients may be kept waiting. They are told of any other, such
+    /// as one that has been set back to a time at which the node had another identity.
     pub fn adopt_blank_disks(&self) {
         self.wait_until("the blank disks to be added", || {
-            let has_stranger = |&node: &usize| {
-                let labels: Vec<_> = self.drives_of(node, "").iter().map(node_in_label).collect();
+            let has_stranger = |node: usize, blank_counts: bool| {
+                let drives = self.drives_of(node, "");
+                let counted = drives.iter().filter(|drive| blank_counts || drive.used_bytes() > 0);
+                let labels: Vec<_> = counted.map(node_in_label).collect();
                 labels.iter().any(|label| label.is_none() || *label != labels[0])
             };
-            let nodes: Vec<_> = (0..self.disks.len()).filter(has_stranger).collect();
-            for &node in &nodes {
+            let nodes: Vec<_> = (0..self.disks.len()).filter(|&node| has_stranger(node, true)).collect();
+            for &node in
+                nodes.iter().filter(|&&it| has_stranger(it, self.shape.rebuild_after > ANSWERED_WITHIN))
+            {
                 for (path, _) in self.disks[node].all() {
                     // This changes nothing for a disk in service.
                     if self
@@ -80,16 +86,21 @@ impl Cluster {
             }
             nodes.is_empty()
         });
+        self.wait_until("no disk to be missing", || {
+            let nodes = self.status().nodes;
+            let mut disks = nodes.iter().flat_map(|node| &node.disks);
+            disks.all(|disk| disk.state != DiskState::Missing)
+        });
     }
 
-    /// Ends the drains of disks, and tells nodes of drives that have been replaced without their knowledge.
+    /// Ends the drains of disks, and tells nodes of failed drives that have been replaced without their knowledge.
     pub(crate) fn resume_disks(&self) {
         for node in self.status().nodes {
             for DiskReport { path, state, .. } in node.disks {
                 let action = match state {
-                    DiskState::Active => continue,
+                    DiskState::Active | DiskState::Missing => continue,
                     DiskState::Draining => DiskAction::Resume,
-                    DiskState::Failed(_) | DiskState::Missing => addition_of(&path),
+                    DiskState::Failed(_) => addition_of(&path),
                 };
                 let _perhaps_away = self.command_disk(Machine::number_in(&node.name), &path, action);
             }

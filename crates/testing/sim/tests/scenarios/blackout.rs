@@ -52,9 +52,7 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_unaided() {
     assert!(is_read_within(&cluster, &volume, 15 * SECOND), "it is not served within 15 s");
 }
 
-// P25: a blank disk may only stand in for one that is late, so it is not used until an operator adds it.
 #[test]
-#[should_panic(expected = "it waits for an operator")]
 fn a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device() {
     let cluster = Cluster::new(0, Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss(1) });
     let (volume, homes) = black_out_under_load(&cluster, 2);

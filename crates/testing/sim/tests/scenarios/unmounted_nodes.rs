@@ -91,11 +91,30 @@ fn nodes_on_blank_disks_take_no_data_after_a_failover_either_until_an_operator_r
     guest.verify(0..16);
 }
 
-/// L3: nodes that had next to nothing cannot be told from nodes whose disks have been replaced.
 #[test]
-#[should_panic(expected = "waited 120s for a read")]
 fn nodes_that_held_nothing_and_start_on_blank_files_acknowledge_nothing_that_their_mounts_will_hide() {
     let (cluster, volume) = cluster_with_data(1, 2, 0);
     restart_with(&cluster, &ALL, Drive::unmount);
     write_and_mount(&cluster, &volume, &ALL);
+}
+
+#[test]
+fn nodes_that_held_nothing_stay_in_doubt_through_failovers_and_however_far_apart_they_start() {
+    let (cluster, volume) = cluster_with_data(1, 2, 0);
+    ALL.into_iter().for_each(|node| cluster.process(Node(node)).lose_power());
+    for node in ALL {
+        restart_with(&cluster, &[node], Drive::unmount);
+        cluster.world.run_for(60 * SECOND);
+    }
+    cluster.restart(cluster.active_controller());
+    cluster.world.run_for(30 * SECOND);
+    write_and_mount(&cluster, &volume, &ALL);
+    cluster.attach(&volume, 1).write(0..16);
+}
+
+#[test]
+fn nodes_that_are_emptied_one_after_another_are_not_doubted() {
+    let (cluster, volume) = cluster_with_data(1, 2, 0);
+    ALL.into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::wipe));
+    cluster.attach(&volume, 0).write(0..16);
 }

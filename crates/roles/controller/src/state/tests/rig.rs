@@ -262,6 +262,7 @@ impl Rig {
         let node = &mut self.nodes[id.0 as usize];
         let is_alive = node.is_alive;
         match command {
+            NodeCommand::Disk(_) => {}
             NodeCommand::RecordMetadataVersion if is_alive => {
                 self.cell.note_recorded(id, self.store.metadata_version.revision)
             }

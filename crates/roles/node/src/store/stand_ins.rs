@@ -1,0 +1,100 @@
+//! What a node does about a **stand-in**, which is another disk at the path of a member that is missing.
+//!
+//! It may be a replacement, or only a file beneath a mount that is late. So the node gives nothing up for it. But once it
+//! has been there for as long as it takes for a node to be lost, a takeover need no longer wait for the member. The
+//! controller has the stand-in put to use when nothing depends on the member any more.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_device::Device;
+use weir_host::Instant;
+
+use super::Store;
+use super::disk::{Condition, Disk};
+use super::recover::{DiskError, Identity, check_fit, identify};
+
+#[derive(Clone, Copy)]
+pub struct StandIn {
+    pub opening: u64,
+    first_seen: Instant,
+    last_seen: Instant,
+}
+
+impl Store {
+    /// Looks at what a path leads to now. A disk of this node is taken back, and nothing is written to any other.
+    /// The store may have stopped for another such device, and one reopening then reads them all.
+    pub async fn look_at(&self, path: &str, device: Option<Device>) -> Result<(), DiskError> {
+        let mut blank = None;
+        if let Some(device) = device {
+            match identify(&device).await {
+                Identity::Labelled(label) if label.node == self.disk => {
+                    check_fit(&device, &label)?;
+                    match self.disk_with(label.device) {
+                        Some(disk) if disk.path == path && disk.permit().is_ok() => {}
+                        Some(_) => return self.reattach_disk(device, label.device),
+                        None => {
+                            return self.readmit(Disk::unread(label.device, device, label.size_bytes)).await;
+                        }
+                    }
+                }
+                Identity::Blank => {
+                    blank = Identity::Blank.check_formattable(&device, false).ok().and(Some(device))
+                }
+                _ => {}
+            }
+        }
+        let (disks, now) = (self.disks_with_path(path), self.host.now());
+        let in_service = disks.iter().filter(|disk| disk.is_working()).find_map(|disk| disk.device.as_ref());
+        let opening = in_service.or(blank.as_ref()).map(Device::opening);
+        for disk in disks.iter().filter(|disk| *disk.condition.borrow() == Condition::Missing) {
+            let first_seen = disk.stand_in.get().map_or(now, |known| known.first_seen);
+            disk.stand_in.set(opening.map(|opening| StandIn { opening, first_seen, last_seen: now }));
+        }
+        Ok(())
+    }
+
+    /// Removes the stand-ins that a mount has hidden, once they are empty.
+    pub async fn remove_hidden_disks(&self) {
+        for disk in self.disks().iter().filter(|disk| disk.is_draining.get() && disk.is_working()) {
+            if self.disks_with_path(&disk.path).iter().any(|it| it.is_working() && !it.is_draining.get()) {
+                let _until_empty = self.remove_disk(&disk.path).await;
+            }
+        }
+    }
+
+    /// Whether all members that are out of reach have had stand-ins for so long that they count as failed.
+    pub(super) fn has_waited_out_stand_ins(&self) -> bool {
+        let is_overdue = |it: StandIn| it.last_seen - it.first_seen >= self.rebuild_after();
+        let disks = self.disks.borrow();
+        let mut absent = disks.iter().filter(|disk| !disk.is_readable() && self.is_member(disk)).peekable();
+        absent.peek().is_some() && absent.all(|disk| disk.stand_in.get().is_some_and(is_overdue))
+    }
+
+    /// Until version 9 is switched on, the controller does not say what it is.
+    fn rebuild_after(&self) -> Duration {
+        self.rebuild_after.get().unwrap_or(Duration::from_secs(600))
+    }
+
+    /// A disk that was given up has come after all, and joins as it would at a start. What had taken its place is now
+    /// hidden, and will be out of reach after the next start, so it is drained while it is still open.
+    async fn readmit(&self, returned: Disk) -> Result<(), DiskError> {
+        self.check_ready()?;
+        if let [hidden] = &self.disks_with_path(&returned.path)[..]
+            && hidden.is_working()
+        {
+            tracing::warn!(
+                disk = hidden.path,
+                "the disk that was given up is back, and its stand-in is drained"
+            );
+            self.set_draining(&hidden.path, true).await?;
+        }
+        self.disks.borrow_mut().push(Rc::new(returned));
+        self.stop();
+        Ok(())
+    }
+
+    fn disks_with_path(&self, path: &str) -> Vec<Rc<Disk>> {
+        self.disks().into_iter().filter(|disk| disk.path == path).collect()
+    }
+}

@@ -1,0 +1,105 @@
+//! A node starts with blank disks at the paths of some of its own, which may be gone or only late. No operator acts.
+
+use std::rc::Rc;
+
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::admin::ResumeNode;
+use weir_wire::disk::DiskState;
+use weir_world::Drive;
+
+use crate::{SECOND, replicated};
+
+const BLOCKS: u32 = 1024;
+const PARTS: [&str; 3] = ["slow", "slow/spindle-1", "flash"];
+
+/// Returns the volume too, and the nodes of its first extent.
+fn black_out_with_data(seed: u64, nodes: usize, copies: u8) -> (Cluster, Rc<Volume>, Vec<usize>) {
+    let cluster =
+        Cluster::new(seed, Shape { spindles: 2, rebuild_after: 20 * SECOND, ..Shape::roomy(nodes) });
+    let volume = replicated(&cluster, copies, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let homes = cluster.first_extent_nodes();
+    cluster.black_out();
+    (cluster, volume, homes)
+}
+
+fn power_on_with(cluster: &Cluster, nodes: &[usize], part: &str, change: fn(&Drive)) {
+    nodes.iter().for_each(|&node| cluster.drives_of(node, part).iter().for_each(change));
+    cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+    cluster.world.run_for(10 * SECOND);
+}
+
+fn is_whole(cluster: &Cluster, node: usize) -> bool {
+    let disks = cluster.disks_of(node);
+    disks.len() == 3 && disks.iter().all(|disk| disk.state == DiskState::Active)
+}
+
+/// With 3 copies, too few nodes are left to rebuild anything elsewhere.
+#[test]
+fn nodes_whose_disks_are_blank_in_part_rejoin_by_themselves() {
+    for (seed, (part, copies)) in (0..).zip(PARTS.into_iter().flat_map(|part| [(part, 2), (part, 3)])) {
+        let (cluster, volume, homes) = black_out_with_data(seed, 4, copies);
+        power_on_with(&cluster, &homes[1..], part, Drive::wipe);
+        assert!(!is_whole(&cluster, homes[1]), "{part}");
+        cluster
+            .wait_until("the blank disks to be taken", || homes.iter().all(|&node| is_whole(&cluster, node)));
+        cluster.settle_and_scrub();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn no_blank_file_is_taken_while_more_nodes_have_one_than_the_policy_survives() {
+    for (seed, part) in (0..).zip(PARTS) {
+        let (cluster, volume, homes) = black_out_with_data(seed, 5, 2);
+        power_on_with(&cluster, &homes, part, Drive::unmount);
+        cluster.world.run_for(300 * SECOND);
+        assert!(homes.iter().all(|&node| !is_whole(&cluster, node)), "{part}");
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn a_late_disk_that_has_last_copies_is_waited_for_however_long() {
+    for (seed, part) in (0..).zip(["slow", "flash"]) {
+        let (cluster, volume, _) = black_out_with_data(seed, 4, 2);
+        power_on_with(&cluster, &[], "", Drive::revive);
+        cluster.attach(&volume, 0).write(0..16);
+        let newest = cluster.extents().pop().unwrap();
+        let [late, gone] = [0, 1].map(|copy| newest.nodes[copy][1..].parse().unwrap());
+        cluster.process(Gateway(0)).lose_power();
+        cluster.process(Node(late)).lose_power();
+        cluster.destroy(gone);
+        power_on_with(&cluster, &[late], part, Drive::unmount);
+        // Now only one node looks blank.
+        cluster.ask(&ResumeNode { name: Node(gone).to_string() }).unwrap();
+        cluster.world.run_for(300 * SECOND);
+        assert!(!is_whole(&cluster, late), "{part}");
+        cluster.heal_disks(late);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+/// The node may be running as the mount comes, and then loses nothing. Otherwise that is the failure of one node.
+#[test]
+fn a_disk_that_is_mounted_after_its_stand_in_was_taken_is_used_again() {
+    for (seed, (part, is_running)) in (0..).zip(PARTS.into_iter().flat_map(|it| [(it, true), (it, false)])) {
+        let (cluster, volume, homes) = black_out_with_data(seed, 3, 2);
+        power_on_with(&cluster, &homes[..1], part, Drive::unmount);
+        cluster.wait_until("the blank files to be taken", || is_whole(&cluster, homes[0]));
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        if !is_running {
+            cluster.process(Node(homes[0])).lose_power();
+        }
+        cluster.heal();
+        cluster.world.run_for(120 * SECOND);
+        assert!(is_whole(&cluster, homes[0]), "{part}: {:?}", cluster.disks_of(homes[0]));
+
+        cluster.black_out();
+        cluster.destroy(homes[1]);
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
