@@ -11,5 +11,11 @@ It also came from a fast generator whose other numbers status shows, and from wh
 
 **The cost.** `identity` in `weir status --json` is always 0. Controllers and the store still know the identities of disks.
 
-**What remains.** A device keeps its identity, so one that a guest has learned from the old release, or works out from its generator, stays of use until the device is formatted again. `docs/security.md` says how.
-Changing it in place would invalidate every frame, and the old release could then not be gone back to.
+## Devices that the old release formatted
+
+They kept an identity that a guest may have learned, and changing it would have invalidated every frame. So once version 9 is on, the journal's device gets a secret in a spare part of its label, which
+marks all frames from the next segment on (`node/store/commit/secret`). A segment is read by the mark of its first frame, where no slot ever lies. `a_guest_that_knows_a_devices_identity_cannot_forge_its_frames` fails without that.
+
+**The cost.** The label and the membership have a new field each, and the old release refuses such a node's disks. A segment from before the secret whose first frame is damaged is not read any further.
+
+**The limits.** Until `weir upgrade finish` the old release must be able to read every frame, so nothing can change before. A segment from before it is read by the old mark until its first page has been written again.

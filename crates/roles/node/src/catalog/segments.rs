@@ -39,6 +39,8 @@ struct Segment {
 pub struct Head {
     pub segment: u32,
     pub contents: SegmentContents,
+    /// It takes no more frames, since they would have another mark than those that it has.
+    pub is_outdated: bool,
 }
 
 pub struct Segments {
@@ -131,7 +133,7 @@ impl Segments {
     pub fn open(&mut self, segment: u32, contents: SegmentContents) -> Option<Head> {
         self.free.pop_front_if(|first| *first == segment);
         self.all[segment as usize].is_closed = false;
-        let former = self.head.replace(Head { segment, contents })?;
+        let former = self.head.replace(Head { segment, contents, is_outdated: false })?;
         let closed = &mut self.all[former.segment as usize];
         closed.is_closed = true;
         closed.runs.sort_unstable_by_key(|run| (run.piece, run.first));

@@ -21,8 +21,8 @@ const PREFIX_BYTES: usize = 24;
 /// A frame's slots start at a multiple of this. So does each further slot, since it divides their size.
 pub(super) const SLOT_ALIGNMENT: usize = 16;
 
-/// Encodes and decodes the frames of one device. The device's identity, which no guest can know, marks where
-/// a frame starts.
+/// Encodes and decodes the frames of one device. The device's identity, or the secret in its label, marks where
+/// a frame starts. No guest may know the one that is used in a journal.
 #[derive(Clone, Copy)]
 pub struct Frames(pub DeviceId);
 

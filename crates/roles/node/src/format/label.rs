@@ -1,4 +1,4 @@
-//! The label at the start of every device. It is written once, when the device is formatted.
+//! The label at the start of every device. It is written when the device is formatted, and again to add a secret.
 
 use bytes::{Buf, BufMut, Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
@@ -26,6 +26,8 @@ pub struct Label {
     pub tier: Tier,
     /// The size from which the device's geometry follows.
     pub size_bytes: u64,
+    /// What marks the journal's frames from version 9 on, since guests may know the identity. It never leaves the node.
+    pub secret: Option<DeviceId>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -43,21 +45,28 @@ impl Label {
         copy.put_u64_le(self.device.0);
         copy.put_u64_le(self.size_bytes);
         copy.put_u8((self.tier == Tier::Flash).into());
+        copy.put_u64_le(self.secret.map_or(0, |secret| secret.0));
         copy.resize(COPY_BYTES - 4, 0);
         copy.put_u32_le(checksum(&copy));
         copy.repeat(LABEL_BYTES / COPY_BYTES).into()
     }
 
-    /// Decodes the first copy that is intact.
+    /// Decodes the first copy that is intact, or a later one that has got its secret first.
     pub fn decode(bytes: &[u8]) -> Result<Label, LabelError> {
-        let mut fields =
-            bytes.chunks_exact(COPY_BYTES).find_map(checked_fields).ok_or(LabelError::Missing)?;
+        let mut copies = bytes.chunks_exact(COPY_BYTES).filter_map(checked_fields).map(Self::decode_copy);
+        let first = copies.next().ok_or(LabelError::Missing)??;
+        let mut same_device = copies.flatten().filter(|copy| copy.device == first.device);
+        Ok(Label { secret: first.secret.or_else(|| same_device.find_map(|copy| copy.secret)), ..first })
+    }
+
+    fn decode_copy(mut fields: &[u8]) -> Result<Label, LabelError> {
         match fields.get_u32_le() {
             FORMAT => Ok(Label {
                 node: DiskId(fields.get_u64_le()),
                 device: DeviceId(fields.get_u64_le()),
                 size_bytes: fields.get_u64_le(),
                 tier: if fields.get_u8() == 1 { Tier::Flash } else { Tier::Slow },
+                secret: Some(fields.get_u64_le()).filter(|&secret| secret != 0).map(DeviceId),
             }),
             other => Err(LabelError::OtherFormat(other)),
         }

@@ -3,6 +3,7 @@
 
 use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+use weir_core::compat::Added;
 use weir_core::{Incarnation, PieceId};
 
 use super::DeviceId;
@@ -70,6 +71,8 @@ pub struct Membership {
     pub journal: Option<DeviceId>,
     /// The latest incarnations, back to the last time that a device was given up or found to be rolled back.
     pub intact_incarnations: Vec<Incarnation>,
+    /// This keeps version 8 from starting, since it would not see frames that a secret marks.
+    pub has_secret: Added<9, ()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

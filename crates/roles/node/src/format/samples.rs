@@ -14,7 +14,10 @@ fn formats_match_their_samples() {
         samples.of::<TableBatch>("table frame");
 
         let (node, device) = (DiskId(1), DeviceId(2));
-        samples.bytes("label", &Label { node, device, tier: Tier::Flash, size_bytes: 3 }.encode()[..512]);
+        samples.bytes(
+            "label",
+            &Label { node, device, tier: Tier::Flash, size_bytes: 3, secret: None }.encode()[..512],
+        );
         samples.bytes("frame", &Frames(device).encode(&7_u8));
         samples.bytes("spare page", &SavedPage { page: 7, start: vec![9; 32].into() }.encode(device));
         let mut salted = bytes::BytesMut::new();

@@ -47,7 +47,8 @@ fn pieces_in(table: &Table) -> Vec<u64> {
 
 #[test]
 fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
-    let label = Label { node: DiskId(1), device: DeviceId(2), tier: Tier::Flash, size_bytes: 3 };
+    let label =
+        Label { node: DiskId(1), device: DeviceId(2), tier: Tier::Flash, size_bytes: 3, secret: None };
     let mut bytes = label.encode().to_vec();
     let fields =
         [b"WEIRNODE".as_slice(), &6u32.to_le_bytes(), &[1u64, 2, 3, 1].map(u64::to_le_bytes).concat()];

@@ -5,13 +5,13 @@ use std::collections::VecDeque;
 use std::io;
 
 use tokio::sync::Mutex;
-use weir_core::PieceId;
+use weir_core::{DiskId, PieceId};
 use weir_device::{Device, Tier};
 use weir_host::{Instant, Signal, Task};
 
 use super::checkpoint::TableCursor;
 use super::stand_ins::StandIn;
-use crate::format::{DeviceId, FlashGeometry, SpindleGeometry};
+use crate::format::{DeviceId, FlashGeometry, Label, SpindleGeometry};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Condition {
@@ -34,6 +34,8 @@ pub struct Disk {
     /// This is None if the disk is missing.
     pub device: Option<Device>,
     pub condition: RefCell<Condition>,
+    /// The secret in its label.
+    pub secret: Cell<Option<DeviceId>>,
     pub stand_in: Cell<Option<StandIn>>,
     pub is_draining: Cell<bool>,
     /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
@@ -83,6 +85,7 @@ impl Disk {
             size_bytes,
             device: None,
             condition: RefCell::new(Condition::Missing),
+            secret: Cell::new(None),
             stand_in: Cell::new(None),
             is_draining: Cell::new(false),
             is_suspended: Cell::new(false),
@@ -95,6 +98,16 @@ impl Disk {
             checkpoint_is_due: Cell::new(false),
             work: Signal::default(),
             tasks: RefCell::default(),
+        }
+    }
+
+    pub fn label(&self, node: DiskId) -> Label {
+        Label {
+            node,
+            device: self.id,
+            tier: self.tier,
+            size_bytes: self.size_bytes,
+            secret: self.secret.get(),
         }
     }
 

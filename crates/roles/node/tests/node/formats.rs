@@ -194,9 +194,9 @@ fn a_swapped_spindle_has_nothing_erased_even_with_leave_to_overwrite() {
 
 /// Release 0.1.0 showed the identities of devices in status, and a device keeps its own until it is formatted again.
 #[test]
-#[should_panic(expected = "written by a later release")]
 fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
     let mut rig = Rig::small(1);
+    rig.switch_on_this_version();
     let (identity, header) = (rig.flash().read(20, 8), [0xff]);
     let mut prefix = [&identity[..], &1u32.to_le_bytes(), &checksum(&header).to_le_bytes(), &[0; 4]].concat();
     prefix.extend(checksum(&prefix).to_le_bytes());
@@ -222,5 +222,28 @@ fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
     for piece in 100..110 {
         rig.append(piece, 1, 0..1).unwrap();
         rig.restart();
+    }
+}
+
+#[test]
+fn a_power_cut_while_the_journal_gets_its_secret_loses_nothing() {
+    for seed in 0..100 {
+        let mut rig = Rig::small(seed);
+        rig.append(1, 20, 0..10).unwrap();
+        rig.switch_on_this_version();
+        let _unanswered = rig.send_append(2, 20, 0..10, Heat::COLD);
+        rig.world.run_for(seed as u32 * SECOND / 50_000);
+        if seed % 2 == 0 {
+            rig.process.lose_power()
+        } else {
+            rig.process.crash()
+        }
+        for piece in 3..5 {
+            rig.restart();
+            rig.append(piece, 20, 0..10).unwrap();
+            rig.process.lose_power();
+        }
+        rig.restart();
+        [1, 3, 4].into_iter().for_each(|piece| rig.read(piece, 0..10).unwrap());
     }
 }

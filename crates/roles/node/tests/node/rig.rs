@@ -136,6 +136,11 @@ impl Rig {
         panic!("the node is silent");
     }
 
+    pub fn switch_on_this_version(&self) {
+        self.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
+        self.next_heartbeat();
+    }
+
     pub fn incarnation(&self) -> Incarnation {
         self.controller.last_heartbeat.borrow().as_ref().unwrap().incarnation
     }

@@ -6,6 +6,7 @@
 
 mod finish;
 mod plan;
+mod secret;
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
@@ -21,7 +22,6 @@ use super::append::StagedCall;
 use super::append_queue::AppendQueue;
 use super::{Phase, Store};
 use crate::catalog::{EncodedFrame, JournalSlot};
-use crate::format::Frames;
 
 #[derive(Default)]
 pub struct Commits {
@@ -51,6 +51,8 @@ pub struct Commits {
     recovered_unconfirmed: Cell<u64>,
     /// The offsets and sizes of frames whose commit failed.
     failed_frames: RefCell<Vec<(u64, usize)>>,
+    /// Whether new frames are marked by the secret of the journal's device.
+    uses_secret: Cell<bool>,
 }
 
 /// The last destaged slot of a piece, which must be in the journal while its last page is written again.
@@ -62,8 +64,9 @@ pub struct RewriteCopy {
 }
 
 impl Commits {
-    pub fn after_recovery(last_sequence: u64, first_unconfirmed: u64) -> Self {
+    pub fn after_recovery(last_sequence: u64, first_unconfirmed: u64, uses_secret: bool) -> Self {
         Self {
+            uses_secret: Cell::new(uses_secret),
             membership_is_unlogged: Cell::new(true),
             // The gap tells the next recovery that the frames before it may be torn.
             last_sequence: Cell::new(last_sequence + 1),
@@ -107,6 +110,7 @@ impl Commits {
 
     pub fn forget_journal(&self) {
         self.failed_frames.take();
+        self.uses_secret.set(false);
         self.durable_sequence.set(self.last_sequence.get());
     }
 }
@@ -154,6 +158,7 @@ impl Store {
         loop {
             commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log()).await;
             let _lock = commits.lock.lock().await;
+            self.begin_using_secret().await;
             commits.is_asked.set(false);
             commits.begun_count.update(|count| count + 1);
             if self.commit_to_journal().await || self.commit_to_tables().await {
@@ -175,8 +180,9 @@ impl Store {
         let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) else {
             return false;
         };
+        let mark = self.mark_of(&journal);
         let Some((batch, contents)) = self.next_batch() else { return false };
-        let (frames, began) = (batch.encode(Frames(journal.id)), self.host.now());
+        let (frames, began) = (batch.encode(mark), self.host.now());
         frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
         let write =
             |frame: &EncodedFrame| device.write_durably(Class::Client, frame.offset, frame.parts.clone());

@@ -143,7 +143,9 @@ async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskErr
         // The health check of a failed device will try the restore again.
         device.fail(&format!("its interrupted writes cannot be repaired: {error}"));
     }
-    Ok((Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working), metadata))
+    let disk = Disk::new(label.device, device.clone(), label.size_bytes, Condition::Working);
+    disk.secret.set(label.secret);
+    Ok((disk, metadata))
 }
 
 pub async fn read_metadata(device: &Device, label: Label) -> io::Result<Metadata> {
@@ -151,7 +153,10 @@ pub async fn read_metadata(device: &Device, label: Label) -> io::Result<Metadata
     match (label.tier, SpindleGeometry::of(label.size_bytes), FlashGeometry::of(label.size_bytes)) {
         (Tier::Slow, Some(geometry), _) => Ok(Metadata::Table(read_table(device, frames, geometry).await?)),
         (Tier::Flash, _, Some(geometry)) => Ok(Metadata::Journal(
-            JournalReader { device, frames, salt, geometry }.read_records().await?.into(),
+            JournalReader { device, frames, secret: label.secret.map(Frames), salt, geometry }
+                .read_records()
+                .await?
+                .into(),
         )),
         _ => Err(io::Error::other("its label gives a size that is too small")),
     }

@@ -68,7 +68,9 @@ pub async fn read_table(device: &Device, frames: Frames, geometry: SpindleGeomet
 #[derive(Clone, Copy)]
 pub struct JournalReader<'a> {
     pub device: &'a Device,
+    /// These are marked by the identity, as summaries are, and the segments from before the secret.
     pub frames: Frames,
+    pub secret: Option<Frames>,
     pub salt: Salt,
     pub geometry: FlashGeometry,
 }
@@ -87,6 +89,8 @@ pub struct JournalRecords {
     pub first_unconfirmed: u64,
     /// The segment with the last frame, unless it has been closed.
     pub head: Option<(u32, SegmentContents)>,
+    /// Whether the secret marks the last frame, which shows that it is durable in the label.
+    pub uses_secret: bool,
 }
 
 impl JournalReader<'_> {
@@ -118,6 +122,11 @@ impl JournalReader<'_> {
             }
         }
         order.sort_unstable();
+        if let Some((secret, &(_, newest))) = self.secret.zip(order.last()) {
+            let offset = self.geometry.segment_offset(newest) + self.geometry.summary_bytes as u64;
+            let start = read_with_retries(self.device, offset, PAGE_BYTES).await?;
+            records.uses_secret = self.frames_of(&start).0 == secret.0;
+        }
         records.segments = order.into_iter().map(|(_, segment)| segment).collect();
         Ok(records)
     }
@@ -157,13 +166,19 @@ impl JournalReader<'_> {
         })
     }
 
+    /// All frames of a segment are marked as its first is. No slot ever lies there, so no guest can choose that mark.
+    fn frames_of(self, start: &[u8]) -> Frames {
+        self.secret.filter(|_| self.frames.prefix(start).is_none()).unwrap_or(self.frames)
+    }
+
     async fn read_header<H: serde::de::DeserializeOwned>(
         self,
         offset: u64,
         max_bytes: usize,
     ) -> io::Result<Option<H>> {
         let mut bytes = read_with_retries(self.device, offset, PAGE_BYTES).await?;
-        let Some(prefix) = self.frames.prefix(&bytes).filter(|it| it.frame_bytes() <= max_bytes) else {
+        let Some(prefix) = self.frames_of(&bytes).prefix(&bytes).filter(|it| it.frame_bytes() <= max_bytes)
+        else {
             return Ok(None);
         };
         if prefix.slots_offset() > PAGE_BYTES {
@@ -181,7 +196,7 @@ impl JournalReader<'_> {
             self.geometry.segment_bytes,
         )
         .await?;
-        SegmentContents::scan(self.frames, self.salt, &self.geometry, segment, &bytes)
-            .map_err(io::Error::other)
+        let frames = self.frames_of(&bytes[self.geometry.summary_bytes..]);
+        SegmentContents::scan(frames, self.salt, &self.geometry, segment, &bytes).map_err(io::Error::other)
     }
 }
