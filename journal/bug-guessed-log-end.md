@@ -56,6 +56,20 @@ By reading alone: a tear in a sector that differs in one bit from what lay there
 never made, and the third node is dead. For the first 15 s every running process sees the same in both, so a read that is answered in the second is answered wrongly in the first. The model finds that
 run (`PassOverASlowNode`). Serving at once and merging the third copy later keeps the data, but not the answers. Only a fourth witness of every acknowledgement would do, which is a fourth durable write.
 
-**Rot of more than one bit in a node's very last commit.** A power cut can leave the same bytes, from a write that was never acknowledged. Doubting them would call for an operator after
-plain blackouts, and telling them apart takes a second sync before every acknowledgement, which was not tried. So if that happens to the only copy that is left, the write is still lost in silence.
-`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes` shows it, and is expected to fail.
+## Wide rot in a node's very last commit
+
+A power cut can leave the same bytes, from a write that was never acknowledged. So such a slot passed for torn, the copy stayed intact, and if it was the only one left, older bytes were served.
+
+**The fix.** After a commit is durable, the node writes its sequence to the last page of the flash device, and answers only when that *receipt* is durable too (`node/store/commit/receipt`). A bad slot in
+a frame that has a receipt is rot. If the frame itself cannot be found, since both copies of its header lie in one sector, the node vouches for no earlier piece. So it is with a hole before later frames.
+A torn commit has no receipt, so a plain blackout needs no operator.
+
+**The tests.** `one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`, and `a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted`.
+
+**The cost.** An append waits for two durable writes to flash in a row, and flash takes up to one more page for each commit. The next commit does not wait for the receipt. That has not been measured with real disks.
+The cache is one page smaller, so it starts empty after the upgrade. Receipts begin at `weir upgrade finish`, since they are marked by [the secret](bug-forged-frames.md).
+
+**What was rejected.** No evidence within one write can do, because a tear may leave any sector as garbage. A receipt that nobody waits for leaves open just the moment of the power cut. A confirming
+frame in the journal needs room there, which a full journal lacks.
+
+**The limit.** Damage that takes both the receipt and the frame's header leaves a disk that has gone back unnoticed.

@@ -7,7 +7,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 |---|---|---|
 | W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
-| L7 | A node cannot tell a slot that has rotted in its very last commit from a write that a power cut has torn. | [`one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes`](../crates/testing/sim/tests/scenarios/lost_log_tail.rs) |
 | L11 | What is left of it: a gateway that is silent may be dead for good, and only the leader remembers what it was serving. See [the rest](bug-in-use-at-a-silent-gateway.md). | [`what_a_missing_gateway_served_is_still_in_use_after_a_failover`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |
 | M3 | What is left of it: a node whose disks have gone back looks like one that never had the last extent, so it counts as heard. | [`a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | A store is validated without the nodes that a policy may lose, and without the gateways. Whoever then keeps its version refuses the right store. | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |

@@ -109,8 +109,12 @@ impl Restore {
     }
 
     /// Frames must be noted in the order in which they were written.
-    pub fn note_frame(&mut self, frame: ScannedFrame) {
+    pub fn note_frame(&mut self, frame: ScannedFrame, receipt: u64) {
+        let has_receipt = frame.sequence == receipt;
         self.rot.note(frame);
+        if has_receipt {
+            self.rot.confirm_before(u64::MAX);
+        }
     }
 
     /// Lists the journal's copies of destaged slots that have been found. Each must be checked, since a torn

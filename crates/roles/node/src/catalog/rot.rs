@@ -5,8 +5,8 @@
 //!
 //! A frame was whole once if the same incarnation went on to write a frame that confirms it. Each start skips a
 //! sequence number, so that it confirms no frame that was torn. A start of version 8 did not, and shows only by the new
-//! incarnation in its first frame. In the last commit before a start, only a single flipped bit can be told from a tear,
-//! which spoils whole sectors.
+//! incarnation in its first frame. The last commit before a start is confirmed by its receipt. Version 8 has none, and
+//! there only a single flipped bit can be told from a tear, which spoils whole sectors.
 
 use rustc_hash::FxHashMap;
 use weir_core::{Incarnation, PieceId};
@@ -31,13 +31,18 @@ impl Rot {
         }
         self.incarnation = frame.incarnation.or(self.incarnation);
         self.last_sequence = frame.sequence;
-        let confirmed = self.unconfirmed.extract_if(.., |earlier| earlier.sequence < frame.first_unconfirmed);
+        self.confirm_before(frame.first_unconfirmed);
+        self.spoiled.extend(frame.spoiled.iter().map(|&(piece, index, mismatch)| ((piece, index), mismatch)));
+        self.unconfirmed.push(frame);
+    }
+
+    /// Notes that the present incarnation's frames before this one were whole.
+    pub fn confirm_before(&mut self, sequence: u64) {
+        let confirmed = self.unconfirmed.extract_if(.., |earlier| earlier.sequence < sequence);
         for run in confirmed.flat_map(|earlier| earlier.runs) {
             let slots = self.confirmed_slots.entry(run.piece).or_default();
             *slots = (run.first + run.slots).max(*slots);
         }
-        self.spoiled.extend(frame.spoiled.iter().map(|&(piece, index, mismatch)| ((piece, index), mismatch)));
-        self.unconfirmed.push(frame);
     }
 
     /// Whether a piece that has been found to have `length` slots once had more.
@@ -61,7 +66,14 @@ mod tests {
             let frames = [(earlier, vec![]), (None, torn), (Some(later), vec![]), (None, vec![])];
             for (sequence, (incarnation, runs)) in (1..).zip(frames) {
                 let (incarnation, spoiled) = (incarnation.map(Incarnation), Vec::new());
-                rot.note(ScannedFrame { sequence, first_unconfirmed: sequence, incarnation, runs, spoiled });
+                rot.note(ScannedFrame {
+                    sequence,
+                    first_unconfirmed: sequence,
+                    follows_hole: false,
+                    incarnation,
+                    runs,
+                    spoiled,
+                });
             }
             assert_eq!(rot.has_shortened(piece, 4), is_confirmed);
         }

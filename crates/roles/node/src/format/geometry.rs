@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! spindle   | label | spare page | table area 0 | table area 1 | pages of pieces ...     |
-//! flash     | label | journal segment | journal segment | ... | cache ...                |
+//! flash     | label | journal segment | journal segment | ... | cache ...      | receipt |
 //! ```
 
 use std::ops::Range;
@@ -68,6 +68,11 @@ impl FlashGeometry {
 
     /// The bytes of the device that are left to the cache.
     pub fn cache(&self) -> Range<u64> {
-        self.segment_offset(self.segments)..self.size_bytes
+        self.segment_offset(self.segments)..self.receipt_offset()
+    }
+
+    /// The page that names the last frame whose appends may have been acknowledged.
+    pub fn receipt_offset(&self) -> u64 {
+        self.size_bytes - PAGE
     }
 }

@@ -105,6 +105,8 @@ pub struct SegmentContents {
 pub struct ScannedFrame {
     pub sequence: u64,
     pub first_unconfirmed: u64,
+    /// Whether pages that hold no frame lie just before it.
+    pub follows_hole: bool,
     /// The incarnation that wrote it, if it has a membership that says so, and if version 8 may have written it.
     pub incarnation: Option<Incarnation>,
     pub runs: Vec<Run>,
@@ -135,6 +137,7 @@ impl SegmentContents {
                 offset += PAGE_BYTES;
                 continue;
             };
+            let follows_hole = offset > contents.end_bytes.max(geometry.summary_bytes);
             let slots_offset = offset + prefix.slots_offset();
             let mut slots = bytes[slots_offset..].chunks_exact(SLOT_BYTES);
             let (sequence, first_unconfirmed, runs) =
@@ -154,7 +157,14 @@ impl SegmentContents {
             let address = Address::at(geometry.segment_offset(segment) + slots_offset as u64);
             offset += prefix.frame_bytes();
             contents.add(header, address, offset, is_intact);
-            scanned.push(ScannedFrame { sequence, first_unconfirmed, incarnation, runs, spoiled });
+            scanned.push(ScannedFrame {
+                sequence,
+                first_unconfirmed,
+                follows_hole,
+                incarnation,
+                runs,
+                spoiled,
+            });
         }
         Ok((contents, scanned))
     }

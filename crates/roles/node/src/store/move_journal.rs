@@ -94,6 +94,7 @@ impl Store {
     /// Starts an empty journal on a spare device, if there is one. The caller must hold the commit lock.
     async fn replace_journal(&self) {
         self.refuse_staged();
+        self.refuse_calls_without_receipt();
         let (spare, mut deferred_frees) = (self.spare_flash(), DeferredFrees::default());
         let segments =
             spare.as_ref().and_then(|disk| disk.flash_geometry()).map(|it| Segments::new(it, |_| false));

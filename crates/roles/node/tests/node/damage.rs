@@ -206,3 +206,31 @@ fn a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is() 
         }
     }
 }
+
+#[test]
+fn a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted() {
+    for (sector, is_last_commit) in (0..9).flat_map(|sector| [(sector, true), (sector, false)]) {
+        let mut rig = Rig::small(1);
+        rig.switch_on_this_version();
+        let opened = rig.incarnation();
+        rig.append(1, 20, 0..1).unwrap();
+        rig.append(1, 20, 1..2).unwrap();
+        if !is_last_commit {
+            rig.seal_and_delete(&[], &[9]);
+            rig.call(&weir_wire::node::Probe::Append).unwrap();
+        }
+        rig.process.lose_power();
+        // The first sector has both copies of the frame's header.
+        let frame = rig.flash().find(needle(1, 1).as_bytes())[0] / 4096 * 4096;
+        rig.flash().overwrite(frame + 512 * sector, &[0xee; 512]);
+        for _ in 0..3 {
+            rig.restart();
+            assert_eq!(rig.fence(1, opened).map(|it| (it.slots, it.intact)), Ok((1, false)), "{sector}");
+        }
+
+        let opened = rig.incarnation();
+        rig.append(2, 20, 0..1).unwrap();
+        rig.restart();
+        assert_eq!(rig.fence(2, opened).map(|it| (it.slots, it.intact)), Ok((1, true)));
+    }
+}

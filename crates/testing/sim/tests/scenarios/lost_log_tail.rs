@@ -207,9 +207,8 @@ fn two_disks_that_go_back_lose_nothing_when_the_third_node_is_slow_to_boot_after
     }
 }
 
-/// L7: no node can tell this from a write that the power cut has torn, which must not cost the volume anything.
+/// Only the receipt tells this from a write that the power cut has torn, which must not cost the volume anything.
 #[test]
-#[should_panic(expected = "the bytes from before an acknowledged write were read")]
 fn one_copy_wiped_and_a_sector_spoiled_in_the_last_commit_of_the_other_do_not_bring_back_old_bytes() {
     check(2, |stage| {
         stage.cluster.destroy(stage.homes[0]);

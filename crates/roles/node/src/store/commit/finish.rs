@@ -7,9 +7,10 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_device::Device;
-use weir_wire::node::{Appended, Class, NodeError};
+use weir_wire::node::{Class, NodeError};
 
 use super::plan::Contents;
+use super::receipt::Committed;
 use crate::catalog::{EncodedFrame, JournalSlot};
 use crate::format::{Frames, JournalHeader, SegmentContents};
 use crate::store::Store;
@@ -45,12 +46,13 @@ impl Store {
                 }
             }
         }
+        drop(catalog);
         for StagedCall { staged, responder, arrived } in contents.calls {
-            responder.reply(if staged.is_wanted(&catalog) {
-                Ok(Appended { room: catalog.journal_room(), took: now - arrived })
+            if staged.is_wanted(&self.catalog.borrow()) {
+                self.answer_after_receipt(Committed { responder, arrived });
             } else {
-                Err(NodeError::Closed)
-            });
+                responder.reply(Err(NodeError::Closed));
+            }
         }
     }
 

@@ -6,6 +6,7 @@
 
 mod finish;
 mod plan;
+mod receipt;
 mod secret;
 
 use std::cell::{Cell, RefCell};
@@ -53,6 +54,10 @@ pub struct Commits {
     failed_frames: RefCell<Vec<(u64, usize)>>,
     /// Whether new frames are marked by the secret of the journal's device.
     uses_secret: Cell<bool>,
+    awaiting_receipt: RefCell<Vec<receipt::Committed>>,
+    /// The sequence of the last frame that has completed a call in this journal and this incarnation, or zero.
+    receipt_sequence: Cell<u64>,
+    receipt_is_due: Signal,
 }
 
 /// The last destaged slot of a piece, which must be in the journal while its last page is written again.
@@ -111,6 +116,7 @@ impl Commits {
     pub fn forget_journal(&self) {
         self.failed_frames.take();
         self.uses_secret.set(false);
+        self.receipt_sequence.set(0);
         self.durable_sequence.set(self.last_sequence.get());
     }
 }

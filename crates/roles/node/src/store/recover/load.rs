@@ -91,6 +91,17 @@ pub struct JournalRecords {
     pub head: Option<(u32, SegmentContents)>,
     /// Whether the secret marks the last frame, which shows that it is durable in the label.
     pub uses_secret: bool,
+    /// The last frame that is known to have been durable, or zero.
+    pub receipt: u64,
+    /// Whether the last incarnation wrote a frame to the head that cannot be found, and another after it.
+    pub has_hole: bool,
+}
+
+/// Each start skips a sequence number, but no page.
+fn has_hole_since_last_start(frames: &[ScannedFrame]) -> bool {
+    let is_start = |pair: &[ScannedFrame]| pair[1].sequence > pair[0].sequence + 1 && !pair[1].follows_hole;
+    let since = frames.windows(2).rposition(is_start).map_or(0, |before| before + 1);
+    frames[since..].iter().any(|frame| frame.follows_hole)
 }
 
 impl JournalReader<'_> {
@@ -118,6 +129,7 @@ impl JournalReader<'_> {
                 (records.last_sequence, records.first_unconfirmed) =
                     (contents.last_sequence, contents.first_unconfirmed);
                 records.metadata_versions = contents.metadata_versions;
+                records.has_hole = scanned.as_deref().is_some_and(has_hole_since_last_start);
                 records.head = scanned.map(|_| (segment, contents));
             }
         }
@@ -126,6 +138,11 @@ impl JournalReader<'_> {
             let offset = self.geometry.segment_offset(newest) + self.geometry.summary_bytes as u64;
             let start = read_with_retries(self.device, offset, PAGE_BYTES).await?;
             records.uses_secret = self.frames_of(&start).0 == secret.0;
+        }
+        if let Some(secret) = self.secret {
+            let page = read_with_retries(self.device, self.geometry.receipt_offset(), PAGE_BYTES).await?;
+            let receipt = secret.decode::<u64>(&page).map_err(io::Error::other)?;
+            records.receipt = receipt.map_or(0, |(sequence, _)| sequence);
         }
         records.segments = order.into_iter().map(|(_, segment)| segment).collect();
         Ok(records)
