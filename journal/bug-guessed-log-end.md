@@ -42,7 +42,7 @@ remembered only 8 starts, and now remembers 128. And a node that had given up a 
 
 | Fault | Mended by | Test |
 |---|---|---|
-| After a long outage all three nodes were lost, so the third was passed over the moment that two had returned, and old bytes were served | The wait counts from the others' return. A gateway that has just started counts from its own start, which can cost another `rebuild_after` | `two_disks_that_go_back_lose_nothing_when_the_third_node_is_slow_to_boot_after_a_long_outage` |
+| After a long outage all three nodes were lost, so the third was passed over the moment that two had returned, and old bytes were served | The wait counts from the others' return. [Their nodes count it](bug-restless-client.md) | `two_disks_that_go_back_lose_nothing_when_the_third_node_is_slow_to_boot_after_a_long_outage` |
 | A third node that only the controller could reach was waited for for ever | Every kind of silence counts | `a_volume_with_three_copies_serves_when_every_node_returns_but_no_gateway_can_reach_one` |
 | An acceptance given as the disks returned stayed in force, and a later loss was served in silence | It ends when the owner next opens or seals an extent. If that owner fails before its checkpoint, the command is needed again | `an_acceptance_that_was_not_needed_covers_no_later_loss` |
 | Version 8 skips no sequence number, so a frame that was torn before one of its starts passed for rotten, and could call for an operator | In frames from before `upgrade finish`, an incarnation that the scan has not seen yet counts as a start too. So wide rot in the commit before that frame passes for a tear, as it did | `a_frame_is_confirmed_only_by_the_incarnation_that_wrote_it` |

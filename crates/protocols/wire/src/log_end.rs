@@ -7,13 +7,22 @@
 //! node and silence prove nothing. A copy that no fault has touched is intact, so within the policy's tolerance there is
 //! always one.
 
-use weir_core::Incarnation;
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_core::{Incarnation, PieceId};
+use weir_host::Instant;
 
 use crate::node::Fenced;
 
 /// An open extent lists this as the incarnation of a *spare*, which is a copy that was made of another while the end
 /// could not be told. No node ran as that incarnation, so a spare keeps the slots but is never intact.
 pub const SPARE: Incarnation = Incarnation(0);
+
+/// Whoever has only just begun to wait for a copy gives it this long, however long others have waited.
+const OWN_WAIT: Duration = Duration::from_secs(3);
+/// A wait for a copy counts as unbroken across a pause of this length.
+const LEAST_MEMORY: Duration = Duration::from_secs(60);
 
 /// What one copy has answered to a fence.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
@@ -64,6 +73,42 @@ pub fn presume_end(answers: &[Answer]) -> Option<u32> {
     copies().map(|copy| copy.slots).max().filter(|_| copies().filter(|copy| copy.intact).count() >= 2)
 }
 
+/// Returns for how long all the intact copies have been asked for their ends, by whomever. Their nodes count that, so
+/// no change of owner, restart of a gateway or failover begins it again.
+pub fn asked_for(answers: &[Answer]) -> Duration {
+    let intact = answers.iter().filter_map(Answer::fenced).filter(|copy| copy.intact);
+    intact.map(|copy| copy.asked_for.get().copied().unwrap_or_default()).min().unwrap_or_default()
+}
+
+/// Whether a copy has been silent for the `limit`, going by the caller's own wait and by [`asked_for`].
+pub fn has_waited_out(own_wait: Duration, asked_for: Duration, limit: Duration) -> bool {
+    own_wait >= limit || (own_wait >= OWN_WAIT && asked_for >= limit)
+}
+
+/// How long the ends of copies have been waited for. This outlives the takeovers that wait.
+#[derive(Default)]
+pub struct Awaited {
+    /// When each copy was first and last waited for.
+    copies: BTreeMap<PieceId, (Instant, Instant)>,
+    pruned_at: Instant,
+}
+
+impl Awaited {
+    /// Notes a wait, and returns how long ago it began. A pause ends it only if that is longer than both `memory`
+    /// and a minute.
+    pub fn note(&mut self, now: Instant, piece: PieceId, memory: Duration) -> Duration {
+        let is_recent = |last: Instant| now - last <= memory.max(LEAST_MEMORY);
+        if !is_recent(self.pruned_at) {
+            self.copies.retain(|_, &mut (_, last)| is_recent(last));
+            self.pruned_at = now;
+        }
+        let earlier = self.copies.get(&piece).filter(|&&(_, last)| is_recent(last));
+        let first = earlier.map_or(now, |&(first, _)| first);
+        self.copies.insert(piece, (first, now));
+        now - first
+    }
+}
+
 /// Returns the slot from which on the log may be cut, where no copy can supply it. Those are the slots that an intact
 /// copy never had, and that were therefore never acknowledged.
 pub fn unacknowledged_from(answers: &[Answer]) -> Option<u32> {
@@ -83,6 +128,7 @@ mod tests {
             is_authoritative,
             intact: true,
             recalls_deletion: Default::default(),
+            asked_for: Default::default(),
         })
     }
 
@@ -93,6 +139,7 @@ mod tests {
             is_authoritative: false,
             intact: false,
             recalls_deletion: Default::default(),
+            asked_for: Default::default(),
         })
     }
 

@@ -54,6 +54,7 @@ impl Copy {
                 is_authoritative,
                 intact,
                 recalls_deletion: Default::default(),
+                asked_for: Default::default(),
             }),
             _ if self.written_off => Answer::MarkedLost,
             _ => Answer::Silent,

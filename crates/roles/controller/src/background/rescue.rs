@@ -5,7 +5,7 @@
 //! short are rebuilt, and the extent is sealed in the same step that switches to them. If the end cannot be told, nothing
 //! is decided and no piece is given up. The longest copy is only copied to [spares](weir_wire::log_end::SPARE), and the extent stays open.
 //!
-//! A failover loses nothing but time, since all of this begins again with the next fence.
+//! A failover loses nothing, since all of this begins again with the next fence.
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -15,7 +15,7 @@ use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
 use weir_wire::control::{ExtentState, Origin};
-use weir_wire::log_end::{Answer, find_end, presume_end};
+use weir_wire::log_end::{Answer, asked_for, find_end, has_waited_out, presume_end};
 use weir_wire::node::{Fence, Fenced, NodeError};
 
 use super::bound::SEALING;
@@ -165,7 +165,8 @@ impl Repairs {
         let earlier = rescue.doubt.take().filter(|(were_silent, _)| *were_silent == are_silent);
         let doubted_since = earlier.map_or(now, |(_, since)| since);
         // After a power cut nodes return one by one, so the time counts from the return of those that answer.
-        let has_waited = now - doubted_since >= env.cx.config.rebuild_after;
+        let has_waited =
+            has_waited_out(now - doubted_since, asked_for(&answers), env.cx.config.rebuild_after);
         let end = find_end(&answers).or(presume_end(&answers).filter(|_| has_waited));
         let awaited = silent().filter(|_| end.is_none()).map(|index| env.nodes[pieces[index].node].name());
         rescue.awaited = awaited.collect::<Vec<_>>().join(", ");

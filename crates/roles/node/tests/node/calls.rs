@@ -57,7 +57,8 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
             acknowledged_slots: 200,
             is_authoritative: true,
             intact: true,
-            recalls_deletion: Default::default()
+            recalls_deletion: Default::default(),
+            asked_for: Default::default(),
         })
     );
     assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
@@ -74,7 +75,8 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
             acknowledged_slots: 0,
             is_authoritative: true,
             intact: true,
-            recalls_deletion: Default::default()
+            recalls_deletion: Default::default(),
+            asked_for: Default::default(),
         })
     );
     rig.seal_and_delete(&[], &[2]);
@@ -104,7 +106,8 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
             acknowledged_slots: 0,
             is_authoritative: false,
             intact: true,
-            recalls_deletion: Default::default()
+            recalls_deletion: Default::default(),
+            asked_for: Default::default(),
         })
     );
 }

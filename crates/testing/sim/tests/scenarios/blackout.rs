@@ -143,6 +143,35 @@ fn a_client_that_keeps_changing_gateways_is_served_after_a_blackout_without_a_no
     }
 }
 
+/// No gateway runs for as long as the wait takes, and no controller leads for as long.
+#[test]
+fn the_wait_for_a_third_copy_ends_on_time_though_gateways_change_and_restart() {
+    const WAIT: Duration = Duration::from_secs(90);
+    for seed in 0..6 {
+        let cluster =
+            Cluster::new(seed, Shape { rebuild_after: WAIT, gateways: 3, ..shape_with_slow_loss(1) });
+        let (volume, homes) = black_out_under_load(&cluster, 3);
+        let powered_on = cluster.world.elapsed();
+        power_on_all_but(&cluster, homes[0]);
+        if seed % 2 == 0 {
+            cluster.drives_of(homes[0], "flash")[0].unplug();
+            cluster.ensure_running(Node(homes[0]));
+        }
+        let is_served = |turn: usize| {
+            if turn % 20 == 19 {
+                (0..3).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
+                cluster.restart(Machine::Controller(0));
+            }
+            let guest = cluster.try_attach(&volume, turn % 3, 2 * SECOND);
+            let write = |guest: Guest| cluster.world.try_block_on(2 * SECOND, guest.begin_write(0..1));
+            guest.and_then(write) == Some(Outcome::Done)
+        };
+        let is_served = (0..150).any(is_served);
+        let waited = cluster.world.elapsed() - powered_on;
+        assert!(is_served && (WAIT..WAIT + 30 * SECOND).contains(&waited), "seed {seed}: {waited:?}");
+    }
+}
+
 /// The power fails in the middle of appends, and again before any takeover, so that torn frames lie before newer ones.
 #[test]
 fn torn_appends_and_unwritten_extents_need_no_operator_while_one_copy_is_unharmed() {
