@@ -153,6 +153,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-idle-checkpoints](bug-idle-checkpoints.md) (H13): a large idle volume took checkpoints for ever
 - [bug-revocation-lists](bug-revocation-lists.md) (S7): a damaged list shut everybody out, and an older one or a second let revoked keys in
 - [bug-fencing-token-overflow](bug-fencing-token-overflow.md) (S8): one term's fencing tokens ran into the next term's
+- [bug-owner-dies-under-a-write](bug-owner-dies-under-a-write.md) (P15): a client of a shared volume was disconnected when another gateway died
 - [bug-restless-client](bug-restless-client.md) (H6): after a blackout, a client that kept changing gateways was never served
 - [bug-small-pieces](bug-small-pieces.md) (H7): writes hung on a cell that was 16% full of small pieces
 - [bug-dead-name-server](bug-dead-name-server.md) (H8): with one silent name server, nothing could make a new connection

@@ -28,6 +28,7 @@ use permit::{Openings, Permits, WritePermit};
 pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
+use weir_core::compat::Added;
 use weir_core::{Epoch, SessionId, VolumeId};
 use weir_host::{Backoff, Host, Instant, Signal};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
@@ -78,6 +79,8 @@ pub struct Route {
     ask_again_at: Cell<Instant>,
     inquire_again_at: Cell<Instant>,
     owner_trusted_until: Cell<Instant>,
+    /// The furthest that any owner elsewhere has said its log to be.
+    log_position: Cell<Added<9, u64>>,
     /// This is kept here so that it outlasts an epoch, in case the next is ours too.
     last_writers: Rc<RefCell<LastWriters>>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
@@ -110,6 +113,7 @@ impl Route {
             ask_again_at: Cell::default(),
             inquire_again_at: Cell::default(),
             owner_trusted_until: Cell::default(),
+            log_position: Cell::default(),
             last_writers: Rc::default(),
             clients: RefCell::default(),
             permits: Permits::default(),

@@ -102,7 +102,7 @@ impl Route {
                     // Every answer of a shared volume's owner has its write sequence.
                     let operation = gate.map_or(Operation::BlockStatus, Operation::Open);
                     let writer = Writer::reading(id.fencing_token);
-                    let probe = forwarding::probe(&link, self.info.id, epoch, writer, operation, 0);
+                    let probe = forwarding::probe(self, &link, epoch, writer, operation, 0);
                     // After a takeover the client's first write has yet to claim, and should not find the network full.
                     let is_replaced = pin!(self.owner_named.until(|| self.owners_epoch() > Some(epoch)));
                     let answer = pin!(self.while_owner(&link, epoch, probe));

@@ -50,6 +50,10 @@ impl LastWriters {
             && self.overlapping(bytes).all(|(_, written)| written.by == Some(own) || written.at <= since)
     }
 
+    pub fn are_untouched_in_this_epoch(&self, bytes: &Range<u64>) -> bool {
+        self.overlapping(bytes).all(|(_, written)| written.at.epoch < self.latest.epoch)
+    }
+
     pub fn note(&mut self, bytes: &Range<u64>, by: FencingToken) {
         self.latest.writes += 1;
         loop {

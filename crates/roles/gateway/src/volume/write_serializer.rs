@@ -59,6 +59,11 @@ impl WriteSerializer {
         Rc::new(AttachedCaller { caller, fencing_token: writer.fencing_token, newest })
     }
 
+    /// Whether it is certain that no write of any of these bytes has been queued in this epoch.
+    pub fn has_accepted_none_of(&self, bytes: &Range<u64>) -> bool {
+        self.last_writers.borrow().are_untouched_in_this_epoch(bytes)
+    }
+
     /// Queues a write. The lock must be waited for, and then held until the write is over.
     pub fn enqueue(&self, bytes: Range<u64>, writer: Writer) -> Result<RangeLock, Conflict> {
         let mut last_writers = self.last_writers.borrow_mut();

@@ -382,9 +382,7 @@ fn a_detach_fences_one_attachment_though_its_gateway_cannot_be_told_and_spares_t
     }
 }
 
-// P15: a forwarded write that may have arrived is not sent again, since it could then be applied twice.
 #[test]
-#[should_panic(expected = "a client of a healthy gateway was disconnected")]
 fn a_client_keeps_its_connection_when_the_owner_dies_under_its_write() {
     let (cluster, volume) = shared_volume(1);
     let guest = cluster.share(&volume, 1);
@@ -398,4 +396,40 @@ fn a_client_keeps_its_connection_when_the_owner_dies_under_its_write() {
         Outcome::Done,
         "a client of a healthy gateway was disconnected"
     );
+}
+
+/// The owner's answer is lost, at any moment. Another client may then see the write and replace it, before the owner
+/// dies or afterwards.
+#[test]
+fn a_write_whose_owner_has_died_under_it_is_repeated_only_if_that_undoes_nothing() {
+    let mut outcomes = Vec::new();
+    for seed in 0..96 {
+        let (cluster, volume) = shared_volume(seed);
+        let (first, second) = (cluster.share(&volume, 1), cluster.share(&volume, 2));
+        second.write(0..8);
+        first.write(0..8);
+        let write = first.begin_write(0..4);
+        cluster.world.run_for(seed as u32 / 3 * MILLISECOND / 20);
+        cluster.world.partition(&Gateway(0).to_string(), &Gateway(1).to_string());
+        cluster.world.run_for(20 * MILLISECOND);
+        second.verify(0..8);
+        if seed % 3 == 1 {
+            second.write(2..6);
+        }
+        cluster.process(Gateway(0)).lose_power();
+        if seed % 3 == 2 {
+            cluster.world.run_for(5 * SECOND);
+            cluster.process(Gateway(1)).pause();
+            cluster.share(&volume, 2).write(2..6);
+            cluster.process(Gateway(1)).resume();
+        }
+        let outcome = cluster.wait("the write", write);
+        assert!(
+            outcome == Outcome::Done || seed % 3 > 0,
+            "seed {seed}: a client was disconnected needlessly"
+        );
+        outcomes.push(outcome);
+        cluster.read_back(&volume, 2);
+    }
+    assert!(outcomes.contains(&Outcome::Disconnected), "no repeat had to be refused");
 }
