@@ -14,6 +14,7 @@ Status names the node, and the volume goes on when that returns or is forgotten.
 
 **The hang-up.** [The check of the promises](promise-check.md) saw a gateway hang up on a waiting read in `small-3`. That check names a connection's last request, and a connection is
 closed when any of its writes is interrupted. An owner that was waiting for room closed the volume as soon as the short copies were complete, to recover it afresh. It now goes on instead.
+The trial did not hang up again in four runs, but `a_client_keeps_its_connection_when_the_nodes_that_its_requests_have_waited_for_return` does without the fix.
 
 ## The tests
 

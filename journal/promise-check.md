@@ -24,7 +24,7 @@ to a fault, no request got an I/O error, and the upgrade held. **Eight promises 
 |---|---|---|
 | P3, P8 | `sharing-2`, `sharing-3` | Three times, each between two attachments |
 | P5, P14, P16 | `absent-3`, `full-twice-3`, `small-3` | In `small-3`, reads waited too |
-| P15 | `sharing-2`, `small-3` | In `small-3` a gateway hung up on a waiting read of an ordinary volume, after two of four nodes had been destroyed. That has not been traced |
+| P15 | `sharing-2`, `small-3` | In `small-3` a gateway hung up on a waiting read of an ordinary volume, after two of four nodes had been destroyed. [That is mended](bug-endless-waits.md) |
 | P19 | `small-2`, `small-3` | |
 | P45 | `disks-2`, `disks-3` | |
 

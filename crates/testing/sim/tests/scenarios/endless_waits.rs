@@ -10,6 +10,7 @@ use weir_sim::Machine::{self, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::disk::DiskAction;
 use weir_wire::loss::AcceptLoss;
+use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};
 
@@ -77,6 +78,12 @@ fn a_client_keeps_its_connection_when_the_nodes_that_its_requests_have_waited_fo
         let guest = cluster.attach(&volume, 1);
         let mut both = Box::pin(join(guest.begin_write(8..16), guest.begin_read(0..8)));
         assert_eq!(cluster.world.try_block_on((200 + seed as u32) * SECOND / 10, &mut both), None);
+        if seed % 2 == 1 {
+            homes[..2].iter().for_each(|&node| cluster.destroy(node));
+        }
+        // The short copies may then be complete before a new extent has been opened and written.
+        let slow = Latency::between(seed as u32 * 2 * MILLISECOND, 40 * MILLISECOND);
+        cluster.world.adjust(|conditions| conditions.network_latency = slow);
         homes[..2].iter().for_each(|&node| cluster.ensure_running(Node(node)));
         let (write, read) = answer(&cluster, "a request", both);
         assert!(write != Outcome::Disconnected && read == Outcome::Done, "seed {seed}: {write:?}, {read:?}");
