@@ -158,6 +158,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-small-pieces](bug-small-pieces.md) (H7): writes hung on a cell that was 16% full of small pieces
 - [bug-dead-name-server](bug-dead-name-server.md) (H8): with one silent name server, nothing could make a new connection
 - [bug-unread-log](bug-unread-log.md) (H15): a gateway stopped serving when nobody read its log
+- [bug-conversion-that-cannot-fit](bug-conversion-that-cannot-fit.md) (H10): a change of policy that could not fit was accepted
 - [bug-replugged-disks](bug-replugged-disks.md) (R5): a disk that dropped off its bus was never used again
 - [bug-unwritable-region](bug-unwritable-region.md) (R6): a spindle with an unwritable part stopped its whole node
 - [bug-hung-writes](bug-hung-writes.md) (R7): flash whose writes hung stayed in service
@@ -166,5 +167,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-forgetful-scrub](bug-forgetful-scrub.md) (R10): a scrub vouched for a node that it had skipped, and its findings were lost at a failover
 - [bug-no-page-for-a-dead-cell](bug-no-page-for-a-dead-cell.md) (R12): no alert paged when all the controllers of one cell were down
 - [bug-strict-umask](bug-strict-umask.md) (R13): under a strict umask, `weir join` left roles that could not start
+- [bug-piecemeal-plans](bug-piecemeal-plans.md) (R1): after one loss, pieces found no room although the headroom held
+- [bug-paused-room](bug-paused-room.md) (R2): room that could not be used counted as headroom and as free
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew

@@ -16,4 +16,5 @@ The first two make their small extents by a setting.
 
 **What was rejected.** Charging every piece at least an entry's worth of bytes is simpler, but takes room from cells whose tables are far from full, and hides from the cleaner what a round frees.
 
-**Limits.** Each kind of room is checked by itself. A rebuild could find free bytes only on nodes without entries, and entries only on nodes without bytes. Status then says that pieces have no node with room.
+**An attempt that failed.** At first each kind of room was checked by itself. In a cell of two large and eight small nodes, both held, while the large ones had no entries and the small ones no bytes.
+So an entry now counts only with the bytes for an average piece. That is exact for equal pieces. For unequal ones it is an estimate, with the reserves as its margin.

@@ -12,7 +12,8 @@
 //! largest piece, which is what it takes to turn a split assignment into whole pieces. The debt is what still
 //! lies on nodes that are gone: wherever such a piece lands, it lowers a slack by at most its size.
 //!
-//! The same must hold for the entries in the nodes' tables, of which each piece takes one.
+//! The same must hold for the entries in the nodes' tables, of which each piece takes one. Where some nodes
+//! are short of entries and others of bytes, an entry counts only if its node has the bytes for an average piece.
 
 use std::cmp::Reverse;
 
@@ -41,6 +42,8 @@ pub(crate) struct WhatIf<'a> {
     pub deleted: bool,
     /// The members that are taken to be gone.
     pub without: &'a [NodeId],
+    /// The members that are taken to have no room.
+    pub full: &'a [NodeId],
 }
 
 /// The slacks of a space map, as it is or as it would be.
@@ -55,14 +58,15 @@ impl<'a> Headroom<'a> {
     }
 
     pub fn new(space_map: &'a SpaceMap, change: WhatIf<'a>) -> Self {
-        Self { bytes: Slacks::new(space_map, Unit::Bytes, change), change }
+        Self { bytes: Slacks::new(space_map, Unit::Bytes, change, None), change }
     }
 
     /// Measures the slacks in entries, and gives the result as the bytes that they are worth.
     fn of_entries(&self, measure: impl Fn(&Slacks) -> i128) -> Option<i128> {
         let space_map = self.bytes.space_map;
-        let worth = i128::from(space_map.bytes_per_entry()?);
-        Some(measure(&Slacks::new(space_map, Unit::Entries, self.change)) * worth)
+        let (worth, average) = (space_map.bytes_per_entry()?, space_map.average_piece_if_entries_run_out());
+        let entries = Slacks::new(space_map, Unit::Entries, self.change, average);
+        Some(measure(&entries) * i128::from(worth.max(average.unwrap_or(0))))
     }
 
     /// Returns by how much the worst slack is negative.
@@ -96,9 +100,10 @@ pub(crate) struct Slacks<'a> {
 }
 
 impl<'a> Slacks<'a> {
-    fn new(space_map: &'a SpaceMap, unit: Unit, change: WhatIf) -> Self {
+    fn new(space_map: &'a SpaceMap, unit: Unit, change: WhatIf, bytes_per_entry: Option<u64>) -> Self {
+        let held_back_bytes = space_map.held_back_bytes().max(change.piece_bytes);
         // Entries are all of one size, so none is held back.
-        let held_back = unit.of(0, space_map.held_back_bytes().max(change.piece_bytes));
+        let held_back = unit.of(0, held_back_bytes);
         let piece = unit.of(1, change.piece_bytes);
         let retired = change.retired.map(|(nodes, bytes)| (nodes, unit.of(1, bytes)));
         let mut rooms = vec![None; space_map.domain_count()];
@@ -107,9 +112,15 @@ impl<'a> Slacks<'a> {
             if account.is_member() && !change.without.contains(&node) {
                 let taken = if change.taking.contains(&node) { piece } else { 0 };
                 let deleted = retired.filter(|(nodes, _)| change.deleted && nodes.contains(&node));
-                let free = unit.of(account.free_entries(), account.eventual_free_bytes());
+                let backed = bytes_per_entry
+                    .map(|bytes| account.eventual_free_bytes().saturating_sub(held_back_bytes) / bytes);
+                let free = unit.of(
+                    account.free_entries().min(backed.unwrap_or(u64::MAX)),
+                    account.eventual_free_bytes(),
+                );
                 let free = free.saturating_add(deleted.map_or(0, |(_, size)| size));
                 let room = free.saturating_sub(taken).saturating_sub(held_back);
+                let room = if change.full.contains(&node) { 0 } else { room };
                 *rooms[account.domain].get_or_insert(0) += i128::from(room);
             } else {
                 debt += i128::from(unit.of(account.pieces, account.piece_bytes));

@@ -3,9 +3,10 @@
 use serde::{Deserialize, Serialize};
 use weir_core::{Scheme, Stripe};
 
-use crate::bound::water_level;
+use crate::bound::{bound_without_headroom_bytes, water_level};
 use crate::headroom::{Headroom, WhatIf, clamp};
-use crate::{NoGain, Reserves, SpaceMap, less_block_maps, stripe_gain};
+use crate::space_map::Account;
+use crate::{Availability, NoGain, Reserves, SpaceMap, less_block_maps, stripe_gain};
 
 /// The members' raw free space, if all of it were offered to one scheme. The parts add up to `raw_bytes`.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -42,6 +43,23 @@ impl SpaceMap {
             return 0;
         }
         clamp(headroom.free_bytes(scheme))
+    }
+
+    /// Returns the part of [`Self::free_bytes`] that can be had while the members that take no new pieces go on taking
+    /// none. It is None if all take them.
+    pub fn reachable_bytes(&self, scheme: Scheme) -> Option<u64> {
+        let is_idle = |account: &Account| account.availability != Availability::Accepting;
+        let idle = || self.members().filter(|(_, account)| is_idle(account));
+        // The level allows for a new extent that has no piece in one domain of a set, but not in two.
+        let roomiest = idle().max_by_key(|(_, account)| account.free_bytes())?.1.domain;
+        let full = Vec::from_iter(idle().filter(|(_, it)| it.domain != roomiest).map(|(node, _)| node));
+        let level = Headroom::new(self, WhatIf { full: &full, ..WhatIf::default() }).free_bytes(scheme);
+        let room = |_, account: &Account| match is_idle(account) {
+            true => 0,
+            false => account.free_bytes().saturating_sub(self.held_back_bytes()),
+        };
+        let rooms = Vec::from_iter(self.sum_by_domain(room).into_iter().flatten());
+        Some(clamp(level).min(bound_without_headroom_bytes(&rooms, scheme)))
     }
 
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that

@@ -32,6 +32,7 @@ struct Target {
     domain: Domain,
     free_bytes: u64,
     free_entries: u64,
+    is_last_resort: bool,
     given_bytes: u64,
     /// The node's part of the work, relative to the others.
     share: f64,
@@ -75,7 +76,9 @@ impl<'a> Assignment<'a> {
     fn new(space_map: &'a SpaceMap, damage: &'a [Damage]) -> Self {
         let accepting: Vec<_> = space_map
             .members()
-            .filter(|(_, account)| account.availability == Availability::Accepting)
+            .filter(|(_, account)| {
+                matches!(account.availability, Availability::Accepting | Availability::OnlyRepairs)
+            })
             .collect();
         let mut shares: Vec<u64> = accepting.iter().map(|(_, account)| account.free_bytes()).collect();
         cap_by_spindles(&mut shares, accepting.iter().map(|(_, account)| account.spindles.into()));
@@ -92,6 +95,7 @@ impl<'a> Assignment<'a> {
                 domain,
                 free_bytes,
                 free_entries,
+                is_last_resort: account.availability == Availability::OnlyRepairs,
                 given_bytes: 0,
                 share: share.max(1) as f64,
             });
@@ -138,7 +142,7 @@ impl<'a> Assignment<'a> {
         nodes.map(|&node| self.space_map.domain_of(node)).collect()
     }
 
-    /// Chooses a node, using stranded room first and held-back room last. Otherwise it takes the node that is
+    /// Chooses a node, using stranded room first, and last the held-back room and then the nodes that take only repairs. Otherwise it takes the node that is
     /// furthest behind its share.
     fn best_target(&self, piece_bytes: u64, taken: &[Domain]) -> Option<usize> {
         let cost = |target: &Target| {
@@ -146,7 +150,7 @@ impl<'a> Assignment<'a> {
             let uses_good_room = self.bins[target.domain].surplus_bytes < piece_bytes;
             // Non-negative floats order as their bits do.
             let load = ((target.given_bytes + piece_bytes) as f64 / target.share).to_bits();
-            (uses_held_back, uses_good_room, load)
+            (target.is_last_resort, uses_held_back, uses_good_room, load)
         };
         let fits = |target: &Target| target.room_bytes() >= piece_bytes && !taken.contains(&target.domain);
         let able = self.targets.iter().enumerate().filter(|(_, target)| fits(target));

@@ -29,7 +29,7 @@ pub struct RepairPlan {
 }
 
 impl SpaceMap {
-    /// Finds targets on accepting nodes for all of `damage` at once. After the loss of one domain while
+    /// Finds targets for all of `damage` at once. After the loss of one domain while
     /// headroom held, every piece gets one. Otherwise earlier extents are served first, so list the most
     /// endangered first.
     ///

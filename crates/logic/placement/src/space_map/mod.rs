@@ -26,7 +26,9 @@ pub type Nodes = SmallVec<[NodeId; 6]>;
 pub enum Availability {
     /// A member that takes new pieces.
     Accepting,
-    /// A member that is suspect or in maintenance. Its room counts, but it gets no new pieces.
+    /// A member that runs without flash, or in maintenance. Its room counts, so a repair uses it if there is no other.
+    OnlyRepairs,
+    /// A member that is away, or cannot be trusted with data yet. Its room counts, but it gets no new pieces.
     Paused,
     /// A node that is lost or draining. Its room does not count, and whatever it holds must be placed
     /// elsewhere.
@@ -212,6 +214,14 @@ impl SpaceMap {
         })
     }
 
+    /// Returns the size of the average piece, if more such pieces would fill some member's tables before its spindles.
+    pub(crate) fn average_piece_if_entries_run_out(&self) -> Option<u64> {
+        let (bytes, pieces) =
+            self.accounts.iter().fold((0, 0), |sum, it| (sum.0 + it.piece_bytes, sum.1 + it.pieces));
+        let average = bytes.checked_div(pieces)?.max(1);
+        self.members().any(|(_, it)| it.free_entries() < it.free_bytes() / average).then_some(average)
+    }
+
     pub fn set_availability(&mut self, node: NodeId, availability: Availability) {
         self.account_mut(node).availability = availability;
     }
@@ -259,10 +269,15 @@ impl SpaceMap {
     pub fn can_take(&self, node: NodeId, piece_bytes: u64, siblings: &[NodeId]) -> bool {
         self.account(node).is_some_and(|account| {
             account.availability == Availability::Accepting
-                && account.free_bytes() >= piece_bytes
-                && (account.free_entries() > 0 || piece_bytes == 0)
+                && (piece_bytes == 0 || self.has_room(node, piece_bytes))
                 && siblings.iter().all(|&sibling| self.domain_of(sibling) != account.domain)
         })
+    }
+
+    /// Whether a piece would fit on `node`, whatever its availability.
+    pub fn has_room(&self, node: NodeId, piece_bytes: u64) -> bool {
+        self.account(node)
+            .is_some_and(|account| account.free_bytes() >= piece_bytes && account.free_entries() > 0)
     }
 
     /// The capacity of each failure domain that has members.

@@ -9,6 +9,7 @@ mod conversion;
 mod emergency_rebalance;
 mod encoding;
 mod jobs;
+mod making_way;
 mod obstacle;
 mod optional_pace;
 mod pace;
@@ -33,6 +34,7 @@ use crate::versions::Versions;
 #[cfg(test)]
 pub use bound::Forecast;
 pub use checks::Evidence;
+pub use conversion::scheme_under;
 pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
 pub use pending::{Move, RepairEffect, Repairs, planned_node};
 pub use rebalance::Rebalancing;

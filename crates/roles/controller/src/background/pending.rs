@@ -104,6 +104,8 @@ pub struct Repairs {
     pub(super) pace: Pace,
     pub(super) progress: Progress,
     pub(super) next_plan: Instant,
+    /// The sound extents of which a piece is being moved to make way for a repair.
+    pub(super) making_way: Vec<ExtentId>,
 }
 
 impl Repairs {
@@ -138,6 +140,11 @@ impl Repairs {
     /// Returns the extents that are to get a new piece on the node.
     pub fn planned_for(&self, node: NodeId) -> impl Iterator<Item = ExtentId> {
         self.by_target.get(&node).into_iter().flatten().copied()
+    }
+
+    /// Whether the space map counts the extent at other nodes than its own.
+    pub fn has_moves(&self, id: ExtentId) -> bool {
+        self.pending.get(&id).is_some_and(|repair| !repair.moves.is_empty())
     }
 
     /// Whether the extent is only being moved to rebalance the cell.
@@ -228,7 +235,7 @@ impl Repairs {
             // A node in maintenance is not waited for, except to rebuild a piece of its own that may stay there.
             let is_in_place =
                 planned.to == planned.piece.node && !env.nodes.must_leave_its_node(extent, planned.piece);
-            let is_in_maintenance = target.record.maintenance.is_some() && !is_in_place;
+            let is_in_maintenance = target.record.maintenance.is_some() && !target.is_up() && !is_in_place;
             !env.nodes.must_move(extent, planned.piece) || target.is_leaving() || is_in_maintenance
         };
         let plan_is_outdated =

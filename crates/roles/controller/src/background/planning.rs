@@ -34,6 +34,9 @@ impl Repairs {
         }
         let without_other_targets = self.plan(env, ids);
         self.plan(env, without_other_targets);
+        if self.unplanned.is_empty() && !self.unplaceable.is_empty() {
+            self.make_way(env);
+        }
     }
 
     /// Returns the extents that found too few targets while they avoided some, and that avoid none now.

@@ -76,6 +76,8 @@ pub enum Growth {
 #[derive(Clone, Copy, Debug)]
 pub struct Level {
     pub free_bytes: u64,
+    /// The part of those that lies on nodes which take new pieces.
+    reachable_bytes: u64,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
     /// The size of a largest extent.
@@ -108,6 +110,7 @@ impl Default for Level {
     fn default() -> Self {
         Self {
             free_bytes: 0,
+            reachable_bytes: 0,
             growth_bytes: 0,
             gc_bytes: 0,
             extent_bytes: 0,
@@ -165,8 +168,10 @@ impl Level {
 
     fn writable_bytes(&self, volumes: usize, extent_slots: u32) -> u64 {
         let gc_floor_bytes = (volumes as u64 * slot::bytes_of(GC_FLOOR_SLOTS)).min(self.growth_bytes / 8);
-        let slots =
-            slot::slots_in(self.free_bytes.saturating_sub(self.growth_bytes + gc_floor_bytes), extent_slots);
+        let slots = slot::slots_in(
+            self.reachable_bytes.saturating_sub(self.growth_bytes + gc_floor_bytes),
+            extent_slots,
+        );
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
     }
 
@@ -280,6 +285,11 @@ impl SpaceAccounts {
             self.deficit_bytes = self.map.deficit_bytes();
             for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
                 level.free_bytes = self.map.free_bytes(Scheme::Copies(copies));
+                level.reachable_bytes = self
+                    .map
+                    .reachable_bytes(Scheme::Copies(copies))
+                    .unwrap_or(u64::MAX)
+                    .min(level.free_bytes);
             }
         }
     }

@@ -50,9 +50,7 @@ fn lose_a_node_and_expect_its_repair(cluster: &Cluster) {
     );
 }
 
-// R2: the room of a node without flash counts as headroom, but repair does not use it.
 #[test]
-#[should_panic(expected = "the loss is not repaired")]
 fn writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another_node() {
     let (cluster, volume) = cluster(3);
     fail_flash(&cluster, 0);
@@ -60,9 +58,7 @@ fn writes_that_are_taken_while_a_node_has_no_flash_leave_room_to_rebuild_another
     lose_a_node_and_expect_its_repair(&cluster);
 }
 
-// R2: the room of a node in maintenance counts as headroom, but repair does not use it.
 #[test]
-#[should_panic(expected = "the loss is not repaired")]
 fn writes_that_are_taken_while_a_node_is_in_maintenance_leave_room_to_rebuild_another_node() {
     let (cluster, volume) = cluster(2);
     cluster.ask(&MaintainNode { name: "n0".into(), period: 24 * 3600 * SECOND }).unwrap();
@@ -70,9 +66,7 @@ fn writes_that_are_taken_while_a_node_is_in_maintenance_leave_room_to_rebuild_an
     lose_a_node_and_expect_its_repair(&cluster);
 }
 
-// R2: the room of nodes without flash counts as free.
 #[test]
-#[should_panic(expected = "were taken, and the next write got")]
 fn what_is_offered_while_two_nodes_have_no_flash_is_taken_and_then_writes_are_refused() {
     let (cluster, volume) = cluster(3);
     [0, 1].into_iter().for_each(|node| fail_flash(&cluster, node));
@@ -87,9 +81,7 @@ fn what_is_offered_while_two_nodes_have_no_flash_is_taken_and_then_writes_are_re
     );
 }
 
-// R2: the room of suspect nodes counts as free.
 #[test]
-#[should_panic(expected = "bytes are offered with three copies")]
 fn nothing_is_offered_with_three_copies_while_only_two_nodes_are_up() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
     replicated(&cluster, 3, 64);

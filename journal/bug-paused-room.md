@@ -1,0 +1,15 @@
+# Room that could not be used counted as headroom and as free (R2)
+
+**How it showed.** An independent review filled a cell while one node had no flash, or was in maintenance, and then lost another. The repair found no room.
+And with two of four nodes dead, status offered 78 MB with 3 copies, and a write was refused after less than one.
+
+**The cause.** The space map counted the room of every member, but pieces went only to nodes that take new data.
+
+**The fix.** A node that runs without flash, or in maintenance, can store whole pieces. So a repair uses it when no other node has room, which makes the headroom true.
+Reported free space is only what can be placed while the nodes that take no new data go on taking none.
+
+**The tests.** The first four in `scenarios/unusable_room.rs`.
+
+**The cost.** Free space dips while a node is away. A node in maintenance can be given repairs, which are planned again when it stops.
+
+**What remains as it was.** The room of a node that is away still counts as headroom, since it either returns or is lost, and is then the one loss that the headroom is for.
