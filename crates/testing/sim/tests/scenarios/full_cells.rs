@@ -2,6 +2,7 @@
 
 use std::rc::Rc;
 use std::slice;
+use std::thread;
 use std::time::Duration;
 
 use futures::future::join_all;
@@ -56,8 +57,14 @@ fn shape(mebibytes: &[u64], max_extent_slots: u32) -> Shape {
 
 /// There are enough seeds that one showed the bug, however the timing shifted.
 #[track_caller]
-fn check_that_none_fails(seeds: u64, fails: impl Fn(&u64) -> bool) {
-    assert_eq!((0..seeds).find(fails), None, "the seed in which an overwrite was refused or had no answer");
+fn check_that_none_fails(seeds: u64, fails: impl Fn(&u64) -> bool + Sync) {
+    const THREADS: usize = 4;
+    let first_failure = |first| (first as u64..seeds).step_by(THREADS).find(&fails);
+    let failed = thread::scope(|scope| {
+        let threads = Vec::from_iter((0..THREADS).map(|first| scope.spawn(move || first_failure(first))));
+        threads.into_iter().filter_map(|thread| thread.join().unwrap()).min()
+    });
+    assert_eq!(failed, None, "the seed in which an overwrite was refused or had no answer");
 }
 
 /// The extents have the size that a real cell of these nodes would give them.
