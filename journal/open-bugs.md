@@ -10,7 +10,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L11 | What is left of it: a gateway that is silent may be dead for good, and only the leader remembers what it was serving. See [the rest](bug-in-use-at-a-silent-gateway.md). | [`what_a_missing_gateway_served_is_still_in_use_after_a_failover`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |
 | M3 | What is left of it: a node whose disks have gone back looks like one that never had the last extent, so it counts as heard. | [`a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | A store is validated without the nodes that a policy may lose, and without the gateways. Whoever then keeps its version refuses the right store. | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
-| M12 | What is left of it: only one checkpoint is kept, and nothing rebuilds a map from the extents' tags. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
+| M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs) |
 | S3 | The budgets count neither zeroings nor the whole buffers that a leftover byte or a small reply keeps alive, nor what is read from a closed socket in search of a goodbye. | [`an_idle_connection_does_not_keep_the_buffer_of_its_last_write`](../crates/testing/sim/tests/scenarios/memory.rs), and 2 more there |

@@ -115,8 +115,13 @@ fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
 
 /// The old blocks stay where they were.
 fn restored_without_its_checkpoint() -> Cluster {
+    restored_without_the_extent_of(64..120)
+}
+
+/// The checkpoint is in that extent too.
+fn restored_without_the_extent_of(blocks: Range<u64>) -> Cluster {
     let cluster = settled_volume(1);
-    write(&cluster, 64..120, NEW);
+    write(&cluster, blocks, NEW);
     cluster.stop_gateway(0);
     cluster.world.run_for(3 * SECOND);
     cluster.ensure_running(Gateway(0));
@@ -132,7 +137,18 @@ fn a_volume_whose_checkpoint_has_been_encoded_since_the_backup_gives_errors_and_
     cluster.wait_until("status to say so", || cluster.status().warnings.iter().any(says_so));
 }
 
-// M12: only one checkpoint is kept, and nothing rebuilds a map from the tags of the extents that are left.
+/// The pieces that are left are the same as in the next test.
+#[test]
+fn a_block_that_was_overwritten_beside_a_checkpoint_that_is_gone_never_reads_as_older_bytes() {
+    let cluster = restored_without_the_extent_of(0..56);
+    assert_eq!(read(&cluster, 0), None);
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let _refused = cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id });
+    cluster.world.run_for(30 * SECOND);
+    assert_ne!(read(&cluster, 0), Some(OLD));
+}
+
+// M12: the extents that are left do not show which of their blocks were replaced in those that are gone.
 #[test]
 #[should_panic(expected = "the pieces that are left cannot be read")]
 fn the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted() {
