@@ -10,7 +10,7 @@ reads what is left in the socket, and goes on if a goodbye is among those reques
 
 **Test.** `all_writes_before_a_goodbye_are_carried_out_however_many_there_are`.
 
-**Cost.** What a closed socket's buffer held is kept in the gateway's memory instead, outside its budgets, until those requests have had their turn.
+**Cost.** What a closed socket's buffer held is kept in the gateway's memory instead, until the connection ends.
 
 **An independent review** read it against the rules for late writes and against a revoked key, and found no wrong answer. A revoked client whose goodbye has been read
-already is disconnected at its next reply. The memory is bounded only by the kernel's limit for a socket, times the tenant's connections, and is listed with [S3](open-bugs.md).
+already is disconnected at its next reply. It found that memory outside the budgets, and it is [bounded now](bug-gateway-memory.md).

@@ -15,6 +15,8 @@ const READ_AHEAD_BYTES: usize = 64 << 10;
 /// system call. So after such a message, only about a header is read ahead.
 const LARGE_MESSAGE_BYTES: usize = 24 << 10;
 const HEADER_AHEAD_BYTES: usize = 256;
+/// A message of this size has an allocation that is far larger than what an idle connection may hold.
+const OWN_ALLOCATION_BYTES: usize = 64 << 10;
 
 pub struct Inbox {
     stream: Rc<dyn Stream>,
@@ -31,6 +33,14 @@ impl Inbox {
     /// Creates an inbox that continues where another inbox of the same stream left off.
     pub fn with_buffer(stream: Rc<dyn Stream>, buffer: BytesMut) -> Self {
         Self { stream, buffer, follows_large_message: false }
+    }
+
+    /// Moves what is left of `buffer` to new memory if a large message has just been split off its front. Otherwise one
+    /// byte of the next message would keep all of the last in memory.
+    pub fn part_from_message(buffer: &mut BytesMut, message_bytes: usize) {
+        if message_bytes > OWN_ALLOCATION_BYTES && buffer.len() < message_bytes {
+            *buffer = BytesMut::from(&buffer[..]);
+        }
     }
 
     /// Lets go of the stream, and returns what has been read from it and not consumed.

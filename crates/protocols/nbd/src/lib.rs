@@ -14,5 +14,5 @@ pub use errno::Errno;
 pub use protocol::MAX_PAYLOAD_BYTES;
 pub use server::{
     Catalog, Command, Context, Dialect, ExportInfo, HandshakeError, Negotiated, Parsed, ProtocolError,
-    REQUEST_HEADER_BYTES, Replies, Request, Unavailable, negotiate,
+    REQUEST_HEADER_BYTES, Replies, Request, SMALL_WRITE_BYTES, Unavailable, holds_disconnect, negotiate,
 };

@@ -26,6 +26,7 @@
 //! Each imports only those below it, and a test keeps it so.
 
 mod blocks;
+mod budget;
 mod caller;
 mod cell;
 mod changes;

@@ -9,7 +9,9 @@ mod request;
 pub use contexts::Context;
 pub use handshake::{Catalog, HandshakeError, Negotiated, Unavailable, negotiate};
 pub use reply::Replies;
-pub use request::{Command, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request};
+pub use request::{
+    Command, Parsed, ProtocolError, REQUEST_HEADER_BYTES, Request, SMALL_WRITE_BYTES, holds_disconnect,
+};
 
 /// What a client is told about an export.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

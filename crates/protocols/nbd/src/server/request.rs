@@ -1,12 +1,15 @@
 //! Parses and checks requests.
 
 use bytes::{Buf, Bytes, BytesMut};
+use weir_host::Inbox;
 
 use super::Dialect;
 use crate::Errno;
 use crate::protocol::{MAX_PAYLOAD_BYTES, command, command_flag, magic};
 
 pub const REQUEST_HEADER_BYTES: usize = 28;
+/// A write that is no larger may share its buffer with other requests, since an inbox reads that far ahead.
+pub const SMALL_WRITE_BYTES: usize = 64 << 10;
 /// To refuse a write, the server must first read its data. Beyond this size it hangs up instead.
 const MAX_REFUSED_BYTES: u32 = MAX_PAYLOAD_BYTES + (1 << 20);
 
@@ -58,6 +61,35 @@ pub enum ProtocolError {
     WriteTooLong(u32),
 }
 
+/// Takes a write's data off the front of `buffer`, so that neither keeps the other's memory.
+fn take_data(buffer: &mut BytesMut, bytes: usize) -> Bytes {
+    if bytes <= SMALL_WRITE_BYTES {
+        let data = Bytes::copy_from_slice(&buffer[..bytes]);
+        buffer.advance(bytes);
+        return data;
+    }
+    let data = buffer.split_to(bytes).freeze();
+    Inbox::part_from_message(buffer, bytes);
+    data
+}
+
+/// Whether a request to disconnect is among the whole requests at the front of `unread`.
+pub fn holds_disconnect(mut unread: &[u8]) -> bool {
+    while let Some(mut header) = unread.get(..REQUEST_HEADER_BYTES) {
+        let (opening, _flags, kind) = (header.get_u32(), header.get_u16(), header.get_u16());
+        let (_cookie, _offset, bytes) = (header.get_u64(), header.get_u64(), header.get_u32());
+        let data_bytes = if kind == command::WRITE { bytes } else { 0 };
+        if opening != magic::REQUEST || data_bytes > MAX_REFUSED_BYTES {
+            return false;
+        }
+        if kind == command::DISCONNECT {
+            return true;
+        }
+        unread = unread.get(REQUEST_HEADER_BYTES + data_bytes as usize..).unwrap_or_default();
+    }
+    false
+}
+
 impl Dialect {
     /// Takes one request off the front of `buffer`, if all of it is there.
     pub fn parse(self, buffer: &mut BytesMut) -> Result<Parsed, ProtocolError> {
@@ -82,7 +114,7 @@ impl Dialect {
         let request = |command| Request { cookie, offset, bytes, command };
         let request = request(match kind {
             command::READ => Command::Read,
-            command::WRITE => Command::Write(buffer.split_to(bytes as usize).freeze()),
+            command::WRITE => Command::Write(take_data(buffer, bytes as usize)),
             command::DISCONNECT => return Ok(Parsed::Disconnect),
             command::FLUSH => Command::Flush,
             command::TRIM => Command::Trim,

@@ -5,6 +5,7 @@
 //! table.
 
 mod balance;
+mod forwarded_room;
 mod handshakes;
 mod moves;
 mod peers;

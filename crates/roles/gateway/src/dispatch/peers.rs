@@ -8,6 +8,7 @@ use weir_wire::forward::{Cancel, ForwardError, GatewayCall};
 use weir_wire::rpc::{self, Addressee};
 
 use super::Dispatcher;
+use super::forwarded_room::ForwardedRoom;
 use crate::shard::Shard;
 
 pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>) {
@@ -17,8 +18,11 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
     let is_this_gateway = move |addressee: &Addressee| {
         member.cells.borrow().values().any(|cell| cell.shared.store() == Some(addressee.store))
     };
+    let room = Rc::new(ForwardedRoom::default());
     let handle = move |call, payload: BytesMut| match call {
         GatewayCall::Forward(call, responder) => {
+            // After this answer a gateway of any release pauses, and sends the request again.
+            let Some(taken) = room.take(&call) else { return responder.reply(Err(ForwardError::NotOwner)) };
             let client = clients.get(call.volume, call.writer.fencing_token);
             let caller = client.caller(responder.caller_presence());
             let is_known = dispatcher.placements.borrow().contains_key(&call.volume);
@@ -32,7 +36,7 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
                     None if is_known => responder.reply(Err(ForwardError::Interrupted)),
                     None => responder.reply(Err(ForwardError::NotOwner)),
                 }
-                drop(client);
+                drop((client, taken));
             });
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {

@@ -2,9 +2,8 @@
 //! protocol.
 //!
 //! Each protocol has a folder. The files beside those hold what every protocol would need: who may open which
-//! volume, and how much memory their requests may hold.
+//! volume, and whose [budget](crate::budget) their requests take.
 
-mod budget;
 mod exports;
 pub mod nbd;
 mod opening;
@@ -13,10 +12,10 @@ mod quota;
 use std::rc::Rc;
 use std::sync::Arc;
 
-use budget::SharedBudget;
 use quota::Quotas;
 use weir_host::{HandshakeLimiter, Host};
 
+use crate::budget::SharedBudget;
 use crate::discovery::CellLocator;
 
 /// What the main thread needs to admit clients. Their requests are then served on the shards.

@@ -7,7 +7,7 @@ use tokio::sync::Semaphore;
 use weir_core::VolumeId;
 use weir_host::{ConnectionPermit, ConnectionQuota, QuotaExceeded};
 
-use super::budget::SharedBudget;
+use crate::budget::SharedBudget;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_PRINCIPAL: usize = 1024;

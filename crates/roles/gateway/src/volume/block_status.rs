@@ -6,10 +6,9 @@ use weir_wire::forward::Span;
 
 use super::Volume;
 use crate::blocks::BLOCK;
+use crate::budget::MAX_SPANS;
 use crate::error::IoError;
 use crate::map::{PageKey, page};
-
-const MAX_SPANS: usize = 4096;
 
 impl Volume {
     /// Returns which parts of a range are holes. It may stop short.

@@ -5,11 +5,17 @@ use std::cell::Cell;
 
 thread_local! {
     static HELD_BYTES: Cell<isize> = const { Cell::new(0) };
+    static HELD_IN_LARGE_BLOCKS: Cell<isize> = const { Cell::new(0) };
     static REALLOCATIONS: Cell<u64> = const { Cell::new(0) };
 }
 
 pub fn held_bytes() -> isize {
     HELD_BYTES.get()
+}
+
+/// Counts only allocations of 2 MiB and more.
+pub fn held_in_large_blocks() -> isize {
+    HELD_IN_LARGE_BLOCKS.get()
 }
 
 pub fn reallocations() -> u64 {
@@ -18,6 +24,9 @@ pub fn reallocations() -> u64 {
 
 fn count(bytes: isize) {
     HELD_BYTES.set(HELD_BYTES.get() + bytes);
+    if bytes.abs() >= 2 << 20 {
+        HELD_IN_LARGE_BLOCKS.set(HELD_IN_LARGE_BLOCKS.get() + bytes);
+    }
 }
 
 struct Counting;
@@ -34,7 +43,8 @@ unsafe impl GlobalAlloc for Counting {
     }
 
     unsafe fn realloc(&self, block: *mut u8, layout: Layout, bytes: usize) -> *mut u8 {
-        count(bytes as isize - layout.size() as isize);
+        count(-(layout.size() as isize));
+        count(bytes as isize);
         REALLOCATIONS.set(REALLOCATIONS.get() + 1);
         // SAFETY: the block came from `System`.
         unsafe { System.realloc(block, layout, bytes) }

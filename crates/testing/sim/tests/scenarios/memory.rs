@@ -7,16 +7,20 @@ use futures::future::{join_all, select};
 use weir_core::size::MIB;
 use weir_host::net::Stream;
 use weir_host::{Inbox, Outbox};
+use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::CapVolume;
+use weir_wire::admin::{CapVolume, GrowVolume};
 use weir_wire::usage::Caps;
 
-use crate::allocator::held_bytes;
-use crate::{SECOND, plain_client, replicated};
+use crate::allocator::{held_bytes, held_in_large_blocks};
+use crate::neighbours::open_filled;
+use crate::{SECOND, copies, plain_client, replicated};
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;
+const DISCONNECT: u16 = 2;
+const TRIM: u16 = 4;
 
 fn cluster() -> Cluster {
     Cluster::new(1, Shape { gateways: 1, throttle: false, ..Shape::roomy(4) })
@@ -31,7 +35,11 @@ fn kib_kept_by(work: impl FnOnce()) -> isize {
 
 /// Opens `disk` as a client that sends whatever it likes, and reads no reply.
 fn connect_rudely(cluster: &Cluster) -> Rc<dyn Stream> {
-    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    connect_rudely_to(cluster, 0)
+}
+
+fn connect_rudely_to(cluster: &Cluster, gateway: usize) -> Rc<dyn Stream> {
+    let (host, address) = (cluster.world.host(), Gateway(gateway).nbd_address());
     let stream = cluster.wait("a connection", host.connect(&address)).unwrap();
     send(cluster, &*stream, b"\0\0\0\x03IHAVEOPT\0\0\0\x01\0\0\0\x04disk".into());
     cluster.wait("a handshake", Inbox::new(stream.clone()).take(18 + 10)).unwrap();
@@ -52,9 +60,7 @@ fn header(command: u16, offset: u64, bytes: u32) -> Vec<u8> {
     [b"\x25\x60\x95\x13\0\0", &command[..], b"a cookie", &offset, &bytes].concat()
 }
 
-// S3: the first byte of the next request keeps all of a write's buffer.
 #[test]
-#[should_panic(expected = "KiB for an idle connection")]
 fn an_idle_connection_does_not_keep_the_buffer_of_its_last_write() {
     const BYTES: usize = 32 << 20;
     let cluster = cluster();
@@ -71,9 +77,7 @@ fn an_idle_connection_does_not_keep_the_buffer_of_its_last_write() {
     assert!(kib < 4096, "the gateway keeps {kib} KiB for an idle connection");
 }
 
-// S3: a reply of one byte keeps the whole buffer that came from the node, and counts as one byte.
 #[test]
-#[should_panic(expected = "KiB for replies that are not read")]
 fn small_replies_that_are_not_read_take_little_memory() {
     let cluster = cluster();
     cluster.attach(&replicated(&cluster, 2, 256), 0).write(0..256);
@@ -93,9 +97,7 @@ fn small_replies_that_are_not_read_take_little_memory() {
     assert!(kib < 16 * 1024, "the gateway keeps {kib} KiB for replies that are not read");
 }
 
-// S3: a zeroing counts as nothing in the budgets, and holds a mebibyte of slots.
 #[test]
-#[should_panic(expected = "KiB for the zeroings of one connection")]
 fn zeroings_keep_to_the_budget_of_their_connection() {
     let cluster = Cluster::new(1, Shape { gateways: 1, ..Shape::of_mebibytes(&[256; 4]) });
     replicated(&cluster, 2, 128 * 256);
@@ -108,6 +110,112 @@ fn zeroings_keep_to_the_budget_of_their_connection() {
     });
     // The budget is 64 MiB.
     assert!(kib < 96 * 1024, "the gateway keeps {kib} KiB for the zeroings of one connection");
+}
+
+#[test]
+fn replies_that_are_not_read_do_not_keep_what_was_read_ahead_with_them() {
+    const STRIDE: u64 = 256 << 10;
+    let cluster = Cluster::new(
+        1,
+        Shape { gateways: 1, throttle: false, max_extent_slots: 2048, ..Shape::of_mebibytes(&[256; 4]) },
+    );
+    let client = open_filled(&cluster, "disk".into(), 64 * STRIDE);
+    cluster.world.run_for(60 * SECOND);
+    let stream = connect_rudely(&cluster);
+    send(&cluster, &*stream, header(READ, 0, 256 << 10));
+    let read_all = |is_rude: bool| {
+        for offset in (0..64).map(|nth| nth * STRIDE) {
+            let taken = if is_rude { 4096 } else { 0 };
+            if is_rude {
+                send(&cluster, &*stream, header(READ, offset, taken));
+            }
+            cluster.world.run_for(SECOND / 100);
+            cluster.wait("a read", client.read(offset + u64::from(taken), STRIDE as u32 - taken)).unwrap();
+        }
+        cluster.world.run_for(60 * SECOND);
+    };
+    read_all(false);
+    let kib = kib_kept_by(|| read_all(true));
+    assert!(kib < 2048, "the gateway keeps {kib} KiB for 64 replies of a block each");
+}
+
+/// Returns a cluster whose shared volume is owned by the first gateway, and takes one request a second.
+fn with_slow_volume(gateways: usize) -> (Cluster, Client) {
+    let cluster = Cluster::new(1, Shape { gateways, throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
+    cluster.world.adjust(|conditions| conditions.short_io_rate = 0.0);
+    cluster.create_volume("disk", 8, copies(2), true);
+    cluster
+        .ask(&GrowVolume { name: "disk".into(), size_bytes: 1024 * MIB, seen: Default::default() })
+        .unwrap();
+    let client = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+    let caps = Caps { ops_per_second: NonZeroU64::new(1), bytes_per_second: None };
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    cluster.world.run_for(5 * SECOND);
+    (cluster, client)
+}
+
+fn trims(first_block: u64, count: u64) -> Vec<u8> {
+    (first_block..first_block + count).flat_map(|block| header(TRIM, block * 4096, 4096)).collect()
+}
+
+#[test]
+fn a_small_write_that_waits_does_not_keep_the_buffer_that_it_came_in() {
+    let (cluster, _owner) = with_slow_volume(1);
+    let stream = connect_rudely(&cluster);
+    let pair = |nth: u64| {
+        let refused = [header(WRITE, 1 << 40, 20_000), vec![1; 20_000]].concat();
+        [header(WRITE, nth * 4096, 1), vec![1], refused.clone(), refused].concat()
+    };
+    let kib = kib_kept_by(|| {
+        send(&cluster, &*stream, (1..120).flat_map(pair).collect());
+        cluster.world.run_for(SECOND);
+    });
+    // The budget of a capped connection is 2 MiB.
+    assert!(kib < 2048, "the gateway keeps {kib} KiB for writes of one byte");
+}
+
+#[test]
+fn what_is_read_in_search_of_goodbyes_is_bounded() {
+    const CONNECTIONS: u64 = 64;
+    let (cluster, _owner) = with_slow_volume(1);
+    cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 4 << 20);
+    let write = |block: u64| [header(WRITE, block * 4096, 4096), vec![1; 4096]].concat();
+    let streams = Vec::from_iter((0..CONNECTIONS).map(|nth| {
+        let stream = connect_rudely(&cluster);
+        send(&cluster, &*stream, trims(1 + nth * 200, 130));
+        (0..3).for_each(|_| send(&cluster, &*stream, write(1 + nth * 200).repeat(250)));
+        send(&cluster, &*stream, header(DISCONNECT, 0, 0));
+        stream
+    }));
+    cluster.world.run_for(SECOND);
+    // What a simulated socket holds is in the same process, so only the largest allocations are the gateway's.
+    let before = held_in_large_blocks();
+    streams.iter().for_each(|stream| stream.close());
+    cluster.world.run_for(SECOND / 2);
+    let mib = (held_in_large_blocks() - before) >> 20;
+    assert!(mib < 48, "the gateway has read {mib} MiB from closed sockets");
+}
+
+#[test]
+fn an_owner_holds_no_more_for_a_volume_however_many_gateways_forward_to_it() {
+    const BYTES: usize = 32 << 20;
+    let (cluster, _owner) = with_slow_volume(5);
+    cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 4 << 20);
+    let streams = Vec::from_iter((0..16).map(|nth| connect_rudely_to(&cluster, 1 + nth % 4)));
+    let ahead = connect_rudely(&cluster);
+    send(&cluster, &*ahead, trims(1, 100));
+    let before = held_in_large_blocks();
+    for (nth, stream) in (1..).zip(&streams) {
+        send(&cluster, &**stream, [header(WRITE, nth * 32 * MIB, BYTES as u32), vec![1; BYTES]].concat());
+    }
+    // The forwarders hold 128 MiB each. What they send again is in the owner's memory only for a moment.
+    let held = (0..20).map(|_| {
+        cluster.world.run_for(SECOND / 50);
+        held_in_large_blocks()
+    });
+    let mib = ((held.min().unwrap() - before) >> 20) - 4 * 128;
+    assert!(mib < 450, "the owner holds {mib} MiB for other gateways");
 }
 
 // H12: a signal keeps the waker of each request that has waited for it, until the caps change.

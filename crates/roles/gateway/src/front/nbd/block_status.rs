@@ -7,13 +7,9 @@ use weir_nbd::Context;
 use weir_wire::forward::Operation;
 
 use super::connection::Connection;
+use crate::budget::MAX_SPANS;
 use crate::route::ClientSession;
 use crate::volume::{Caller, IoError, Reply, Request};
-
-/// A reply may stop short of the request, and the client then asks for the rest.
-const MAX_SPANS: usize = 4096;
-/// The size of the longest reply for one context.
-pub const REPLY_BYTES: u64 = 8 * MAX_SPANS as u64;
 
 pub async fn answer(
     connection: &Connection,

@@ -10,8 +10,8 @@ use weir_host::{Host, Instant};
 use weir_nbd::Replies;
 
 use super::transfer::{Admission, Pause};
+use crate::budget::Budget;
 use crate::changes::Changes;
-use crate::front::budget::Budget;
 use crate::route::{Client, Resume, Route};
 use crate::volume::Caller;
 

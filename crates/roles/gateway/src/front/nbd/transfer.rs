@@ -12,8 +12,8 @@ use weir_nbd::Dialect;
 use weir_wire::writers::ConnectionId;
 
 use super::connection::Connection;
+use crate::budget::{InboxRoom, SharedBudget};
 use crate::changes::Base;
-use crate::front::budget::SharedBudget;
 use crate::route::{Client, Opened, Resume};
 
 /// What was agreed in the handshake. It holds for the connection on every thread.
@@ -28,6 +28,7 @@ pub struct Admission {
     pub bases: Vec<Base>,
     pub principal_budget: Arc<SharedBudget>,
     pub gateway_budget: Arc<SharedBudget>,
+    pub inbox_room: Arc<InboxRoom>,
     /// The main thread counts the connection, and stays in its cell, until every copy of this has been dropped.
     pub _is_open: Arc<oneshot::Sender<()>>,
 }

@@ -1,0 +1,187 @@
+//! Limits how much clients may have in flight. Beyond the limit their connections are not read, and TCP holds them
+//! back.
+//!
+//! A request counts from before its data is read until its reply has left, so this bounds the memory that a client
+//! can pin by sending half a write, or by never reading.
+
+use std::cell::Cell;
+use std::sync::Arc;
+use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+
+use weir_host::{SharedSignal, Signal};
+use weir_wire::forward::Operation;
+
+use crate::blocks::ZEROS;
+
+const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
+const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
+/// Requests that wait for their volume's cap must not fill the room that other volumes need.
+const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
+/// This keeps one principal from filling the gateway.
+const MAX_BYTES_PER_PRINCIPAL: u64 = 128 << 20;
+const MAX_BYTES: u64 = 256 << 20;
+/// Several principals must not shut out another either. So a principal with less than this may go on, up to a second
+/// limit.
+const LIGHT_USER_BYTES: u64 = 4 << 20;
+const MAX_BYTES_WITH_LIGHT_USERS: u64 = 512 << 20;
+/// A connection may always have this much, so that busy ones cannot shut out a quiet one.
+const ASSURED_BYTES: u64 = 64 << 10;
+/// However little a request moves, it has a task, and whole slots for the blocks that it touches. This also bounds
+/// the number of requests.
+pub const LEAST_REQUEST_BYTES: u64 = 16 << 10;
+/// A reply to block status has no more spans than this for each context. The client then asks for the rest.
+pub const MAX_SPANS: usize = 4096;
+/// One gateway never forwards this much for a volume, but several together can.
+const MAX_FORWARDED_BYTES_PER_VOLUME: u64 = 256 << 20;
+const MAX_FORWARDED_BYTES: u64 = 512 << 20;
+const MAX_FORWARDED_BYTES_WITH_LIGHT_USERS: u64 = 768 << 20;
+/// No more is read from closed sockets once this much is held, for one principal and in all.
+const MAX_READ_AHEAD_BYTES_PER_PRINCIPAL: u64 = 32 << 20;
+const MAX_READ_AHEAD_BYTES: u64 = 256 << 20;
+
+/// Returns the room that a request for a range of `bytes` takes.
+pub fn room_for(operation: Operation, bytes: u32) -> u64 {
+    let held_bytes = match operation {
+        Operation::Read | Operation::Write => bytes.into(),
+        // It is written a part at a time.
+        Operation::Zero => u64::from(bytes).min(ZEROS.len() as u64),
+        Operation::BlockStatus | Operation::Outline(_) => 8 * MAX_SPANS as u64,
+        Operation::Trim | Operation::Open(_) => 0,
+    };
+    held_bytes.max(LEAST_REQUEST_BYTES)
+}
+
+/// What one connection has in flight.
+#[derive(Default)]
+pub struct Budget {
+    requests: Cell<u32>,
+    bytes: Cell<u64>,
+    pub eased: Signal,
+}
+
+impl Budget {
+    pub fn is_idle(&self) -> bool {
+        self.requests.get() == 0
+    }
+
+    /// Whether this connection's own share has room.
+    pub fn admits(&self, bytes: u64, is_capped: bool) -> bool {
+        let most_bytes = if is_capped { MAX_BYTES_PER_CAPPED_CONNECTION } else { MAX_BYTES_PER_CONNECTION };
+        self.is_idle()
+            || (self.requests.get() < MAX_REQUESTS_PER_CONNECTION && self.bytes.get() + bytes <= most_bytes)
+    }
+
+    pub fn take(&self, bytes: u64) {
+        self.requests.set(self.requests.get() + 1);
+        self.bytes.set(self.bytes.get() + bytes);
+    }
+
+    pub fn give_back(&self, bytes: u64) {
+        self.requests.set(self.requests.get() - 1);
+        self.bytes.set(self.bytes.get() - bytes);
+        self.eased.raise();
+    }
+}
+
+/// What one principal has in flight, or the whole gateway, on all threads together.
+#[derive(Default)]
+pub struct SharedBudget {
+    bytes: AtomicU64,
+    /// What has been read from closed sockets. It is counted apart, since those requests need room to be carried out.
+    read_ahead_bytes: AtomicU64,
+    pub eased: SharedSignal,
+}
+
+impl SharedBudget {
+    /// Whether the gateway has room for more from `connection`, which is `principal`'s.
+    pub fn admits_from(&self, principal: &SharedBudget, connection: &Budget, bytes: u64) -> bool {
+        connection.bytes.get() + bytes <= ASSURED_BYTES
+            || !self.is_short_for(principal)
+            || (principal.bytes.load(SeqCst) < LIGHT_USER_BYTES
+                && self.bytes.load(SeqCst) < MAX_BYTES_WITH_LIGHT_USERS)
+    }
+
+    /// Whether the gateway, or `principal`'s share of it, is full.
+    pub fn is_short_for(&self, principal: &SharedBudget) -> bool {
+        self.bytes.load(SeqCst) >= MAX_BYTES || principal.has_used_its_share()
+    }
+
+    /// Whether a principal must wait for its own requests, whatever the others do.
+    pub fn has_used_its_share(&self) -> bool {
+        self.bytes.load(SeqCst) >= MAX_BYTES_PER_PRINCIPAL
+    }
+
+    /// Whether an owner, for which this counts all that is forwarded to it, has room for more of one `volume`'s.
+    pub fn admits_forwarded(&self, volume: &SharedBudget, bytes: u64) -> bool {
+        let (all, own) = (self.bytes.load(SeqCst), volume.bytes.load(SeqCst));
+        let most =
+            if own < LIGHT_USER_BYTES { MAX_FORWARDED_BYTES_WITH_LIGHT_USERS } else { MAX_FORWARDED_BYTES };
+        own + bytes <= ASSURED_BYTES || (own < MAX_FORWARDED_BYTES_PER_VOLUME && all < most)
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.bytes.load(SeqCst) == 0
+    }
+
+    pub fn take(&self, bytes: u64) {
+        self.bytes.fetch_add(bytes, SeqCst);
+    }
+
+    pub fn give_back(&self, bytes: u64) {
+        self.bytes.fetch_sub(bytes, SeqCst);
+        self.eased.raise();
+    }
+}
+
+/// What lies in one connection's inbox beyond its usual buffer. Unlike a request's room, this goes with the connection to
+/// another thread. It is given back when this is dropped.
+pub struct InboxRoom {
+    /// The principal's budget comes first, and then the gateway's.
+    budgets: [Arc<SharedBudget>; 2],
+    paused_write_bytes: AtomicU64,
+    read_ahead_bytes: AtomicU64,
+}
+
+impl InboxRoom {
+    pub fn new(principal: Arc<SharedBudget>, gateway: Arc<SharedBudget>) -> Self {
+        Self { budgets: [principal, gateway], paused_write_bytes: 0.into(), read_ahead_bytes: 0.into() }
+    }
+
+    pub fn has_paused_write(&self) -> bool {
+        self.paused_write_bytes.load(SeqCst) > 0
+    }
+
+    /// Sets the room that is kept for a write of which a part has been read.
+    pub fn keep_for_paused_write(&self, bytes: u64) {
+        let before = self.paused_write_bytes.swap(bytes, SeqCst);
+        for budget in &self.budgets {
+            budget.take(bytes);
+            budget.give_back(before);
+        }
+    }
+
+    pub fn may_read_ahead(&self) -> bool {
+        let [principal, all] = self.budgets.each_ref().map(|budget| budget.read_ahead_bytes.load(SeqCst));
+        principal < MAX_READ_AHEAD_BYTES_PER_PRINCIPAL && all < MAX_READ_AHEAD_BYTES
+    }
+
+    /// Sets the room that is kept for what is read from a closed socket.
+    pub fn keep_for_read_ahead(&self, bytes: u64) {
+        let before = self.read_ahead_bytes.swap(bytes, SeqCst);
+        for budget in &self.budgets {
+            budget.read_ahead_bytes.fetch_add(bytes, SeqCst);
+            budget.read_ahead_bytes.fetch_sub(before, SeqCst);
+        }
+    }
+
+    pub fn read_ahead_bytes(&self) -> u64 {
+        self.read_ahead_bytes.load(SeqCst)
+    }
+}
+
+impl Drop for InboxRoom {
+    fn drop(&mut self) {
+        self.keep_for_paused_write(0);
+        self.keep_for_read_ahead(0);
+    }
+}
