@@ -145,6 +145,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-old-tenant-keeps-reading](bug-old-tenant-keeps-reading.md) (S1): the old tenant read what the new one wrote
 - [bug-rogue-node](bug-rogue-node.md) (S2): one node's key could delete every piece, or stop the cell until a restore
 - [bug-gateway-memory](bug-gateway-memory.md) (S3): any tenant could exhaust a gateway's memory
+- [bug-gateway-stalls](bug-gateway-stalls.md) (S4): any tenant could stall the others on its gateway
 - [bug-forged-frames](bug-forged-frames.md) (S5): a guest could forge a node's journal frames
 - [bug-private-files](bug-private-files.md) (S6): any local user could read tenants' data
 - [bug-endless-waits](bug-endless-waits.md) (H5, R11): reads and repair waited for ever after losses that the policy survives

@@ -13,7 +13,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs) |
-| S4 | Block status is exempt from the caps and never yields, and the writes that queue for a shared volume take quadratic time. | [`a_cap_holds_back_requests_for_block_status`](../crates/testing/sim/tests/scenarios/long_requests.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | H1 | One step visits every piece of a rack, every purged extent or every snapshot, so a standby takes over and begins the same step, and each failover forgets the nodes' downtime. | [`deleted_volumes_are_purged_a_few_thousand_extents_at_a_time`](../crates/roles/controller/src/state/tests/long_steps.rs), and 1 more there |

@@ -51,6 +51,8 @@ impl<'a> Wanted<'a> {
                 allocation::NAME => wanted.allocation = true,
                 allocation::NAMESPACE => wanted.allocation |= is_listing,
                 dirty_bitmap::NAMESPACE | dirty_bitmap::PREFIX => wanted.all_bitmaps |= is_listing,
+                // Each is compared with all the others, and these are too many already.
+                _ if wanted.bitmaps.len() > MAX_BITMAPS => {}
                 _ => {
                     let bitmap = query.strip_prefix(dirty_bitmap::PREFIX);
                     wanted.bitmaps.extend(bitmap.filter(|bitmap| !wanted.bitmaps.contains(bitmap)));
@@ -58,5 +60,17 @@ impl<'a> Wanted<'a> {
             }
         }
         wanted
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_more_bitmaps_are_compared_than_it_takes_to_refuse_them() {
+        let queries = Vec::from_iter((0..600).map(|nth| format!("{}{nth}", dirty_bitmap::PREFIX)));
+        let queries = Vec::from_iter(queries.iter().map(String::as_str));
+        assert_eq!(Wanted::by(&queries, false).bitmaps.len(), MAX_BITMAPS + 1);
     }
 }

@@ -8,6 +8,8 @@
 //! stuck stops no other.
 //!
 //! While a volume [floods](crate::floods) the gateway at the expense of quiet ones, its requests are spaced out.
+//!
+//! Requests that go through many leaves of the map take turns, so that the thread's other volumes come in between.
 
 use std::pin::pin;
 use std::time::Duration;
@@ -26,12 +28,17 @@ const REQUESTS_AT_ONCE: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
 const FREE_CHANGED_PAGES: usize = 128;
+/// The trims that are under way span no more leaves than this, which is 1 GiB. Their leaves are pinned, and the log may
+/// have them all applied in one step.
+const MAX_LEAVES_BEING_TRIMMED: usize = 1024;
 
 pub(super) struct Backpressure {
     behind_recoveries: WaitQueue,
     running_beside_recoveries: Semaphore,
     behind_checkpoint: WaitQueue,
     behind_flood_limit: WaitQueue,
+    behind_long_steps: WaitQueue,
+    leaves_being_trimmed: Semaphore,
 }
 
 impl Default for Backpressure {
@@ -41,6 +48,8 @@ impl Default for Backpressure {
             running_beside_recoveries: Semaphore::new(REQUESTS_AT_ONCE),
             behind_checkpoint: WaitQueue::default(),
             behind_flood_limit: WaitQueue::default(),
+            behind_long_steps: WaitQueue::default(),
+            leaves_being_trimmed: Semaphore::new(MAX_LEAVES_BEING_TRIMMED),
         }
     }
 }
@@ -80,6 +89,18 @@ impl Volume {
         let host = &self.ownership.host;
         let turn = async { host.sleep_until(self.meter.take_turn(network_bytes, host.now())).await };
         self.backpressure.behind_flood_limit.go_through(turn).await;
+    }
+
+    /// Lets one request of this volume through for each turn of the thread's loop.
+    pub(super) async fn wait_for_long_step(&self) {
+        self.backpressure.behind_long_steps.go_through(self.ownership.host.yield_now()).await;
+    }
+
+    /// Waits for a permit, which a trim of so many `leaves` keeps until it has been applied.
+    pub(super) async fn wait_for_long_trim(&self, leaves: u32) -> SemaphorePermit<'_> {
+        let permit = self.backpressure.leaves_being_trimmed.acquire_many(leaves).await;
+        self.wait_for_long_step().await;
+        permit.expect("the semaphore is never closed")
     }
 
     /// Whether a write must [wait](Self::let_checkpoints_catch_up), if only not to overtake those that do.

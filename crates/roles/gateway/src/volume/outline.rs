@@ -18,6 +18,7 @@ impl Volume {
     pub(super) async fn outline(&self, level: Level, range: Range<u64>) -> Result<Vec<Source>, IoError> {
         assert!(self.ownership.info.is_snapshot, "only snapshots are compared");
         let blocks = blocks_of(&range);
+        self.wait_for_long_step().await;
         // This reads all the leaves at once. The loop below would read them in turn.
         let _pin = if level == Level::Blocks { Some(self.map.pin(&blocks).await?) } else { None };
         let (parts, mut sources) = (parts_of(level, &blocks), Vec::new());

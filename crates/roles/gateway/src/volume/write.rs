@@ -4,6 +4,7 @@
 //! are pending. And when the cell is short of room, it reads its leaves to find out whether it is an overwrite.
 
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
@@ -18,6 +19,7 @@ use crate::caller::Caller;
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::log::{AppendError, MAX_TRIM_BLOCKS, Need, Record};
+use crate::map::leaves_of;
 
 /// With this many blocks waiting for their leaves, a write waits for its own leaves to be read.
 const MAX_DEFERRED_BLOCKS: usize = 1 << 14;
@@ -166,6 +168,12 @@ impl Volume {
     }
 
     async fn trim_blocks(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
+        let _permit = match leaves_of(&blocks).count() as u32 {
+            1 => None,
+            leaves => {
+                Some(caller.while_waiting(&self.ownership.host, pin!(self.wait_for_long_trim(leaves))).await?)
+            }
+        };
         let _pin = self.map.pin(&blocks).await?;
         let _locked = self.lock(blocks.clone(), false, caller).await?;
         match self.need_of_trim(&blocks) {

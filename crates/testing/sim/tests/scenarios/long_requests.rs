@@ -78,9 +78,7 @@ fn a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle() {
     assert!(read.is_some(), "a read after the zeroing has no answer in a second");
 }
 
-// S4: block status is exempt from the caps, though one request may look at a million blocks.
 #[test]
-#[should_panic(expected = "requests for block status in a second")]
 fn a_cap_holds_back_requests_for_block_status() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     cluster.attach(&replicated(&cluster, 2, 1024), 0).write(0..1024);
@@ -91,6 +89,51 @@ fn a_cap_holds_back_requests_for_block_status() {
     cluster.world.run_for(SECOND);
     let answered = requests.into_iter().filter_map(|request| request.now_or_never()?.ok()).count();
     assert!(answered <= 30, "a cap of 10 lets through {answered} requests for block status in a second");
+}
+
+#[test]
+fn a_cap_holds_back_the_shortest_requests_for_block_status_through_another_gateway() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    cluster.attach(&replicated(&cluster, 2, 8), 0).write(0..1);
+    let owners = plain_client(&cluster, 0, "disk");
+    let caps = Caps { ops_per_second: NonZeroU64::new(10), bytes_per_second: None };
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    let client = plain_client(&cluster, 1, "disk");
+    let requests = Vec::from_iter((0..100).map(|nth| client.status(4095 + nth % 2, 1)));
+    let began = cluster.world.elapsed();
+    for (nth, spans) in cluster.wait("block status", join_all(requests)).into_iter().enumerate() {
+        let spans = Vec::from_iter(spans.unwrap().iter().map(|span| (span.bytes, span.allocated)));
+        assert_eq!(spans, [(1, nth % 2 == 0)]);
+    }
+    assert!(cluster.world.elapsed() - began > 9 * SECOND && !owners.is_closed());
+}
+
+#[test]
+fn one_request_for_block_status_looks_at_a_few_hundred_leaves_and_the_next_goes_on_from_there() {
+    const LEAVES: u64 = 600;
+    let cluster = Cluster::new(1, Shape::of_mebibytes(&[256; 4]));
+    replicated(&cluster, 2, 8);
+    cluster
+        .ask(&GrowVolume { name: "disk".into(), size_bytes: 4095 * MIB, seen: Default::default() })
+        .unwrap();
+    let client = plain_client(&cluster, 0, "disk");
+    // A whole block, or a part of one, lies in each leaf.
+    let written = Vec::from_iter((0..LEAVES).map(|leaf| leaf * MIB + leaf % 256 * 4096));
+    for (nth, &offset) in written.iter().enumerate() {
+        cluster.wait("a write", client.write(offset, vec![1; 4096 >> (nth % 2)].into())).unwrap();
+    }
+    let (mut at, mut allocated) = (0, Vec::new());
+    while at < 4095 * MIB {
+        let found_before = allocated.len();
+        for span in cluster.wait("block status", client.status(at, (4095 * MIB - at) as u32)).unwrap() {
+            let end = at + u64::from(span.bytes);
+            allocated.extend((at..end).step_by(4096).take_while(|_| span.allocated));
+            at = end;
+        }
+        let leaves = allocated.len() - found_before;
+        assert!(leaves <= 300, "one request has looked at {leaves} leaves");
+    }
+    assert_eq!(allocated, written);
 }
 
 /// Sends trims of 256 MiB, and kills the gateway. Returns the most work that the next owner does without yielding.

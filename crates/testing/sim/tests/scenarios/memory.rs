@@ -218,6 +218,26 @@ fn an_owner_holds_no_more_for_a_volume_however_many_gateways_forward_to_it() {
     assert!(mib < 450, "the owner holds {mib} MiB for other gateways");
 }
 
+/// Each pins its leaves, and those that the log acknowledges together are applied in one step.
+#[test]
+fn only_a_few_long_trims_of_a_volume_are_under_way_at_once() {
+    let cluster = cluster();
+    replicated(&cluster, 2, 8);
+    let size_bytes = 128 * 256 * MIB;
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
+    let client = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+    (0..4).for_each(|node| cluster.process(Node(node)).pause());
+    let mut trims = Vec::new();
+    let kib = kib_kept_by(|| {
+        trims.extend((0..128).map(|nth| client.trim(nth * 256 * MIB, 256 << 20)));
+        cluster.world.run_for(SECOND / 10);
+    });
+    assert!(kib < 1024, "the gateway keeps {kib} KiB for the trims of one volume");
+    (0..4).for_each(|node| cluster.process(Node(node)).resume());
+    assert!(cluster.wait("the trims", join_all(trims)).iter().all(Result::is_ok));
+}
+
 // H12: a signal keeps the waker of each request that has waited for it, until the caps change.
 #[test]
 #[should_panic(expected = "KiB for requests that are over")]

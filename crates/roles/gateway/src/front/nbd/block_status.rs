@@ -24,10 +24,12 @@ pub async fn answer(
     let mut answers = Vec::new();
     for context in connection.admission.dialect.contexts() {
         let spans = match context {
-            Context::Allocation => match session.execute(&request).await? {
-                Reply::Spans(spans) if !spans.is_empty() => {
-                    spans.iter().take(most_spans).map(|span| (span.bytes, span.allocated)).collect()
-                }
+            Context::Allocation => match session.execute(&widened(&request)).await? {
+                Reply::Spans(spans) if !spans.is_empty() => spans
+                    .iter()
+                    .take(most_spans)
+                    .map(|span| (span.bytes.min(bytes), span.allocated))
+                    .collect(),
                 // Only another gateway can answer anything else.
                 _ => return Err(IoError::Closed),
             },
@@ -40,4 +42,12 @@ pub async fn answer(
     }
     connection.replies.status(cookie, &answers);
     Ok(())
+}
+
+/// The status of one byte is what gateways probe an owner with, and that is not capped. So two of its block are asked for.
+fn widened(request: &Request) -> Request {
+    match request.bytes {
+        1 => Request { offset: request.offset & !1, bytes: 2, ..request.clone() },
+        _ => request.clone(),
+    }
 }
