@@ -93,5 +93,9 @@ impl Meter {
 
     pub(super) fn set_limit(&self, bytes_per_second: Option<f64>) {
         self.limit.set(bytes_per_second.filter(|_| self.is_flood.get()));
+        if bytes_per_second.is_none() {
+            // No debt is carried over to the next limit.
+            self.next_start.update(|start| start.min(self.since.get()));
+        }
     }
 }

@@ -26,6 +26,8 @@ const CATCHING_UP_FOR: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 8;
 /// The requests ahead may be stuck, and the wait for recoveries must not make a client give up.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
+/// A large request puts off the next for seconds, and by then the floods may be over.
+const LOOK_FOR_LIFTED_LIMIT_EVERY: Duration = Duration::from_millis(250);
 /// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
 const FREE_CHANGED_PAGES: usize = 128;
 /// The trims that are under way span no more leaves than this, which is 1 GiB. Their leaves are pinned, and the log may
@@ -87,7 +89,16 @@ impl Volume {
 
     pub(super) async fn keep_to_flood_limit(&self, network_bytes: u64) {
         let host = &self.ownership.host;
-        let turn = async { host.sleep_until(self.meter.take_turn(network_bytes, host.now())).await };
+        let turn = async {
+            let start = self.meter.take_turn(network_bytes, host.now());
+            while start - host.now() > LOOK_FOR_LIFTED_LIMIT_EVERY {
+                host.sleep(LOOK_FOR_LIFTED_LIMIT_EVERY).await;
+                if !self.meter.is_limited() {
+                    return;
+                }
+            }
+            host.sleep_until(start).await;
+        };
         self.backpressure.behind_flood_limit.go_through(turn).await;
     }
 

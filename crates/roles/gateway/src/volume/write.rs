@@ -129,15 +129,13 @@ impl Volume {
         self.log.append(slots, heat, need, Some(caller.clone())).await.map(drop)
     }
 
+    /// The range is no longer than [`ZEROS`].
     pub(super) async fn write_zeros(
         &self,
         range: Range<u64>,
         caller: &Rc<dyn Caller>,
     ) -> Result<(), IoError> {
-        for part in cut_at_multiples(range, ZEROS.len() as u64) {
-            self.write(part.clone(), &zeros_for(&part), caller).await?;
-        }
-        Ok(())
+        self.write(range.clone(), &zeros_for(&range), caller).await
     }
 
     pub(super) async fn trim(&self, range: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {

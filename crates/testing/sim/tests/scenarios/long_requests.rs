@@ -40,9 +40,7 @@ async fn flood(host: Host, client: Rc<Client>, is_over: Rc<Cell<bool>>) {
     join_all((0..64).map(lane)).await;
 }
 
-// H11: a zeroing is charged to the flood limit all at once, and the next request sleeps until that debt is paid.
 #[test]
-#[should_panic(expected = "a read after the zeroing has no answer")]
 fn a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle() {
     let shape = Shape {
         throttle: false,
@@ -134,6 +132,19 @@ fn one_request_for_block_status_looks_at_a_few_hundred_leaves_and_the_next_goes_
         assert!(leaves <= 300, "one request has looked at {leaves} leaves");
     }
     assert_eq!(allocated, written);
+}
+
+#[test]
+fn a_zeroing_keeps_to_a_cap_while_it_runs_and_leaves_no_debt() {
+    let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
+    replicated(&cluster, 2, 32 * 256);
+    let caps = Caps { ops_per_second: None, bytes_per_second: NonZeroU64::new(2 * MIB) };
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    let (client, began) = (plain_client(&cluster, 0, "disk"), cluster.world.elapsed());
+    cluster.wait("the zeroing", client.zero(0, 32 << 20, true)).unwrap();
+    let took = cluster.world.elapsed() - began;
+    assert!(took > 15 * SECOND, "32 MiB were zeroed in {took:?} under a cap of 2 MiB a second");
+    assert!(cluster.world.try_block_on(SECOND, client.read(0, 4096)).is_some());
 }
 
 /// Sends trims of 256 MiB, and kills the gateway. Returns the most work that the next owner does without yielding.
