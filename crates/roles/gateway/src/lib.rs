@@ -121,6 +121,7 @@ pub async fn run_monitored(
 
     let _discovery = host.spawn_scoped(locator.clone().run());
     let _peers = host.spawn_scoped(dispatch::serve_peers(dispatcher.clone(), peers));
+    let _forgetting = host.spawn_scoped(dispatcher.clone().forget_unused());
     let balancing = host.spawn_scoped(dispatch::keep_balanced(dispatcher.clone()));
     let accepting: Vec<_> = clients
         .into_iter()

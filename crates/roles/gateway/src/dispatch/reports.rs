@@ -1,5 +1,6 @@
 //! Gathers the shards' reports for the controller, and passes the controller's notifications on to them.
 
+use std::collections::BTreeSet;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -12,6 +13,8 @@ use weir_wire::writers::{OpenClient, ShutOuts, Whom};
 use super::Dispatcher;
 
 const MAX_WAITS_REPORTED: usize = 8;
+/// To make a route again costs little, since it has only what its next client's lookup and claim bring.
+const UNUSED_ROUTES_KEPT_FOR: Duration = Duration::from_secs(5);
 
 impl Dispatcher {
     /// Fills in the lists of a renewal, which come empty. See [`Shard::report`](crate::shard::Shard::report).
@@ -117,6 +120,21 @@ impl Dispatcher {
         for handle in self.shards.borrow().values() {
             let notification = notification.clone();
             handle.thread.send(move |shard| shard.handle_notification(cell, notification));
+        }
+    }
+
+    /// Keeps forgetting the volumes that this gateway no longer deals with.
+    pub async fn forget_unused(self: Rc<Self>) {
+        loop {
+            self.host.sleep(UNUSED_ROUTES_KEPT_FOR).await;
+            let kept = self.call_all(async |shard| {
+                shard.routes.drop_unused();
+                shard.routes.volumes()
+            });
+            let kept = BTreeSet::from_iter(kept.await.into_iter().flatten());
+            let unused =
+                Vec::from_iter(self.placements.borrow().keys().copied().filter(|id| !kept.contains(id)));
+            join_all(unused.into_iter().map(|volume| self.clone().forget(volume))).await;
         }
     }
 

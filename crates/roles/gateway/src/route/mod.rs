@@ -6,6 +6,7 @@
 //! controller, which moves the ownership here, or says why that connection may not write.
 
 mod busy_poll;
+mod claims;
 mod client;
 mod client_session;
 mod forwarding;
@@ -21,6 +22,7 @@ use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use busy_poll::BusyPoll;
+use claims::Claims;
 pub use client::{Client, Resume};
 pub use client_session::ClientSession;
 pub use opening::{NotOpened, Opened};
@@ -75,6 +77,7 @@ pub struct Route {
     owner_named: Signal,
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
     claiming: tokio::sync::Mutex<()>,
+    claims: Cell<Claims>,
     released: Cell<Option<Epoch>>,
     ask_again_at: Cell<Instant>,
     inquire_again_at: Cell<Instant>,
@@ -95,6 +98,8 @@ pub struct Route {
     is_shut: Cell<bool>,
     /// It was shut because the volume goes to another thread.
     has_moved: Cell<bool>,
+    /// See [`Routes::drop_unused`].
+    was_unused: Cell<bool>,
 }
 
 impl Route {
@@ -109,6 +114,7 @@ impl Route {
             owner: RefCell::new(Owner::Unknown),
             owner_named: Signal::default(),
             claiming: tokio::sync::Mutex::default(),
+            claims: Cell::default(),
             released: Cell::default(),
             ask_again_at: Cell::default(),
             inquire_again_at: Cell::default(),
@@ -123,6 +129,7 @@ impl Route {
             work: Cell::default(),
             is_shut: Cell::default(),
             has_moved: Cell::default(),
+            was_unused: Cell::default(),
         }
     }
 
@@ -154,6 +161,14 @@ impl Route {
 
     fn has_clients(&self) -> bool {
         self.clients.borrow().iter().any(|client| !client.is_disconnected())
+    }
+
+    /// Whether nothing would be lost with this route.
+    fn is_needless(&self) -> bool {
+        self.owned().is_none()
+            && self.clients.borrow().is_empty()
+            && self.shut_outs(self.host.now()).is_none()
+            && self.cell.session().is_none_or(|session| self.claims.get().are_over(session))
     }
 
     /// Returns the volume if it has clients here, and is not owned here.
@@ -350,7 +365,10 @@ impl Route {
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.ownership.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };
+        // It stays astray if nobody waits for the answer.
+        let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
         let claimed = cell.controllers.call(&claim).await;
+        self.claims.set(earlier.after_claim(session, self.host.now() - asked_at));
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
             cell.observe_version(grant.metadata_version, claim.seen);
@@ -368,6 +386,7 @@ impl Route {
             }
             Ok(Claimed::Elsewhere { address, epoch }) => {
                 self.last_writers.take();
+                self.claims.update(Claims::after_loss);
                 Owner::Elsewhere(routes.peer(cell, address), epoch)
             }
             Ok(Claimed::Granted(grant)) => Owner::Here(Volume::open(
@@ -436,6 +455,7 @@ impl Route {
         }
         self.cell.controllers.call(&Release { volume: self.info.id, epoch }).await;
         self.released.set(Some(epoch));
+        self.claims.update(Claims::after_loss);
     }
 
     /// Gives up the epoch that we hold, if any.

@@ -1,4 +1,4 @@
-//! A thread's routes, one for each volume that it has dealt with.
+//! A thread's routes, one for each volume that it has dealt with lately.
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;
@@ -46,6 +46,7 @@ impl Routes {
         let route =
             routes.entry(info.id).or_insert_with(|| Rc::new(Route::new(self, cell.clone(), info.clone())));
         route.limits.learn(&info);
+        route.was_unused.set(false);
         route.clone()
     }
 
@@ -55,6 +56,10 @@ impl Routes {
 
     pub fn all(&self) -> Vec<Rc<Route>> {
         self.routes.borrow().values().cloned().collect()
+    }
+
+    pub fn volumes(&self) -> Vec<VolumeId> {
+        self.routes.borrow().keys().copied().collect()
     }
 
     pub fn owned(&self) -> Vec<Rc<Volume>> {
@@ -95,6 +100,14 @@ impl Routes {
         {
             self.host.spawn(async move { route.give_back().await });
         }
+    }
+
+    /// Removes the routes that have been of no use since the last call. Only an owner hears of a deletion, so the
+    /// others would stay for ever.
+    pub fn drop_unused(&self) {
+        let is_unused = |route: &Rc<Route>| Rc::strong_count(route) == 1 && route.is_needless();
+        let is_kept = |route: &Rc<Route>| !(route.was_unused.replace(is_unused(route)) && is_unused(route));
+        self.routes.borrow_mut().retain(|_, route| is_kept(route));
     }
 
     pub fn close_idle_links(&self) {

@@ -238,9 +238,7 @@ fn only_a_few_long_trims_of_a_volume_are_under_way_at_once() {
     assert!(cluster.wait("the trims", join_all(trims)).iter().all(Result::is_ok));
 }
 
-// H12: a signal keeps the waker of each request that has waited for it, until the caps change.
 #[test]
-#[should_panic(expected = "KiB for requests that are over")]
 fn requests_that_have_waited_for_a_cap_leave_nothing_behind() {
     let cluster = cluster();
     replicated(&cluster, 2, 256);
@@ -258,24 +256,24 @@ fn requests_that_have_waited_for_a_cap_leave_nothing_behind() {
     assert!(kib < 256, "the gateway keeps {kib} KiB for requests that are over");
 }
 
-// H12: only an owner hears of a deletion, so the route of a snapshot that was given back stays.
 #[test]
-#[should_panic(expected = "KiB for snapshots that are deleted")]
 fn snapshots_that_were_served_and_deleted_leave_nothing_behind() {
-    // The test itself remembers something of every snapshot, whether it is served or not.
+    // The metadata store and the simulator grow too, so what the gateways hold is measured by killing them.
     let [unserved, served] = [0, 500].map(|count| {
-        let cluster = cluster();
+        // A snapshot gets an owner while it is being deleted, and that gateway does hear of its end.
+        let cluster = Cluster::new(1, Shape { gateways: 2, throttle: false, ..Shape::roomy(4) });
         let volume = replicated(&cluster, 2, 8);
-        kib_kept_by(|| {
-            let snapshots = Vec::from_iter((0..500).map(|nth| cluster.snapshot(&volume, &format!("s{nth}"))));
-            for snapshot in &snapshots[..count] {
-                cluster.wait("a read", plain_client(&cluster, 0, &snapshot.name).read(0, 512)).unwrap();
+        let snapshots = Vec::from_iter((0..500).map(|nth| cluster.snapshot(&volume, &format!("s{nth}"))));
+        for snapshot in &snapshots[..count] {
+            for gateway in 0..2 {
+                cluster.wait("a read", plain_client(&cluster, gateway, &snapshot.name).read(0, 512)).unwrap();
             }
-            cluster.world.run_for(60 * SECOND);
-            snapshots.iter().for_each(|snapshot| cluster.delete_snapshot(snapshot));
-            cluster.world.run_for(600 * SECOND);
-        })
+        }
+        cluster.world.run_for(60 * SECOND);
+        snapshots.iter().for_each(|snapshot| cluster.delete_snapshot(snapshot));
+        cluster.world.run_for(600 * SECOND);
+        -kib_kept_by(|| (0..2).for_each(|gateway| cluster.process(Gateway(gateway)).crash()))
     });
     let kib = served - unserved;
-    assert!(kib < 250, "the gateway keeps {kib} KiB for snapshots that are deleted");
+    assert!(kib < 250, "the gateways keep {kib} KiB for snapshots that are deleted");
 }
