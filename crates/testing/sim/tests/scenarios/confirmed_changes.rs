@@ -163,6 +163,9 @@ fn a_change_that_no_node_has_saved_is_neither_confirmed_nor_shown_to_clients() {
     let cluster = Cluster::new(1, Shape::roomy(7));
     let volume = cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), false);
     cluster.attach(&volume, 0).write(0..8);
+    // To forget a node that has a copy would be refused for that reason.
+    let holders = cluster.first_extent_nodes();
+    let empty = Node((0..7).rfind(|node| !holders.contains(node)).unwrap());
     (0..7).for_each(|node| cluster.partition(Controller(0), Node(node)));
     let size_bytes = 16 * BLOCK_BYTES as u64;
     let grow = GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() };
@@ -172,7 +175,7 @@ fn a_change_that_no_node_has_saved_is_neither_confirmed_nor_shown_to_clients() {
     assert!(cluster.status().warnings[0].contains("no command is confirmed"));
     assert!(cluster.try_attach(&volume, 0, 5 * SECOND).is_none());
     assert_eq!(
-        cluster.ask(&ForgetNode { name: Node(6).to_string(), even_with_last_copies: Default::default() }),
+        cluster.ask(&ForgetNode { name: empty.to_string(), even_with_last_copies: Default::default() }),
         Err(UNSAVED.into())
     );
 
