@@ -48,8 +48,8 @@ struct SuspectExtents<'a> {
 impl Repairs {
     pub fn repair_forecast(&mut self, env: &mut Resources) -> Forecast {
         let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
-        let suspects = if env.nodes.iter().any(is_unchecked) {
-            self.suspects_of_a_new_term(env.nodes, env.extents)
+        let suspects = if self.has_rechecks_left() || env.nodes.iter().any(is_unchecked) {
+            self.suspects_by_their_nodes(env.nodes, env.extents)
         } else {
             self.degraded_extents(env.extents)
         };
@@ -91,12 +91,14 @@ impl Repairs {
     }
 
     /// An unchecked node may have died with the last controller. Its extents count as degraded, but are not repaired.
-    fn suspects_of_a_new_term<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
+    /// Those that await a recheck count too.
+    fn suspects_by_their_nodes<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
         let step = extents.len().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
         let mut suspects = SuspectExtents { step, ..SuspectExtents::default() };
-        let is_unchecked: Vec<bool> = nodes.iter().map(|(_, node)| node.is_unchecked()).collect();
+        let is_away: Vec<bool> = nodes.iter().map(|(_, node)| node.is_unchecked() || !node.is_up()).collect();
+        let is_bad = |piece: &Piece| is_away[piece.node.0 as usize] || !nodes.is_good(*piece);
         let in_doubt = extents.iter().filter(|(id, extent)| {
-            extent.layout.nodes().any(|node| is_unchecked[node.0 as usize])
+            extent.layout.pieces().iter().any(is_bad)
                 || self.pending.get(id).is_some_and(|repair| repair.degraded_bytes > 0)
         });
         for (nth, (&id, extent)) in in_doubt.enumerate() {

@@ -26,7 +26,7 @@ impl Rebalancing {
         repairs: &Repairs,
         may_change_disks: bool,
     ) -> Option<(ExtentId, Move)> {
-        if !repairs.pending.is_empty() || !may_change_disks {
+        if !repairs.pending.is_empty() || repairs.has_rechecks_left() || !may_change_disks {
             return None;
         }
         let is_due =

@@ -17,6 +17,7 @@ mod pending;
 mod planning;
 mod progress;
 mod rebalance;
+mod rechecks;
 mod repair;
 mod rescue;
 mod rewrites;

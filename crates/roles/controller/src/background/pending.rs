@@ -16,6 +16,7 @@ use super::obstacle::Deadline;
 use super::pace::Pace;
 use super::progress::Progress;
 use super::rescue::Rescues;
+use super::rechecks::Rechecks;
 use super::{Job, Resources};
 use crate::extents::{is_open, slots};
 
@@ -41,6 +42,8 @@ pub struct PendingRepair {
     pub avoided: Nodes,
     /// Whether its one move is only for rebalancing, and so is given up at the first trouble.
     pub(super) is_optional: bool,
+    /// How many changes of nodes there had been when it was last looked at.
+    pub(super) checked_after: u64,
 }
 
 /// The failures of one extent's repair.
@@ -73,10 +76,12 @@ pub enum RepairEffect {
     Recovered(ExtentId),
 }
 
-/// Every extent that is not sound has one entry here, and the space map counts it at its planned targets.
+/// Every extent that is not sound has one entry here, once it has been [rechecked](super::rechecks), and the space map
+/// counts it at its planned targets.
 #[derive(Default)]
 pub struct Repairs {
     effects: Vec<RepairEffect>,
+    pub(super) rechecks: Rechecks,
     /// For each node, the extents that have a move to it.
     by_target: BTreeMap<NodeId, BTreeSet<ExtentId>>,
     pub(super) pending: FxHashMap<ExtentId, PendingRepair>,
@@ -191,7 +196,7 @@ impl Repairs {
 
     /// Updates the extents' health, and forgets their failures. After a change among their nodes, earlier failures say
     /// nothing about the next attempt.
-    pub fn update_health_and_retry(&mut self, env: &mut Resources, ids: Vec<ExtentId>) {
+    pub(super) fn update_health_and_retry(&mut self, env: &mut Resources, ids: Vec<ExtentId>) {
         let rank_of = |repairs: &Self, id| repairs.pending.get(&id).map(PendingRepair::rank);
         for id in ids {
             let before = rank_of(self, id);
@@ -220,6 +225,7 @@ impl Repairs {
             let can_take = |planned: &Move| env.nodes[planned.to].takes_pieces();
             repair.is_optional = is_sound && repair.moves.first().is_some_and(can_take);
             if repair.is_optional {
+                repair.checked_after = self.rechecks.changes;
                 repair.redundancy = (good - scheme.data_pieces()) as i8;
                 return self.queue_repair(id);
             }
@@ -256,6 +262,7 @@ impl Repairs {
             self.repaired_bytes = 0;
         }
         let repair = self.pending.entry(id).or_default();
+        repair.checked_after = self.rechecks.changes;
         self.degraded_bytes = self.degraded_bytes - repair.degraded_bytes + degraded_bytes;
         let was_whole = repair.degraded_bytes == 0;
         if was_whole && degraded_bytes > 0 {

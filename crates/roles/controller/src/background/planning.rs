@@ -31,7 +31,10 @@ impl Repairs {
         if ids.len() > MAX_PLANNED_AT_ONCE {
             self.unplanned.extend(ids.drain(MAX_PLANNED_AT_ONCE..));
             self.next_plan = env.cx.now + BETWEEN_PLANS;
+        } else if self.has_rechecks_left() {
+            self.next_plan = env.cx.now + BETWEEN_PLANS;
         }
+        ids.retain(|&id| !self.awaits_recheck(env.extents, id));
         let without_other_targets = self.plan(env, ids);
         self.plan(env, without_other_targets);
         if self.unplanned.is_empty() && !self.unplaceable.is_empty() {
@@ -73,6 +76,7 @@ impl Repairs {
             self.fall_back_on_own_nodes(env.nodes, env.extents, env.space, id, &mut moves, &mut unplaced);
             give_targets_to_lost_pieces(env.nodes, &mut moves, &mut unplaced);
             let repair = self.pending.get_mut(&id).expect("only a pending repair is planned");
+            repair.checked_after = self.rechecks.changes;
             if unplaced.is_empty() {
                 self.unplaceable.remove(&id);
             } else if take(&mut repair.avoided).is_empty() {

@@ -54,6 +54,7 @@ impl Rebalancing {
         may_change_disks: bool,
     ) -> Vec<(ExtentId, Move)> {
         let is_calm = repairs.pending.is_empty()
+            && !repairs.has_rechecks_left()
             && env
                 .nodes
                 .iter()

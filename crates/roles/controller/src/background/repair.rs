@@ -36,6 +36,9 @@ const FAILURES_PER_TARGET: u32 = 3;
 /// How often pieces without a target are planned again, and owners are reminded of open extents.
 const REVIEW_EVERY: Duration = Duration::from_secs(1);
 
+/// The queues may hold all the pieces of a node that has come back, none of which is wanted any more.
+const MAX_DEQUEUED_AT_ONCE: usize = 4096;
+
 /// It is probably the network when this many nodes, and more than this share of them, vanish together.
 const MASS_FAILURE_NODES: usize = 3;
 const MASS_FAILURE_SHARE: f64 = 0.25;
@@ -121,7 +124,9 @@ impl Repairs {
 
     pub fn start_repairs(&mut self, env: &mut Resources) {
         let mut may_repair = true;
-        while let Some((worker, rank, id)) = self.next_repair(env.cx.now, env.nodes, env.jobs, may_repair) {
+        for _ in 0..MAX_DEQUEUED_AT_ONCE {
+            let next = self.next_repair(env.cx.now, env.nodes, env.jobs, may_repair);
+            let Some((worker, rank, id)) = next else { break };
             if !rank.is_whole && !self.pace.admits(env.cx.now) {
                 may_repair = false;
                 continue;
@@ -203,6 +208,9 @@ impl Repairs {
             repair.rank() == rank && repair.moves.first().is_some_and(|first| first.to == worker);
         let has_targets = repair.moves.iter().all(|planned| env.nodes[planned.to].is_up());
         if !is_current || !has_targets || env.cx.now < repair.not_before || env.jobs.is_busy(id) {
+            return false;
+        }
+        if self.awaits_recheck(env.extents, id) {
             return false;
         }
         let layout = &env.extents[&id].layout;

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::NodeId;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
@@ -77,6 +78,27 @@ impl Membership {
         NodeChange::None
     }
 
+    /// Saves a suspect node's downtime once a second, so that it is lost in time however often the leader changes.
+    pub fn record_downtime(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) {
+        let node = self.node_mut(id);
+        let downtime = Duration::from_secs(node.downtime.min(cx.config.rebuild_after).as_secs());
+        let record = Added::if_switched_on(version, downtime);
+        if node.state == NodeState::Suspect
+            && !downtime.is_zero()
+            && record.get() > node.record.downtime.get()
+        {
+            node.record.downtime = record;
+            self.save_node(cx, id);
+        }
+    }
+
+    /// The node has shown that it works. What an earlier leader held against it may have been that leader's own fault.
+    pub(super) fn clear_recorded_downtime(&mut self, cx: &mut Context, id: NodeId) {
+        if std::mem::take(&mut self.node_mut(id).record.downtime).get().is_some() {
+            self.save_node(cx, id);
+        }
+    }
+
     /// Whether this controller hears from fewer nodes than it misses. That is nearly always its own network, and
     /// what it then believes of the cell's room is wrong.
     pub fn misses_most_nodes(&self, now: Instant) -> bool {
@@ -100,6 +122,7 @@ impl Membership {
         tracing::info!(node = node.name(), from = ?node.state, to = ?state, "a node's state has changed");
         if node.is_up() {
             node.absent_since = cx.now;
+            node.downtime += node.record.downtime.get().copied().unwrap_or_default();
         }
         if state == NodeState::Up && node.record.maintenance.is_some() {
             node.downtime = Duration::ZERO;

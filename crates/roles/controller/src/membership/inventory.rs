@@ -149,7 +149,11 @@ impl Membership {
 
     /// A node is up once its inventory has been compared, unless it can store nothing.
     pub fn finish_inventory(&mut self, cx: &mut Context, id: NodeId) -> NodeChange {
-        if self[id].trouble.is_none() { self.set_state(cx, id, NodeState::Up) } else { NodeChange::None }
+        if self[id].trouble.is_some() {
+            return NodeChange::None;
+        }
+        self.clear_recorded_downtime(cx, id);
+        self.set_state(cx, id, NodeState::Up)
     }
 
     /// The piece has its final length from now on, so an inventory that is under way cannot check it.

@@ -56,7 +56,8 @@ impl Volumes {
             let is_owned = self.live_owner_of(cx.now, sessions, id).is_some();
             let Some(volume) = self.all.get_mut(&id) else { continue };
             volume.is_on_offer = false;
-            if is_owned || (volume.kept.open_extents == 0 && volume.record.garbage.0 == 0) {
+            let has_no_work = volume.kept.open_extents == 0 && volume.record.garbage.0 == 0;
+            if is_owned || has_no_work || volume.record.is_remains() {
                 continue;
             }
             self.schedule_offer(id, now + OFFER_AGAIN_AFTER);

@@ -2,6 +2,10 @@
 //!
 //! Such a volume has lost its name, its attachments and its clients. It is still repaired and cleaned, so a gateway may
 //! be asked to own it.
+//!
+//! Only so much is deleted in one tick, since a leader that is silent for over a second is replaced. The extents of a
+//! version that is too large for that pass to its *remains*: a deleted volume with a new identifier, whose time has
+//! run out from the start. Nobody can own, list or undelete it, and it goes when its last extent has gone.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::slice;
@@ -20,6 +24,10 @@ use crate::context::Context;
 use crate::records::{Key, VolumeRecord};
 
 const SAVE_CLOCK_EVERY: Duration = Duration::from_secs(10);
+/// Each takes about 10 µs.
+const MAX_EXTENTS_DELETED_PER_TICK: u64 = 4096;
+/// Deleting a version's records takes as long as deleting this many extents.
+const EXTENTS_PER_VERSION: u64 = 4;
 
 pub struct Trash {
     /// For how long leaders have kept any deleted volume. It needs no wall clock, and a failover only sets it back.
@@ -28,12 +36,49 @@ pub struct Trash {
     read_at: Instant,
     /// The volumes, by the time on that clock at which each is purged.
     volumes: BTreeSet<(Duration, VolumeId)>,
+    remains: BTreeSet<VolumeId>,
+    /// How many more extents may be deleted in this tick.
+    allowance: u64,
 }
 
 impl Trash {
     pub fn new(clock: Duration, volumes: &BTreeMap<VolumeId, VolumeRecord>, now: Instant) -> Self {
-        let volumes = volumes.iter().filter_map(|(&id, record)| Some((record.purged_at?, id))).collect();
-        Self { clock, saved_clock: clock, read_at: now, volumes }
+        let remains = volumes.iter().filter(|(_, record)| record.is_remains()).map(|(&id, _)| id).collect();
+        let kept = volumes.iter().filter(|(_, record)| !record.is_remains());
+        let volumes = kept.filter_map(|(&id, record)| Some((record.purged_at?, id))).collect();
+        Self {
+            clock,
+            saved_clock: clock,
+            read_at: now,
+            volumes,
+            remains,
+            allowance: MAX_EXTENTS_DELETED_PER_TICK,
+        }
+    }
+
+    pub fn begin_tick(&mut self) {
+        self.allowance = MAX_EXTENTS_DELETED_PER_TICK;
+    }
+
+    /// Returns how many more extents may be deleted in this tick.
+    pub fn allowance(&self) -> u64 {
+        self.allowance
+    }
+
+    pub fn note_deleted(&mut self, versions: u64, extents: u64) {
+        self.allowance = self.allowance.saturating_sub(versions * EXTENTS_PER_VERSION + extents);
+    }
+
+    pub fn add_remains(&mut self, id: VolumeId) {
+        self.remains.insert(id);
+    }
+
+    pub fn forget_remains(&mut self, id: VolumeId) {
+        self.remains.remove(&id);
+    }
+
+    pub fn first_remains(&self) -> Option<VolumeId> {
+        self.remains.first().copied()
     }
 
     fn advance(&mut self, now: Instant) {
@@ -153,6 +198,8 @@ impl Volumes {
     }
 
     pub fn is_kept_as_deleted(&self, id: VolumeId) -> bool {
-        self.all.get(&id).is_some_and(|volume| volume.record.purged_at.is_some())
+        self.all
+            .get(&id)
+            .is_some_and(|volume| volume.record.purged_at.is_some() && !volume.record.is_remains())
     }
 }

@@ -253,8 +253,8 @@ impl ControllerState {
         )
     }
 
-    pub(super) fn update_health_and_retry(&mut self, ids: Vec<ExtentId>) {
-        self.with_repairs(|repairs, env| repairs.update_health_and_retry(env, ids))
+    pub(super) fn recheck_on(&mut self, node: NodeId, ids: Vec<ExtentId>) {
+        self.with_repairs(|repairs, env| repairs.recheck_on(env, node, ids))
     }
 
     pub(super) fn update_health(&mut self, id: ExtentId) {

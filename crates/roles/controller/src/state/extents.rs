@@ -44,7 +44,7 @@ impl ControllerState {
                 id,
             )
         });
-        unsound.into_iter().for_each(|id| self.update_health(id));
+        self.with_repairs(|repairs, env| repairs.recheck_inherited(env, unsound));
     }
 
     pub(super) fn put_extent(&mut self, id: ExtentId, extent: Extent) {

@@ -167,6 +167,8 @@ impl ControllerState {
     }
 
     pub fn tick(&mut self) {
+        self.with_repairs(|repairs, env| repairs.go_on_rechecking(env));
+        self.trash.begin_tick();
         self.watch_nodes();
         self.watch_witnesses();
         self.nodes.watch_quorum(&mut self.cx, &self.cell);

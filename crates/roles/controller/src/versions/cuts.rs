@@ -24,6 +24,8 @@ use crate::space::SpaceAccounts;
 /// Writes to all of a group wait for its slowest owner, so a large group would seldom succeed.
 const MAX_TOGETHER: usize = 64;
 const MAX_REQUESTS: usize = 4096;
+/// Status, a list and the start of a term each visit every snapshot in one step, which takes about 0.15 s for this many.
+pub const MAX_SNAPSHOTS: usize = 100_000;
 /// If a volume has no owner after this many orders, they go to another gateway.
 const ORDERS_PER_ADOPTER: u32 = 10;
 
@@ -74,6 +76,12 @@ impl Versions {
         }
         if self.requests.len() >= MAX_REQUESTS {
             return Err(format!("{MAX_REQUESTS} calls are waiting for their snapshots already"));
+        }
+        let count = volumes.snapshot_count() + self.requests.snapshot_count();
+        if count + call.names.len() > MAX_SNAPSHOTS {
+            return Err(format!(
+                "a cell can have {MAX_SNAPSHOTS} snapshots, and this one has {count}, so none was made: delete some first"
+            ));
         }
         let ids = heads.into_iter().zip(cell.take_volume_ids(cx, call.names.len())?).collect();
         let request = Request::new(call, ids, CutId(cx.rng.random()), cx.now);

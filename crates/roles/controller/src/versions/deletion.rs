@@ -1,13 +1,16 @@
 //! What deleting a volume or a snapshot does to the tree and to the heir's record. It only changes records, so it
 //! needs no space and no gateway. `state::volumes` begins the deletion, and deletes the extents that it frees.
 
+use std::time::Duration;
+
 use weir_core::VolumeId;
-use weir_wire::control::Garbage;
+use weir_wire::control::{Garbage, VolumeInfo};
+use weir_wire::versions::Keeping;
 
 use super::{Inheritance, Versions};
 use crate::context::Context;
 use crate::ownership::{Sessions, Volumes};
-use crate::records::Key;
+use crate::records::{Key, VolumeRecord};
 
 impl Versions {
     /// Does what follows when a version has left its `parent`.
@@ -59,6 +62,39 @@ impl Versions {
             self.update_keeping_below(cx, volumes, id);
         }
         self.follow_departure(cx, sessions, volumes, parent, outcome.inheritance)
+    }
+
+    /// Does the same for a version without children whose extents are still there. They pass to the new `remains`.
+    #[must_use]
+    pub fn delete_leaving_remains(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        volumes: &mut Volumes,
+        id: VolumeId,
+        remains: VolumeId,
+    ) -> Option<VolumeId> {
+        let info = VolumeInfo {
+            id: remains,
+            policy: self.policy_of_keeper(volumes, id),
+            tenant: None,
+            is_snapshot: false,
+            keeping: Keeping::default(),
+            is_flattening: false,
+            is_deleted: true,
+            ..volumes[id].record.info.clone()
+        };
+        let record =
+            VolumeRecord { is_listed: false, purged_at: Some(Duration::ZERO), ..VolumeRecord::new(info, 0) };
+        volumes.add_volume(cx.now, sessions, record);
+        volumes.pass_totals(volumes[id].kept, id, remains);
+        // Writes that need the room wait for it, as they do for other garbage.
+        volumes.set_garbage(remains, Garbage(u64::MAX));
+        let version = self.tree[id].clone();
+        let heir = self.delete_from_tree(cx, sessions, volumes, id);
+        self.tree.add_remains(remains, &version);
+        self.save_version(cx, volumes, remains);
+        heir
     }
 }
 

@@ -18,7 +18,7 @@ mod requests;
 mod reviews;
 mod tree;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, VecDeque};
 
 use policies::SharedPolicies;
 use requests::Requests;
@@ -30,7 +30,7 @@ use crate::ownership::{Sessions, Volumes};
 use crate::records::{Key, VolumeRecord};
 
 pub use clones::Branch;
-pub use cuts::TakenCut;
+pub use cuts::{MAX_SNAPSHOTS, TakenCut};
 pub use tree::{Inheritance, Misfit, Outcome, Version, VersionKind, VersionTree};
 
 /// The tree of versions, and the work that is pending on it. Only the tree is durable.
@@ -38,8 +38,8 @@ pub struct Versions {
     tree: VersionTree,
     policies: SharedPolicies,
     requests: Requests,
-    /// Snapshots that were taken for a request which is gone. They never got their names, and are about to be deleted.
-    unwanted: Vec<VolumeId>,
+    /// Snapshots that are about to be deleted. They have lost their names, or were taken for a request which is gone.
+    unwanted: VecDeque<VolumeId>,
     /// The versions that may need a review, each with the time at which its owner is to be told next.
     reviews: BTreeMap<VolumeId, Instant>,
     /// For some snapshots, the sessions that own them or a descendant. It is emptied at every grant.
@@ -71,9 +71,17 @@ impl Versions {
     pub fn tree(&self) -> &VersionTree {
         &self.tree
     }
-    /// Returns the snapshots that no request wants any more, if there are any. The caller deletes them.
-    pub fn take_unwanted(&mut self) -> Option<Vec<VolumeId>> {
-        Some(std::mem::take(&mut self.unwanted)).filter(|unwanted| !unwanted.is_empty())
+
+    /// Takes its name from a snapshot that is to be deleted in a later tick.
+    pub fn give_up_snapshot(&mut self, cx: &mut Context, volumes: &mut Volumes, id: VolumeId) {
+        volumes.set_listed(id, false);
+        volumes.bar_clients(cx, id);
+        self.unwanted.push_back(id);
+    }
+
+    /// Returns a snapshot that nobody wants any more, if there is one. The caller deletes it.
+    pub fn take_unwanted(&mut self) -> Option<VolumeId> {
+        self.unwanted.pop_front()
     }
 
     /// Returns the version that decides what is live in an extent. Its creator may be gone.

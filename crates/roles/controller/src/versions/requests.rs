@@ -152,6 +152,10 @@ impl Requests {
         self.pending.len()
     }
 
+    pub fn snapshot_count(&self) -> usize {
+        self.pending.iter().map(|request| request.snapshot_count() as usize).sum()
+    }
+
     pub fn add(&mut self, request: Request) {
         self.numbers.insert(request.number);
         self.pending.push(request);

@@ -184,6 +184,13 @@ impl VersionTree {
         self.insert(head, Version { kind: VersionKind::Head, parent: None, kept_from, cut, lineage });
     }
 
+    /// Adds a root that keeps what a deleted version has kept.
+    pub fn add_remains(&mut self, id: VolumeId, of: &Version) {
+        let (kept_from, cut, lineage) =
+            (ExtentNumber(0), ExtentNumber::END, of.lineage.limited_to(of.kept_from..of.cut));
+        self.insert(id, Version { kind: VersionKind::Head, parent: None, kept_from, cut, lineage });
+    }
+
     /// Returns the lowest number at which the head may be cut. The extents below it are not the head's own work.
     pub fn lowest_cut(&self, head: VolumeId) -> ExtentNumber {
         let version = &self[head];

@@ -9,6 +9,7 @@ use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
 
 use super::disks::has_lost_every_slow_disk;
 use crate::state::ControllerState;
+use crate::versions::MAX_SNAPSHOTS;
 
 const MAX_NAMES: usize = 5;
 /// Of the extents that a warning is about, this many are searched for names.
@@ -35,6 +36,12 @@ impl ControllerState {
             warnings.push(format!(
                 "Space is short, and deleted volumes still hold {} of raw space. `weir volume purge` frees it.",
                 Size(deleted.raw_bytes)
+            ));
+        }
+        let snapshots = self.volumes.snapshot_count();
+        if snapshots >= MAX_SNAPSHOTS / 10 * 9 {
+            warnings.push(format!(
+                "This cell has {snapshots} snapshots, and takes no more than {MAX_SNAPSHOTS}. Delete some."
             ));
         }
         warnings.extend(self.rewrites.conversion_warning(self.cx.now));

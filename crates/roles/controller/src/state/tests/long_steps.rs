@@ -3,13 +3,15 @@
 
 use std::time::Duration;
 
+use weir_core::slot;
+use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
 
 use super::rig::*;
+use super::snapshots::request;
+use crate::versions::MAX_SNAPSHOTS;
 
-// H1: all extents of all volumes whose time has run out are deleted in one step.
 #[test]
-#[should_panic(expected = "extents are purged in one step")]
 fn deleted_volumes_are_purged_a_few_thousand_extents_at_a_time() {
     let mut rig = Rig::new(&[32 << 10; 4]);
     rig.cell.cx.config.keep_deleted = Duration::from_secs(1);
@@ -29,9 +31,106 @@ fn deleted_volumes_are_purged_a_few_thousand_extents_at_a_time() {
     assert!(rig.cell.extents.is_empty());
 }
 
-// H1: a node's downtime is not recorded, so each failover starts `rebuild_after` again.
 #[test]
-#[should_panic(expected = "the state of the dead node")]
+fn one_large_volume_or_snapshot_is_deleted_in_slices_that_a_failover_does_not_end() {
+    for name in ["v", "v@last"] {
+        let mut rig = Rig::new(&[32 << 10; 4]);
+        let (_, owned) = rig.attach(copies(2));
+        let shared = rig.write(owned, 3);
+        let first = rig.snapshot(owned, "v@first", &shared);
+        rig.clone_of("v@first", &["clone"]).unwrap();
+        rig.write(owned, 15_000);
+        if name == "v" {
+            rig.delete_named("v@first");
+        } else {
+            rig.snapshot(owned, name, &[]);
+            let targets = vec![RollbackTarget { volume: owned.volume, snapshot: first }];
+            rig.cell.roll_back(&RollBack { request: 1 << 40, targets }).unwrap();
+        }
+        let mut before = rig.cell.extents.len();
+        rig.delete_named(name);
+        assert!(rig.cell.volumes.named(name).is_none() && rig.cell.list_deleted().is_empty());
+        for tick in 0..100 {
+            let purged = std::mem::replace(&mut before, rig.cell.extents.len()) - rig.cell.extents.len();
+            assert!(purged <= 10_000, "{purged} extents are purged in one step");
+            rig.run(0.1);
+            if tick == 0 {
+                rig.fail_over();
+            }
+        }
+        assert_eq!(rig.cell.extents.len(), shared.len());
+        assert!(rig.cell.volumes.iter().all(|(_, volume)| !volume.record.is_remains()));
+        rig.assert_at_rest();
+    }
+}
+
+/// Runs until the number of pending repairs is `expected`, and checks that no tick changes it by much.
+fn settle_in_slices(rig: &mut Rig, mut before: usize, expected: usize) {
+    for _ in 0..100 {
+        let pending = rig.cell.repairs.pending_count();
+        let visited = std::mem::replace(&mut before, pending).abs_diff(pending);
+        assert!(visited <= 35_000, "{visited} extents are visited in one step");
+        rig.run(0.1);
+    }
+    assert_eq!(before, expected);
+}
+
+#[test]
+fn the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices() {
+    let mut rig = Rig::new(&[96 << 10; 6]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(3));
+    let extents = rig.write(owned, 70_000);
+    let hit = extents.iter().filter(|extent| extent.layout.nodes().any(|node| node.0 < 2)).count();
+    (0..2).for_each(|node| rig.kill(node));
+    while rig.cell.repairs.pending_count() == 0 {
+        rig.run(0.1);
+    }
+    assert_eq!(rig.cell.status().degraded_bytes, hit as u64 * slot::bytes_of(SLOTS), "status does not lag");
+    settle_in_slices(&mut rig, 0, hit);
+    assert_eq!(rig.cell.status().nodes[0].state, NodeState::Lost);
+
+    rig.fail_over();
+    settle_in_slices(&mut rig, 0, hit);
+    (0..2).for_each(|node| rig.restart(node));
+    settle_in_slices(&mut rig, hit, 0);
+    rig.hold_builds = false;
+    rig.run(20.0);
+    rig.assert_at_rest();
+}
+
+fn ask_for_snapshots(rig: &mut Rig, volume: &str, count: usize) -> Result<Creation, String> {
+    let names = Vec::from_iter((0..count).map(|nth| format!("{volume}@{nth}")));
+    let names = Vec::from_iter(names.iter().map(String::as_str));
+    rig.cell.create_snapshots(&request(weir_core::checksum(volume.as_bytes()).into(), &names))
+}
+
+#[test]
+fn a_cell_takes_only_so_many_snapshots_and_deletes_them_in_slices() {
+    let mut rig = Rig::new(&[64; 4]);
+    let (gateway, owned) = rig.attach(copies(2));
+    rig.create("w", copies(2)).unwrap();
+    ask_for_snapshots(&mut rig, "v", MAX_SNAPSHOTS).unwrap();
+    assert!(ask_for_snapshots(&mut rig, "w", 1).is_err(), "those that are being taken count");
+    let order = rig.orders(gateway).remove(0);
+    rig.cut(owned, order.id, &[]);
+    assert!(ask_for_snapshots(&mut rig, "w", 1).unwrap_err().contains("a cell can have 100000 snapshots"));
+    assert!(rig.warns("takes no more than 100000"));
+
+    let count = |rig: &Rig| rig.cell.volumes.iter().count();
+    let mut before = count(&rig);
+    rig.cell.delete_snapshots(&rig.cell.volumes.snapshots_by_age("v")[..12_000]).unwrap();
+    assert_eq!(rig.cell.volumes.snapshot_count(), MAX_SNAPSHOTS - 12_000);
+    for _ in 0..15 {
+        let deleted = std::mem::replace(&mut before, count(&rig)) - count(&rig);
+        assert!(deleted <= 5000, "{deleted} snapshots are deleted in one step");
+        rig.run(0.1);
+    }
+    assert_eq!(count(&rig), MAX_SNAPSHOTS - 12_000 + 2);
+    assert_eq!(ask_for_snapshots(&mut rig, "w", 1), Ok(Creation::Pending));
+}
+
+#[test]
 fn a_dead_node_is_lost_although_the_leader_keeps_changing() {
     let mut rig = Rig::new(&[64; 5]);
     rig.cell.cx.config.rebuild_after = Duration::from_secs(60);

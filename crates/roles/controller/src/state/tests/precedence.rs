@@ -153,8 +153,12 @@ fn a_large_drain_is_planned_after_a_repair_and_does_not_hide_it_from_the_bound()
     let promised = rig.cell.repair_forecast().bound.unwrap();
     rig.cell.drain_node("n0").unwrap();
     rig.flush();
+    // The drain's extents are taken up in slices.
+    for _ in 0..4 {
+        assert_eq!(repairs_of(&rig, piece), 1);
+        let now_promised = rig.cell.repair_forecast().bound.unwrap();
+        assert!(now_promised >= promised, "{promised:?}, and now {now_promised:?}");
+        rig.run(0.1);
+    }
     assert!(rig.cell.repairs.pending_count() > 32_768);
-    assert_eq!(repairs_of(&rig, piece), 1);
-    let now_promised = rig.cell.repair_forecast().bound.unwrap();
-    assert!(now_promised >= promised, "{promised:?}, and now {now_promised:?}");
 }

@@ -41,7 +41,7 @@ impl Rig {
     }
 
     /// Returns the latest order for each volume.
-    fn orders(&mut self, session: SessionId) -> Vec<CutOrder> {
+    pub fn orders(&mut self, session: SessionId) -> Vec<CutOrder> {
         let mut orders: Vec<CutOrder> = Vec::new();
         for notifications in self.notifications(session) {
             if let Notification::Cut(order) = notifications {
@@ -72,7 +72,7 @@ impl Rig {
         CommitCut { commit, cut, at, snapshot_garbage: Garbage(0) }
     }
 
-    fn cut(&mut self, head: Owned, cut: CutId, used: &[Extent]) {
+    pub fn cut(&mut self, head: Owned, cut: CutId, used: &[Extent]) {
         let call = self.cut_call(head, cut, used);
         assert!(matches!(self.cell.commit_cut(call), Ok(CutCommitted::Done(_))));
         self.flush();

@@ -1,0 +1,24 @@
+# Controllers deposed each other without end (H1)
+
+**How it showed.** An independent review ran cells of true size. After the loss of a rack, a purge of half of the volumes, or with a million snapshots, there was a
+failover every few seconds for as long as it watched, and no node was ever declared lost. Calling off the drain of one 48 TB node cost a failover too.
+
+**The cause.** One step visited every piece of the nodes that had changed, every purged extent or every snapshot. A standby took over after 1.2 s, so the step was never
+committed, and the new leader began the same one. Each failover also forgot how long the nodes had been away.
+
+**The fix.**
+
+- A change of a node only queues it, and each tick looks at 16,384 extents (`controller/background/rechecks`). So do a new term and an inventory that finds much missing.
+  A repair that was last looked at before one of its nodes changed is neither planned nor started. Meanwhile status counts what is degraded from the nodes' states.
+- Each tick deletes 4,096 extents or 1,024 versions. A larger version leaves the tree at once, and its extents pass to its *remains*: a deleted volume with a new identifier
+  whose time has run out. That needs no new format, survives a failover, and counts as garbage, so writes wait for the room. Snapshots beyond the slice lose their names at once.
+- A suspect node's downtime is saved once a second, from version 9. It is dropped when the node is up again, since the leader that saved it may have been the one that was cut off.
+- A cell refuses snapshots beyond 100,000. Status and the start of a term still visit each.
+- A leader does not record how many nodes reach it just after a pause of its own.
+
+**The tests.** Those in `crates/roles/controller/src/state/tests/long_steps.rs` count the work in one step. `true_size long-steps` has the cases at true size.
+
+**What it cost.** In a full cell the last extent of a lost rack is queued for repair some ten seconds after the first. There is one write to the store a second for each suspect node, and
+the limit on snapshots. A cell that had more before the upgrade keeps them, and is as slow as it was until some are deleted.
+
+**What still grows.** These take one step for one node or one volume, and not for the cell: an inventory, the checks before `maintain`, `drain` and `forget`, a grant, and a change of policy.
