@@ -116,10 +116,11 @@ impl Checkpointer {
         self.is_requested.take()
     }
 
-    /// Counts a record that has entered the map.
-    pub fn note_record(&self) {
-        self.unsaved_records.update(|records| records + 1);
-        if self.unsaved_records.get() == MAX_UNSAVED_RECORDS {
+    /// Counts records that have entered the map, or work that would take the next owner as long.
+    pub fn note_records(&self, count: u32) {
+        let was_long = self.replay_would_be_long();
+        self.unsaved_records.update(|records| records.saturating_add(count));
+        if !was_long && self.replay_would_be_long() {
             self.wakeup.wake();
         }
     }

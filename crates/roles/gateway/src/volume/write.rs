@@ -23,6 +23,8 @@ use crate::map::leaves_of;
 
 /// With this many blocks waiting for their leaves, a write waits for its own leaves to be read.
 const MAX_DEFERRED_BLOCKS: usize = 1 << 14;
+/// Trimmed blocks count towards a checkpoint, so that one is due once 4 GiB have been trimmed.
+const TRIMMED_BLOCKS_PER_RECORD: usize = 64;
 
 impl Volume {
     pub(super) async fn write(
@@ -216,6 +218,7 @@ impl Volume {
     pub(super) fn unmap(&self, blocks: &Range<u64>) {
         self.map.borrow_mut().partial_mut().forget(blocks);
         let mapped = self.map.borrow().mapped_among(blocks);
+        self.checkpointer.note_records((mapped.len() / TRIMMED_BLOCKS_PER_RECORD) as u32);
         for block in mapped {
             let old = self.map.borrow_mut().set(block, None);
             old.inspect(|&old| self.reader.invalidate(block, old, false));
@@ -235,7 +238,7 @@ impl Volume {
                 Some(Record::Trim(blocks)) => self.unmap(&blocks),
                 Some(Record::Pages | Record::Summary) | None => continue,
             }
-            self.checkpointer.note_record();
+            self.checkpointer.note_records(1);
         }
         self.map.merge_soon();
     }

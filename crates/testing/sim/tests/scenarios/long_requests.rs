@@ -147,11 +147,11 @@ fn a_zeroing_keeps_to_a_cap_while_it_runs_and_leaves_no_debt() {
     assert!(cluster.world.try_block_on(SECOND, client.read(0, 4096)).is_some());
 }
 
-/// Sends trims of 256 MiB, and kills the gateway. Returns the most work that the next owner does without yielding.
-/// No time passes for work, so it is counted in reallocations: a trim makes four as it lists the blocks that it finds.
-fn longest_step_of_a_takeover(seed: u64) -> u64 {
-    const TRIMS: u64 = 256;
-    const TRIM_BYTES: u64 = 256 * MIB;
+const TRIMS: u64 = 256;
+const TRIM_BYTES: u64 = 256 * MIB;
+
+/// Returns a client of a volume that has some data in each 256 MiB, and the offsets of those.
+fn volume_to_trim(seed: u64) -> (Cluster, Client, impl Iterator<Item = u64>) {
     let cluster = Cluster::new(seed, Shape { max_extent_slots: 4096, ..Shape::of_mebibytes(&[1024; 4]) });
     let volume = replicated(&cluster, 2, 8);
     let size_bytes = TRIMS * TRIM_BYTES;
@@ -162,24 +162,44 @@ fn longest_step_of_a_takeover(seed: u64) -> u64 {
     }
     // The trims then leave no garbage, which would bring on a checkpoint.
     cluster.snapshot(&volume, "before");
-    offsets.for_each(|offset| cluster.wait("a trim", client.trim(offset, TRIM_BYTES as u32)).unwrap());
-    cluster.process(Gateway(0)).crash();
+    (cluster, client, offsets)
+}
 
+/// From now on, notes the most work that the gateway does without yielding. No time passes for work, so it is counted
+/// in reallocations: a trim makes four as it lists the blocks that it finds.
+fn watch_longest_step(cluster: &Cluster, gateway: &'static str) -> Rc<Cell<u64>> {
     let (longest, before) = (Rc::new(Cell::new(0)), Cell::new(reallocations()));
     let noted = longest.clone();
     cluster.world.after_each_poll(move |process| {
         let step = reallocations() - before.replace(reallocations());
-        if process.starts_with("g1") {
+        if process.starts_with(gateway) {
             noted.update(|longest| step.max(longest));
         }
     });
+    longest
+}
+
+/// Sends trims of 256 MiB, and kills the gateway. Returns the most work that the next owner does without yielding.
+fn longest_step_of_a_takeover(seed: u64) -> u64 {
+    let (cluster, client, offsets) = volume_to_trim(seed);
+    offsets.for_each(|offset| cluster.wait("a trim", client.trim(offset, TRIM_BYTES as u32)).unwrap());
+    cluster.process(Gateway(0)).crash();
+    let longest = watch_longest_step(&cluster, "g1");
     cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, 4096)).unwrap();
     longest.get()
 }
 
-// H2: a takeover replays up to 512 trims of 256 MiB in one step, and meanwhile renews no lease.
 #[test]
-#[should_panic(expected = "trims are replayed in one step")]
+fn trims_that_are_sent_together_do_not_enter_the_map_in_one_step() {
+    let (cluster, client, offsets) = volume_to_trim(1);
+    let longest = watch_longest_step(&cluster, "g0");
+    let trims = join_all(offsets.map(|offset| client.trim(offset, TRIM_BYTES as u32)));
+    assert!(cluster.wait("the trims", trims).iter().all(Result::is_ok));
+    let trims = longest.get() / 4;
+    assert!(trims < 32, "about {trims} trims enter the map in one step");
+}
+
+#[test]
 fn a_takeover_does_not_replay_many_gibibytes_of_trims_in_one_step() {
     // In some seeds a checkpoint shortens the tail. Other steps count up to 200.
     for seed in 0..12 {
