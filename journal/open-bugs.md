@@ -17,7 +17,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | H14 | A pass gets 2% of a busy spindle and seeks for each small piece, and one that is begun again competes with the last step of the one before. | [`a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy`](../crates/testing/sim/tests/scenarios/repair_pace.rs) |
 | R3 | Only silence makes a node suspect, and calls to it that fail do not. | [`a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`](../crates/roles/controller/src/state/tests/membership.rs) |
-| R4 | A new leader takes every node to be up and to have no disks until it hears otherwise, and learns of a drain only from a later heartbeat. | [`drains_that_are_given_together_are_checked_together`](../crates/roles/controller/src/state/tests/disks.rs), and 1 more there; [`the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover`](../crates/roles/controller/src/state/tests/membership.rs); [`a_disk_is_not_denied_just_after_a_failover`](../crates/weir/tests/real/disks.rs) |
 
 **What the tests do not show.** No test has the queue of writes of S4.
 That of S8 sets the count forward. The missed 10 ms has no test, since tests never assert speed.

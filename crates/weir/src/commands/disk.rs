@@ -12,6 +12,9 @@ use crate::client::Client;
 use crate::terminal::phrase::{percent, share};
 use crate::terminal::{BAD, GOOD, Output, Progress, ProgressUpdate, Table, Unit, WARNING, paint};
 
+/// Status is asked this often for what a node should report with its next heartbeat.
+const MAX_POLLS: u32 = 50;
+
 #[derive(clap::Subcommand)]
 pub enum Command {
     /// Show each disk, with its state and the errors that it has had
@@ -104,8 +107,16 @@ impl<'a> NodeDisk<'a> {
     /// `which` is a path, the number of a slow disk, or `flash`.
     pub async fn find(client: &'a Client, node: &'a str, which: &str) -> Result<(Self, DiskReport)> {
         let cell = client.cell_of_node(node).await?;
-        let status = cell.status().await?;
+        // Every node has a disk, but a new leader knows of none before the node's next heartbeat.
+        let mut status = cell.status().await?;
+        for _ in 0..MAX_POLLS {
+            if !find(&status, node)?.disks.is_empty() {
+                break;
+            }
+            status = cell.next_status().await?;
+        }
         let disks = &find(&status, node)?.disks;
+        ensure!(!disks.is_empty(), "{node} has not reported its disks to this controller: is it running?");
         let of_tier = |tier| disks.iter().filter(move |disk| disk.tier == tier);
         let found = match (which, which.parse::<usize>()) {
             (_, Ok(number)) => of_tier(Tier::Slow).nth(number),
@@ -152,7 +163,6 @@ impl<'a> NodeDisk<'a> {
 
     /// A node tells the controller of a change with its next heartbeat.
     async fn until_reported(&self, is_as_ordered: impl Fn(&DiskReport) -> bool) -> Result<DiskReport> {
-        const MAX_POLLS: u32 = 50;
         for _ in 0..MAX_POLLS {
             let status = self.cell.next_status().await?;
             let mut disks = find(&status, self.node)?.disks.iter();

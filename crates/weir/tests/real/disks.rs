@@ -20,9 +20,7 @@ fn five_nodes_replace_the_same_disks_but_refuse_to_drain_a_nodes_only_flash() {
     });
 }
 
-// R4: a new leader has no report of a node's disks until its next heartbeat, and the command takes that for none.
 #[test]
-#[should_panic(expected = "a disk that exists is denied")]
 fn a_disk_is_not_denied_just_after_a_failover() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
     cluster.await_status("n0 has reported its disks", |status| !disk(status, "n0", 0).is_null());

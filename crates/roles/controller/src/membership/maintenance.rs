@@ -20,9 +20,11 @@ const LONGEST: Duration = Duration::from_secs(24 * 3600);
 const RECORDED_EVERY_SECONDS: u64 = 10;
 
 impl Membership {
-    /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down.
+    /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down, and so
+    /// are those that a new leader has yet to check.
     fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), String> {
-        let others = self.iter().filter(|&(other, node)| other != id && node.takes_pieces());
+        let others =
+            self.iter().filter(|&(other, node)| other != id && node.takes_pieces() && !node.is_unchecked());
         let domains = others.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
         if let Some(copies) = volumes.copies_in_use().find(|&copies| domains < copies.into()) {
             return Err(format!(
@@ -30,7 +32,11 @@ impl Membership {
             ));
         }
         let stays = |&&piece: &&Piece| {
-            piece.node != id && self.is_good(piece) && self[piece.node].record.maintenance.is_none()
+            let node = &self[piece.node];
+            piece.node != id
+                && self.is_good(piece)
+                && !node.is_unchecked()
+                && node.record.maintenance.is_none()
         };
         let layouts = self[id].pieces.values().map(|extent| &extents[extent].layout);
         match layouts
@@ -79,11 +85,12 @@ impl Membership {
             NodeState::Lost => {
                 return Err(format!("{name} is lost already, and its pieces are being rebuilt"));
             }
-            NodeState::Up if self[id].record.maintenance.is_none() => {
-                self.can_do_without(volumes, extents, id)
+            NodeState::Up => {
+                self.check_knows_of_drains(cx.now, None)
+                    .and_then(|()| self.can_do_without(volumes, extents, id))
                     .map_err(|why| format!("{name} cannot be spared just now: {why}"))?;
             }
-            NodeState::Up | NodeState::Suspect => {}
+            NodeState::Suspect => {}
         }
         self.node_mut(id).record.maintenance = Some(period);
         self.save_node(cx, id);

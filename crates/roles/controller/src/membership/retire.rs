@@ -30,6 +30,8 @@ impl Membership {
         if self[id].record.draining {
             return Ok(None);
         }
+        self.check_knows_of_drains(cx.now, None)
+            .map_err(|why| format!("{name} cannot be drained yet: {why}"))?;
         let staying = self.iter().filter(|&(other, node)| other != id && !node.is_leaving());
         let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
         if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {

@@ -79,8 +79,12 @@ impl ControllerState {
         self.extents.list_extents(&self.nodes, after)
     }
 
-    pub fn admit_disk_command(&self, call: &CommandDisk) -> Result<NodeId, String> {
-        self.nodes.admit_disk_command(&self.volumes, &self.space, call)
+    pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, String> {
+        self.nodes.admit_disk_command(self.cx.now, &self.volumes, &self.space, call)
+    }
+
+    pub fn forget_ordered_drain(&mut self, id: NodeId, path: &str) {
+        self.nodes.forget_ordered_drain(id, path)
     }
 
     pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {

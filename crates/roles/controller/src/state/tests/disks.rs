@@ -88,9 +88,7 @@ fn admits_drain(rig: &mut Rig, node: usize) -> bool {
     rig.cell.admit_disk_command(&CommandDisk { node: format!("n{node}"), command }).is_ok()
 }
 
-// R4: the controller hears of a drain only with a later heartbeat.
 #[test]
-#[should_panic(expected = "all drains are accepted")]
 fn drains_that_are_given_together_are_checked_together() {
     let mut rig = Rig::new(&[64; 6]);
     rig.nodes.iter_mut().for_each(|node| node.beat.disks.each = vec![spindle(DiskState::Active, 48)]);
@@ -102,9 +100,7 @@ fn drains_that_are_given_together_are_checked_together() {
     assert!(!(1..6).all(|node| admits_drain(&mut rig, node)), "all drains are accepted");
 }
 
-// R4: a new leader takes a node that has not reported its disks to have none.
 #[test]
-#[should_panic(expected = "the drain is accepted unchecked")]
 fn a_disk_that_a_full_cell_needs_cannot_be_drained_just_after_a_failover() {
     let mut rig = Rig::new(&[64; 5]);
     rig.nodes[0].beat.disks.each = vec![spindle(DiskState::Active, 48)];

@@ -44,9 +44,7 @@ fn a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive() {
     assert_eq!(rig.cell.status().nodes[0].state, Lost, "the state of the node that cannot be called");
 }
 
-// R4: a new leader takes every node to be up until it has checked.
 #[test]
-#[should_panic(expected = "the last copy may be stopped")]
 fn the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover() {
     let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(2));
@@ -58,6 +56,20 @@ fn the_node_with_the_last_copy_is_refused_maintenance_just_after_a_failover() {
     assert!(rig.cell.maintain_node(call.clone()).is_err());
     rig.fail_over();
     rig.run(0.2);
+    assert!(rig.cell.maintain_node(call).is_err(), "the last copy may be stopped");
+}
+
+#[test]
+fn maintenance_is_not_renewed_for_a_node_that_has_come_to_have_the_last_copy() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    let extent = rig.write(owned, 1).remove(0);
+    let [dead, last] = [0, 1].map(|nth| extent.layout.pieces()[nth].node.0 as usize);
+    let call = MaintainNode { name: format!("n{last}"), period: Duration::from_secs(600) };
+    rig.cell.maintain_node(call.clone()).unwrap();
+    rig.cell.maintain_node(call.clone()).unwrap();
+    rig.kill(dead);
+    rig.run(2.0);
     assert!(rig.cell.maintain_node(call).is_err(), "the last copy may be stopped");
 }
 
