@@ -169,6 +169,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-long-steps](bug-long-steps.md) (H1): a lost rack, a purge or many snapshots made controllers depose each other
 - [bug-long-trims](bug-long-trims.md) (H2): a takeover after a large discard cost every gateway that tried it its lease
 - [bug-checks-without-facts](bug-checks-without-facts.md) (R4): a new leader approved maintenance and drains unchecked
+- [bug-uncallable-node](bug-uncallable-node.md) (R3): a node that nobody could call stayed up
 - [bug-late-spindles](bug-late-spindles.md) (R8): late spindles made a volume wait for a dead node
 - [bug-bad-sectors](bug-bad-sectors.md) (R9): two bad sectors on flash kept a node from starting
 - [bug-forgetful-scrub](bug-forgetful-scrub.md) (R10): a scrub vouched for a node that it had skipped, and its findings were lost at a failover

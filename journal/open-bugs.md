@@ -16,7 +16,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | H14 | A pass gets 2% of a busy spindle and seeks for each small piece, and one that is begun again competes with the last step of the one before. | [`a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy`](../crates/testing/sim/tests/scenarios/repair_pace.rs) |
-| R3 | Only silence makes a node suspect, and calls to it that fail do not. | [`a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`](../crates/roles/controller/src/state/tests/membership.rs) |
 
 **What the tests do not show.** No test has the queue of writes of S4.
 That of S8 sets the count forward. The missed 10 ms has no test, since tests never assert speed.

@@ -7,7 +7,7 @@ use serde::Serialize;
 use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
 use weir_host::Instant;
 use weir_wire::disk::DiskCommand;
-use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Scrub};
+use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 
 use crate::background::JobId;
 use crate::membership::SaveTicket;
@@ -25,6 +25,7 @@ pub const OWN_PAUSE: Duration = Duration::from_millis(400);
 pub enum NodeCommand {
     RecordMetadataVersion,
     SaveMetadataVersion(SaveTicket),
+    Ping(Ping),
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
     Fence { extent: ExtentId, round: u64, call: Fence },

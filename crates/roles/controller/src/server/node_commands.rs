@@ -35,10 +35,16 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             let outcome = ask(&leader, node, &RecordMetadataVersion { metadata_version }, 0).await;
             leader.decide(|state| state.note_save(node, ticket, matches!(outcome, Some(Ok(())))));
         }
+        NodeCommand::Ping(call) => {
+            let is_answered = ask(&leader, node, &call, 0).await.is_some();
+            leader.decide(|state| state.note_call(node, is_answered));
+        }
         NodeCommand::Inventory { serial } => {
-            let piece_list =
-                ask(&leader, node, &Inventory { metadata_version }, 0).await.and_then(Result::ok);
-            leader.decide(|state| state.inventory_taken(node, serial, piece_list));
+            let answer = ask(&leader, node, &Inventory { metadata_version }, 0).await;
+            leader.decide(|state| {
+                state.note_call(node, answer.is_some());
+                state.inventory_taken(node, serial, answer.and_then(Result::ok))
+            });
         }
         NodeCommand::SealAndDelete(SealDeleteBatch { seal, delete }) => {
             let call = SealAndDelete { metadata_version, seal, delete };

@@ -260,6 +260,13 @@ impl ControllerState {
             ));
         }
         for (id, node) in self.nodes.iter().filter(|(_, node)| node.answers(self.cx.now)) {
+            if node.cannot_be_called() {
+                warnings.push(format!(
+                    "{} sends heartbeats, but cannot be called at {}. Mend the network or its firewall.",
+                    node.name(),
+                    node.record.profile.address
+                ));
+            }
             // The warning about a disk that is lost says what follows from that.
             if let Some(trouble) = node.trouble.as_ref().filter(|_| !has_lost_every_slow_disk(node)) {
                 warnings.push(format!("{} can store nothing: {trouble}.", node.name()));

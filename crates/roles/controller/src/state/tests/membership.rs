@@ -28,9 +28,7 @@ fn a_silent_node_is_suspect_then_lost_and_up_again_once_it_is_back() {
     assert_eq!(state(&mut rig, 0), Up);
 }
 
-// R3: only silence makes a node suspect.
 #[test]
-#[should_panic(expected = "the state of the node that cannot be called")]
 fn a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive() {
     let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(3));
@@ -42,6 +40,24 @@ fn a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive() {
         rig.run(0.1);
     }
     assert_eq!(rig.cell.status().nodes[0].state, Lost, "the state of the node that cannot be called");
+    assert!(rig.warns("n0 sends heartbeats, but cannot be called"));
+    rig.nodes[0].is_alive = true;
+    rig.run(1.0);
+    assert_eq!(state(&mut rig, 0), Up);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_controller_that_can_call_nobody_blames_no_node() {
+    let mut rig = Rig::new(&[64; 5]);
+    for _ in 0..600 {
+        rig.nodes.iter_mut().for_each(|node| node.is_alive = true);
+        rig.hear_nodes();
+        (0..5).for_each(|node| rig.kill(node));
+        rig.run(0.1);
+    }
+    assert!(rig.cell.status().nodes.iter().all(|node| node.state == Up));
+    assert!(rig.warns("cannot be called"));
 }
 
 #[test]

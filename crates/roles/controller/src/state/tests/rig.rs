@@ -268,7 +268,9 @@ impl Rig {
             }
             NodeCommand::RecordMetadataVersion => {}
             NodeCommand::SaveMetadataVersion(ticket) => self.cell.note_save(id, ticket, is_alive),
+            NodeCommand::Ping(_) => self.cell.note_call(id, is_alive),
             NodeCommand::Inventory { serial } => {
+                self.cell.note_call(id, is_alive);
                 let piece_list = self.piece_list(id.0 as usize);
                 self.cell.inventory_taken(id, serial, is_alive.then_some(piece_list));
             }

@@ -1,0 +1,12 @@
+# A node that nobody could call stayed up (R3)
+
+**How it showed.** An independent review dropped all traffic to one node's port. Its heartbeats still arrived, so it stayed `up`, nothing counted as degraded, and its pieces were never rebuilt.
+
+**The cause.** Only silence made a node suspect.
+
+**The fix.** The leader pings each node every 5 s, through other nodes if need be (`controller/membership/calls`). A node whose calls have failed for 4 s is suspect, so it is up again only
+after an inventory, and is lost after `rebuild_after`. If calls to half of the nodes fail, the leader blames none and only warns, since gateways may well reach them all.
+
+**The tests.** `a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`, and the one after it.
+
+**What it cost.** There is a new call, so until version 9 is on only a failed inventory shows the fault, which may take an hour. A node that other nodes can call, and gateways cannot, is still `up`.
