@@ -10,6 +10,8 @@ committed, and the new leader began the same one. Each failover also forgot how 
 
 - A change of a node only queues it, and each tick looks at 16,384 extents (`controller/background/rechecks`). So do a new term and an inventory that finds much missing.
   A repair that was last looked at before one of its nodes changed is neither planned nor started. Meanwhile status counts what is degraded from the nodes' states.
+- Status visited every extent until a new leader had checked its nodes, so whoever kept asking for it kept deposing leaders. In a cell of over 16,384 extents it now takes a sample of each node's pieces,
+  so `degraded_bytes` is an estimate for those seconds. It is never zero while a piece is in doubt.
 - Each tick deletes 4,096 extents or 1,024 versions. A larger version leaves the tree at once, and its extents pass to its *remains*: a deleted volume with a new identifier
   whose time has run out. That needs no new format, survives a failover, and counts as garbage, so writes wait for the room. Snapshots beyond the slice lose their names at once.
 - A suspect node's downtime is saved once a second, from version 9. It is dropped when the node is up again, since the leader that saved it may have been the one that was cut off.

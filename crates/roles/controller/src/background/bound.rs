@@ -26,6 +26,10 @@ pub(super) const SEALING: Duration = LONGEST_LEASE.saturating_add(Duration::from
 const LONGEST_BOUND: Duration = Duration::from_secs(NO_BOUND_SECONDS - 1);
 /// If more extents than this are degraded, the bound is worked out from a sample.
 const MAX_SAMPLED_EXTENTS: usize = 8192;
+/// Anybody may ask for status at any rate, and a leader that is busy with it is replaced. So while pending repairs do not
+/// tell the whole story, a cell with more extents than this has even its degraded bytes worked out from a sample.
+const MAX_SCANNED_EXTENTS: usize = 16_384;
+const SAMPLED_PIECES: usize = 512;
 
 pub struct Forecast {
     /// The bytes in the extents that are not known to have their full redundancy.
@@ -36,22 +40,24 @@ pub struct Forecast {
     pub estimate: Option<Duration>,
 }
 
-/// The extents that are degraded or may be. One in every `step` of them is in the sample.
+/// The extents that are degraded or may be.
 #[derive(Default)]
 struct SuspectExtents<'a> {
     degraded_bytes: u64,
     has_open: bool,
-    step: usize,
-    sample: Vec<(ExtentId, &'a Extent)>,
+    /// Each comes with the number of extents that it stands for.
+    sample: Vec<(ExtentId, &'a Extent, f64)>,
 }
 
 impl Repairs {
     pub fn repair_forecast(&mut self, env: &mut Resources) -> Forecast {
         let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
-        let suspects = if self.has_rechecks_left() || env.nodes.iter().any(is_unchecked) {
+        let suspects = if !self.has_rechecks_left() && !env.nodes.iter().any(is_unchecked) {
+            self.degraded_extents(env.extents)
+        } else if env.extents.len() <= MAX_SCANNED_EXTENTS {
             self.suspects_by_their_nodes(env.nodes, env.extents)
         } else {
-            self.degraded_extents(env.extents)
+            self.sample_of_suspects(env.nodes, env.extents)
         };
         if suspects.degraded_bytes == 0 {
             self.deadline = Deadline::NoneStated;
@@ -82,31 +88,59 @@ impl Repairs {
     }
 
     fn degraded_extents<'a>(&self, extents: &'a Extents) -> SuspectExtents<'a> {
-        let Repairs { pending, open, degraded_bytes, .. } = self;
-        // A sample of all pending repairs could miss the few degraded ones among those of a drain.
+        let Repairs { pending, open, degraded_bytes, degraded_count, .. } = self;
+        // A sample of all pending repairs could miss the few degraded ones among those of a drain. The order of the
+        // table is as good as random.
         let degraded = pending.iter().filter(|(_, repair)| repair.degraded_bytes > 0);
-        let step = degraded.clone().count().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
-        let sample = degraded.step_by(step).map(|(id, _)| (*id, &extents[id])).collect();
-        SuspectExtents { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), step, sample }
+        let count = MAX_SAMPLED_EXTENTS.min(*degraded_count);
+        let weight = *degraded_count as f64 / count as f64;
+        let sample = degraded.take(count).map(|(id, _)| (*id, &extents[id], weight)).collect();
+        SuspectExtents { degraded_bytes: *degraded_bytes, has_open: !open.is_empty(), sample }
     }
 
     /// An unchecked node may have died with the last controller. Its extents count as degraded, but are not repaired.
     /// Those that await a recheck count too.
     fn suspects_by_their_nodes<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
         let step = extents.len().div_ceil(MAX_SAMPLED_EXTENTS).max(1);
-        let mut suspects = SuspectExtents { step, ..SuspectExtents::default() };
-        let is_away: Vec<bool> = nodes.iter().map(|(_, node)| node.is_unchecked() || !node.is_up()).collect();
-        let is_bad = |piece: &Piece| is_away[piece.node.0 as usize] || !nodes.is_good(*piece);
+        let mut suspects = SuspectExtents::default();
         let in_doubt = extents.iter().filter(|(id, extent)| {
-            extent.layout.pieces().iter().any(is_bad)
+            extent.layout.pieces().iter().any(|&piece| is_in_doubt(nodes, piece))
                 || self.pending.get(id).is_some_and(|repair| repair.degraded_bytes > 0)
         });
         for (nth, (&id, extent)) in in_doubt.enumerate() {
             suspects.degraded_bytes += slot::bytes_of(slots(extent));
             suspects.has_open |= is_open(extent);
-            suspects.sample.extend((nth % step == 0).then_some((id, extent)));
+            suspects.sample.extend((nth % step == 0).then_some((id, extent, step as f64)));
         }
         suspects
+    }
+
+    /// Estimates the same from some of the pieces in doubt on each node, so that none is missed for having few.
+    fn sample_of_suspects<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
+        let is_away = |node: &Node| !node.is_up() || node.is_unchecked();
+        let count_on = |node: &Node| if is_away(node) { node.pieces.len() } else { node.faults.len() };
+        let step =
+            nodes.iter().map(|(_, node)| count_on(node)).sum::<usize>().div_ceil(SAMPLED_PIECES).max(1);
+        let (mut sample, mut bytes) = (Vec::new(), 0.0);
+        for (_, node) in nodes.iter() {
+            let count = count_on(node).div_ceil(step);
+            let ids: Vec<&ExtentId> = match is_away(node) {
+                true => node.pieces.values().take(count).collect(),
+                false => node.faults.keys().filter_map(|piece| node.pieces.get(piece)).take(count).collect(),
+            };
+            for &id in ids {
+                let extent = &extents[&id];
+                let chances =
+                    extent.layout.pieces().iter().filter(|&&piece| is_in_doubt(nodes, piece)).count();
+                let weight = count_on(node) as f64 / (count * chances) as f64;
+                bytes += weight * slot::bytes_of(slots(extent)) as f64;
+                sample.push((id, extent, weight));
+            }
+        }
+        if self.degraded_bytes as f64 > bytes {
+            return self.degraded_extents(extents);
+        }
+        SuspectExtents { degraded_bytes: bytes.round() as u64, has_open: true, sample }
     }
 
     fn wait_before_repair(&self, cx: &Context, nodes: &Membership) -> Duration {
@@ -136,10 +170,10 @@ impl Repairs {
             (id, Survivor { spindles: node.spindles() as u32, free_bytes })
         };
         let mut rebuild = Rebuild::new(RepairModel::default(), nodes.survivors(now).map(survivor));
-        for (id, extent) in &suspects.sample {
+        for (id, extent, weight) in &suspects.sample {
             let moves = self.pending.get(id).map_or(&[][..], |repair| &repair.moves);
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));
-            let is_good = |piece: Piece| nodes.is_good(piece) && !nodes[piece.node].is_unchecked();
+            let is_good = |piece: Piece| !is_in_doubt(nodes, piece);
             let pieces = || extent.layout.pieces().iter().copied();
             let sources: Nodes = pieces().filter(|&piece| is_good(piece)).map(|piece| piece.node).collect();
             // Each piece is counted as a job of its own, since their nodes may be given up at different times.
@@ -147,12 +181,13 @@ impl Repairs {
             for (rebuilt, lost) in to_rebuild.enumerate() {
                 let urgency = Urgency::of((sources.len() + rebuilt) as isize - scheme.data_pieces() as isize);
                 let target = moves.iter().find(|planned| planned.piece == lost).map(|planned| planned.to);
-                rebuild.add(
-                    LostPiece { scheme, bytes, urgency, sources: &sources, target },
-                    suspects.step as f64,
-                );
+                rebuild.add(LostPiece { scheme, bytes, urgency, sources: &sources, target }, *weight);
             }
         }
         rebuild
     }
+}
+
+fn is_in_doubt(nodes: &Membership, piece: Piece) -> bool {
+    nodes[piece.node].is_unchecked() || !nodes.is_good(piece)
 }

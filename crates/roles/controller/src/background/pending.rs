@@ -86,6 +86,7 @@ pub struct Repairs {
     by_target: BTreeMap<NodeId, BTreeSet<ExtentId>>,
     pub(super) pending: FxHashMap<ExtentId, PendingRepair>,
     pub(super) degraded_bytes: u64,
+    pub(super) degraded_count: usize,
     pub(super) repaired_bytes: u64,
     /// The extents that are still open, and since when.
     pub(super) open: BTreeMap<ExtentId, Instant>,
@@ -265,6 +266,7 @@ impl Repairs {
         repair.checked_after = self.rechecks.changes;
         self.degraded_bytes = self.degraded_bytes - repair.degraded_bytes + degraded_bytes;
         let was_whole = repair.degraded_bytes == 0;
+        self.degraded_count = self.degraded_count + usize::from(degraded_bytes > 0) - usize::from(!was_whole);
         if was_whole && degraded_bytes > 0 {
             (repair.failures, repair.not_before) = (0, env.cx.now);
             self.failing.remove(&id);
@@ -309,7 +311,9 @@ impl Repairs {
             return false;
         }
         self.set_moves(env, id, Moves::new());
-        self.degraded_bytes -= self.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
+        let degraded_bytes = self.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
+        self.degraded_bytes -= degraded_bytes;
+        self.degraded_count -= usize::from(degraded_bytes > 0);
         for set in [&mut self.critical, &mut self.crowded, &mut self.unplaceable, &mut self.unplanned] {
             set.remove(&id);
         }
