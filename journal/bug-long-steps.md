@@ -12,6 +12,7 @@ committed, and the new leader began the same one. Each failover also forgot how 
   A repair that was last looked at before one of its nodes changed is neither planned nor started. Meanwhile status counts what is degraded from the nodes' states.
 - Status visited every extent until a new leader had checked its nodes, so whoever kept asking for it kept deposing leaders. In a cell of over 16,384 extents it now takes a sample of each node's pieces,
   so `degraded_bytes` is an estimate for those seconds. It is never zero while a piece is in doubt.
+- A large inventory is sifted in slices, and a new leader's first inventories go before the routine ones.
 - Each tick deletes 4,096 extents or 1,024 versions. A larger version leaves the tree at once, and its extents pass to its *remains*: a deleted volume with a new identifier
   whose time has run out. That needs no new format, survives a failover, and counts as garbage, so writes wait for the room. Snapshots beyond the slice lose their names at once.
 - A suspect node's downtime is saved once a second, from version 9. It is dropped when the node is up again, since the leader that saved it may have been the one that was cut off.
@@ -23,4 +24,5 @@ committed, and the new leader began the same one. Each failover also forgot how 
 **What it cost.** In a full cell the last extent of a lost rack is queued for repair some ten seconds after the first. There is one write to the store a second for each suspect node, and
 the limit on snapshots. A cell that had more before the upgrade keeps them, and is as slow as it was until some are deleted.
 
-**What still grows.** These take one step for one node or one volume, and not for the cell: an inventory, the checks before `maintain`, `drain` and `forget`, a grant, and a change of policy.
+**What still grows.** These take one step for one node or one volume, and not for the cell: the inventory of a node that has lost everything, the checks before `maintain`, `drain` and `forget`, a grant, and a change of policy.
+The start of a term still visits every extent, and has 5 s for it.

@@ -15,8 +15,8 @@ use weir_placement::Nodes;
 use super::obstacle::Deadline;
 use super::pace::Pace;
 use super::progress::Progress;
-use super::rescue::Rescues;
 use super::rechecks::Rechecks;
+use super::rescue::Rescues;
 use super::{Job, Resources};
 use crate::extents::{is_open, slots};
 

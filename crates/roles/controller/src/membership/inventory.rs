@@ -9,7 +9,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentId, Incarnation, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
-use weir_wire::control::ExtentState;
+use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Holding, PieceList};
 use weir_wire::status::NodeState;
 
@@ -24,9 +24,22 @@ const LONGEST_REPEAT: Duration = Duration::from_secs(3600);
 /// Inventories are asked for at this pace, which is slower than they are compared. All of a full cell's at once
 /// would keep the controller from answering for so long that it would be replaced.
 const TIME_PER_PIECE: Duration = Duration::from_nanos(1500);
-/// Inventories may be this far ahead of that pace. A node that is waiting to be up again goes first.
-const BURST: Duration = Duration::from_millis(150);
+/// Inventories may be this far ahead of that pace. A node that is waiting to be up again goes first, and then one that
+/// a new leader has yet to check.
+const BURST: Duration = Duration::from_millis(40);
+const BURST_FOR_UNCHECKED: Duration = Duration::from_millis(150);
 const BURST_FOR_RETURNING: Duration = Duration::from_millis(400);
+
+/// Looking up the extent of each takes 1 to 3 µs.
+const MAX_SIFTED_AT_ONCE: usize = 16_384;
+
+/// An inventory that is being compared. A large node's is sifted in slices first, so that the step which draws the
+/// consequences looks only at the pieces that differ. One that gets another length meanwhile is too new to check.
+pub struct Comparison {
+    held: FxHashMap<PieceId, Holding>,
+    unsifted: Vec<(PieceId, ExtentId)>,
+    differing: Vec<(PieceId, ExtentId)>,
+}
 
 /// A difference between what a node holds and what the records say.
 pub enum Finding {
@@ -99,7 +112,12 @@ impl Membership {
     pub fn start_inventory(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
         let node = &self[id];
         let is_due = node.inventory.too_new.is_none() && node.inventory.due <= cx.now;
-        let has_time = self.left_to_compare <= if node.is_up() { BURST } else { BURST_FOR_RETURNING };
+        let burst = match node.is_up() {
+            false => BURST_FOR_RETURNING,
+            true if node.is_unchecked() => BURST_FOR_UNCHECKED,
+            true => BURST,
+        };
+        let has_time = self.left_to_compare <= burst;
         if is_due && has_time && node.answers(cx.now) && self.is_store_validated(cx.now, cell) {
             let cost = TIME_PER_PIECE * node.pieces.len() as u32;
             self.left_to_compare += cost;
@@ -166,20 +184,50 @@ impl Membership {
         self.node_mut(id).inventory.expect_orphan(now);
     }
 
+    pub fn begin_comparison(&self, id: NodeId, held: &[Holding]) -> Comparison {
+        let mut unsifted: Vec<_> = self[id].pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
+        // In the order of the table, most of each search is in the cache.
+        unsifted.sort_unstable_by_key(|&(_, extent)| extent);
+        Comparison {
+            held: held.iter().map(|held| (held.piece, *held)).collect(),
+            unsifted,
+            differing: Vec::new(),
+        }
+    }
+
+    /// Sifts a slice of the pieces. Returns false if so few are left that there is no need.
+    pub fn sift(&self, extents: &Extents, id: NodeId, comparison: &mut Comparison) -> bool {
+        let Comparison { held, unsifted, differing } = comparison;
+        if unsifted.len() <= MAX_SIFTED_AT_ONCE {
+            return false;
+        }
+        let slice = unsifted.drain(unsifted.len() - MAX_SIFTED_AT_ONCE..);
+        differing.extend(slice.filter(|&named| !self.findings(extents, id, held, [named]).is_empty()));
+        true
+    }
+
     pub fn compare_pieces(
         &self,
         extents: &Extents,
         id: NodeId,
-        held: &[Holding],
+        Comparison { held, unsifted, differing }: Comparison,
         too_new: &FxHashSet<PieceId>,
     ) -> Vec<(PieceId, Finding)> {
-        let held: FxHashMap<PieceId, Holding> = held.iter().map(|held| (held.piece, *held)).collect();
+        let named = unsifted.into_iter().chain(differing).filter(|(piece, _)| !too_new.contains(piece));
+        self.findings(extents, id, &held, named)
+    }
+
+    fn findings(
+        &self,
+        extents: &Extents,
+        id: NodeId,
+        held: &FxHashMap<PieceId, Holding>,
+        named: impl IntoIterator<Item = (PieceId, ExtentId)>,
+    ) -> Vec<(PieceId, Finding)> {
         let (node, mut findings) = (&self[id], Vec::new());
-        let mut named: Vec<_> = node.pieces.iter().map(|(&piece, &extent)| (piece, extent)).collect();
-        // In the order of the table, most of each search is in the cache.
-        named.sort_unstable_by_key(|&(_, extent)| extent);
-        for (piece, extent_id) in named.into_iter().filter(|(piece, _)| !too_new.contains(piece)) {
-            let extent = &extents[&extent_id];
+        for (piece, extent_id) in named {
+            let is_named = |extent: &&Extent| extent.layout.pieces().contains(&Piece { id: piece, node: id });
+            let Some(extent) = extents.get(&extent_id).filter(is_named) else { continue };
             let ExtentState::Sealed { slots } = extent.state else {
                 // Only its node knows how long an open piece should be.
                 let is_harmed = held.get(&piece).is_some_and(|holding| holding.damaged);

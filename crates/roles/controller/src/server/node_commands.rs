@@ -41,10 +41,17 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         }
         NodeCommand::Inventory { serial } => {
             let answer = ask(&leader, node, &Inventory { metadata_version }, 0).await;
-            leader.decide(|state| {
-                state.note_call(node, answer.is_some());
-                state.inventory_taken(node, serial, answer.and_then(Result::ok))
+            leader.decide(|state| state.note_call(node, answer.is_some()));
+            let mut answer = answer.and_then(Result::ok).map(|list| {
+                let comparison = leader.look(|state| state.nodes().begin_comparison(node, &list.pieces));
+                (list, comparison)
             });
+            while let Some((_, comparison)) = &mut answer
+                && leader.look(|state| state.nodes().sift(state.extents(), node, comparison))
+            {
+                leader.host.yield_now().await;
+            }
+            leader.decide(|state| state.inventory_sifted(node, serial, answer));
         }
         NodeCommand::SealAndDelete(SealDeleteBatch { seal, delete }) => {
             let call = SealAndDelete { metadata_version, seal, delete };

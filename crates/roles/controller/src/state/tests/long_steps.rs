@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use weir_core::slot;
+use weir_core::{NodeId, slot};
 use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
 
@@ -97,6 +97,29 @@ fn the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices() {
     settle_in_slices(&mut rig, hit, 0);
     rig.hold_builds = false;
     rig.run(20.0);
+    rig.assert_at_rest();
+}
+
+#[test]
+fn a_large_inventory_is_sifted_in_slices_and_what_differs_is_still_found() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    let extents = rig.write(owned, 50_000);
+    let mut comparison = rig.cell.nodes.begin_comparison(NodeId(0), &rig.piece_list(0).pieces);
+    assert!(rig.cell.nodes.sift(&rig.cell.extents, NodeId(0), &mut comparison));
+    // Extents may go between two slices.
+    rig.delete(owned, extents[..100].iter().map(|extent| extent.number).collect());
+    let findings =
+        rig.cell.nodes.compare_pieces(&rig.cell.extents, NodeId(0), comparison, &Default::default());
+    assert!(findings.is_empty());
+
+    rig.run(1.0);
+    let held = rig.nodes[0].pieces.len();
+    rig.nodes[0].pieces.retain(|piece, _| piece.0 % 1000 != 0);
+    let lost = held - rig.nodes[0].pieces.len();
+    rig.restart(0);
+    rig.run(20.0);
+    assert_eq!(rig.cell.status().counters.pieces_rebuilt, lost as u64);
     rig.assert_at_rest();
 }
 
