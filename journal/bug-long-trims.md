@@ -6,8 +6,8 @@ With no fault at all, 128 trims of 2 GiB that were sent together held up another
 **The cause.** A takeover replayed up to 512 trims of 256 MiB without yielding, so its gateway renewed no lease, and the next had the same tail to replay. Each such trim counted as one
 record towards a checkpoint. Trims that were acknowledged together also entered the map in one step.
 
-**The fix.** The replay yields after every 256 MiB of trims. Trimmed blocks count towards a checkpoint, so one is due after 4 GiB. A volume has at most 256 MiB of trims under way.
+**The fix.** The replay yields after every 256 MiB of trims. Trimmed blocks count towards a checkpoint, so one is due after 4 GiB. A volume has at most 1 GiB of long trims under way (`gateway/volume/backpressure`).
 
 **The tests.** Those of trims in `crates/testing/sim/tests/scenarios/long_requests.rs`. They take reallocations for a measure of the work in one step.
 
-**What it cost.** A large discard takes a checkpoint for every 4 GiB that held data, and its parts no longer go into the log side by side.
+**What it cost.** A large discard takes a checkpoint for every 4 GiB that held data.
