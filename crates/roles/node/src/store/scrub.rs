@@ -5,6 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::StreamExt;
+use futures::future::join_all;
 use weir_core::PieceId;
 use weir_core::slot::bytes_of;
 use weir_device::PAGE_BYTES;
@@ -25,8 +26,17 @@ impl Store {
         let (pieces, resume_after) = self.next_to_scrub(scrub);
         // Consecutive pieces tend to be on different spindles.
         let spindles = self.catalog.borrow().space.writable_spindles().max(1);
-        let checks = futures::stream::iter(&pieces).map(|&(id, length)| self.scrub_slots(id, 0..length));
-        let outcomes: Vec<_> = checks.buffer_unordered(spindles).collect().await;
+        // They also tend to be neighbours there. Small ones are read together, so that they share a seek.
+        let mut together_slots = 0;
+        let groups = pieces.chunk_by(|&(_, last), &(_, next)| {
+            together_slots += last;
+            let fits = together_slots + next <= STEP_SLOTS;
+            together_slots *= u32::from(fits);
+            fits
+        });
+        let check = |&(id, length): &(PieceId, u32)| self.scrub_slots(id, 0..length);
+        let checks = futures::stream::iter(groups).map(|group| join_all(group.iter().map(check)));
+        let outcomes: Vec<_> = checks.buffer_unordered(spindles).concat().await;
         outcomes.into_iter().collect::<Result<(), _>>()?;
         let catalog = self.catalog.borrow();
         Ok(Scrubbed {

@@ -24,9 +24,7 @@ fn saturated_spindles_leave_repair_its_bound_and_clients_nearly_half() {
     }
 }
 
-// H14: a pass gets 2% of a busy spindle, and seeks for each small piece.
 #[test]
-#[should_panic(expected = "the scrub has not ended")]
 fn a_scrub_of_small_pieces_ends_in_two_minutes_while_clients_keep_the_spindles_busy() {
     const BLOCKS: u32 = 12_288;
     let cluster = Cluster::new(
