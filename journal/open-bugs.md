@@ -5,6 +5,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
+| L3 | What is left of it: nodes that start on blank files one after another look like nodes that get new disks, which must rejoin unasked. See [why](bug-late-disks.md#when-some-disks-stay-blank-p25). | [`nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | L11 | What is left of it: a gateway that is silent may be dead for good, and only the leader remembers what it was serving. See [the rest](bug-in-use-at-a-silent-gateway.md). | [`what_a_missing_gateway_served_is_still_in_use_after_a_failover`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |

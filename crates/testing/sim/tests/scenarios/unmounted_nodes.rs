@@ -118,3 +118,12 @@ fn nodes_that_are_emptied_one_after_another_are_not_doubted() {
     ALL.into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::wipe));
     cluster.attach(&volume, 0).write(0..16);
 }
+
+/// L3: until the mounts come, this cannot be told from the story above, in which the nodes must take writes.
+#[test]
+#[should_panic(expected = "waited 120s for a read")]
+fn nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide() {
+    let (cluster, volume) = cluster_with_data(1, 2, 0);
+    ALL.into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::unmount));
+    write_and_mount(&cluster, &volume, &ALL);
+}
