@@ -26,3 +26,8 @@ the limit on snapshots. A cell that had more before the upgrade keeps them, and 
 
 **What still grows.** These take one step for one node or one volume, and not for the cell: the inventory of a node that has lost everything, the checks before `maintain`, `drain` and `forget`, a grant, and a change of policy.
 The start of a term still visits every extent, and has 5 s for it.
+
+**At true size**, on 32 cores with a load of 65 to 110, in single runs. The purge ended in 51 s with no failover, and 99,000 snapshots cost none, with the controllers at a raised priority. At the usual
+priority those snapshots cost four. Before inventories were sifted, and at the usual priority, the rack was declared lost after 147 s and two failovers beyond the one that was ordered.
+Draining a 48 TB node among 1.9 million extents still cost one or two failovers in both runs, and calling that off cost one in one of them. Neither looped. The cause was not traced: planning
+32,768 extents in one step, and the drain's dry run, are the likely ones.
