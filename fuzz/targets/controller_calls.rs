@@ -86,7 +86,7 @@ fuzz_target!(|steps: Vec<Step>| {
             waits: vec![],
             activity: vec![Activity { volume, revision: 0, usage: Default::default() }],
             shut_outs: vec![],
-            used_from_afar: Default::default(),
+            in_use: Default::default(),
             latencies: Box::default(),
         }),
         model(&Claim {

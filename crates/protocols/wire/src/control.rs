@@ -238,8 +238,8 @@ pub struct Renew {
     /// The volumes that have been used since the last such report. It is sent about once a second.
     pub activity: Vec<Activity>,
     pub shut_outs: Vec<ShutOuts>,
-    /// The volumes that have clients at the gateway, and that it does not own.
-    pub used_from_afar: Added<9, Vec<VolumeId>>,
+    /// The volumes that have clients at the gateway, whoever owns them.
+    pub in_use: Added<9, Vec<VolumeId>>,
 }
 
 impl Renew {
@@ -256,7 +256,7 @@ impl Renew {
             waits: Vec::new(),
             activity: Vec::new(),
             shut_outs: Vec::new(),
-            used_from_afar: Added::default(),
+            in_use: Added::default(),
         }
     }
 }
@@ -434,12 +434,14 @@ pub struct Lookup {
     pub name: String,
     /// If a tenant asks, only its own volumes are found.
     pub tenant: Option<String>,
+    /// The session under which the client will be served. The volume is in use there from now on.
+    pub session: Added<9, SessionId>,
 }
 
 impl Lookup {
     /// Returns an operator's lookup, which finds any volume.
     pub fn of(name: &str) -> Self {
-        Self { name: name.into(), tenant: None }
+        Self { name: name.into(), tenant: None, session: Added::default() }
     }
 
     pub fn finds(&self, volume: &VolumeInfo) -> bool {

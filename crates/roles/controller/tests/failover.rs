@@ -48,7 +48,7 @@ fn renew(session: SessionId) -> Renew {
         waits: vec![],
         activity: vec![],
         shut_outs: vec![],
-        used_from_afar: Default::default(),
+        in_use: Default::default(),
     }
 }
 

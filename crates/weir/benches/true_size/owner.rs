@@ -51,7 +51,7 @@ impl Session {
                     waits,
                     activity,
                     shut_outs: Vec::new(),
-                    used_from_afar: Default::default(),
+                    in_use: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);

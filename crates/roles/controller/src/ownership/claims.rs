@@ -174,10 +174,7 @@ impl Volumes {
 
     pub fn release(&mut self, cx: &mut Context, sessions: &mut Sessions, Release { volume, epoch }: Release) {
         let Ok(owner) = self.check_owner(sessions, volume, epoch) else { return };
-        sessions.all.entry(owner).and_modify(|session| {
-            session.volumes.remove(&volume);
-            session.claimed.remove(&volume);
-        });
+        sessions.all.entry(owner).and_modify(|session| _ = session.volumes.remove(&volume));
         self.volume_mut(volume).record.owner = None;
         self.volume_mut(volume).record.must_release = None;
         self.save_volume(cx, volume);

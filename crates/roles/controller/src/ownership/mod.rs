@@ -9,7 +9,6 @@ mod lease;
 mod limits;
 mod log;
 mod loss;
-mod missing;
 mod notifications;
 mod renaming;
 mod sessions;
@@ -17,7 +16,7 @@ mod succession;
 mod tenants;
 mod traffic;
 mod trash;
-
+mod uses;
 mod volumes;
 mod writers;
 

@@ -15,6 +15,7 @@ use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
 
 use super::Sessions;
 use super::sessions::Session;
+use crate::context::Context;
 
 /// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one heartbeat interval at
 /// most.
@@ -41,8 +42,10 @@ impl Session {
 
 impl Sessions {
     /// Takes a gateway's own word that it has stopped serving, as it would a successor's.
-    pub fn note_departure(&mut self, now: Instant, id: SessionId) {
-        self.all.entry(id).and_modify(|session| _ = session.reported_dead_at.get_or_insert(now));
+    pub fn note_departure(&mut self, cx: &mut Context, id: SessionId) {
+        let Some(session) = self.all.get_mut(&id) else { return };
+        session.reported_dead_at.get_or_insert(cx.now);
+        self.end_all_uses_of(cx, id);
     }
 
     pub(super) fn note_dead_runs(&mut self, now: Instant, join: &Join) {

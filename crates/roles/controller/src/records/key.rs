@@ -23,6 +23,8 @@ pub enum Key {
     Session(SessionId),
     /// What is left of a silent session's lease.
     Lease(SessionId),
+    /// A volume that has clients under a session.
+    Use(SessionId, VolumeId),
     Volume(VolumeId),
     /// A volume's or a snapshot's place in the tree of versions.
     Version(VolumeId),
@@ -58,6 +60,10 @@ impl Key {
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
             ("l", id) => Key::Lease(SessionId(id.parse().ok()?)),
+            ("u", ids) => {
+                let (session, id) = ids.split_once('/')?;
+                Key::Use(SessionId(session.parse().ok()?), volume(id)?)
+            }
             ("v", id) => Key::Volume(volume(id)?),
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
@@ -80,6 +86,7 @@ impl fmt::Display for Key {
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),
             Key::Lease(id) => write!(f, "l/{id}"),
+            Key::Use(session, id) => write!(f, "u/{session}/{id}"),
             Key::Volume(id) => write!(f, "v/{id}"),
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),

@@ -32,6 +32,7 @@ fn formats_match_their_samples() {
             trash_clock,
             sessions,
             leases,
+            uses,
             volumes,
             versions,
             extents,
@@ -49,6 +50,7 @@ fn formats_match_their_samples() {
         table(samples, "n/1", nodes);
         table(samples, "s/1", sessions);
         table(samples, "l/1", leases);
+        table(samples, "u/1/1.2", uses);
         table(samples, "v/1.2", volumes);
         table(samples, "t/1.2", versions);
         table(samples, "x/1.2.3", extents);

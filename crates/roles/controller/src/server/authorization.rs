@@ -5,7 +5,7 @@
 //! whose numbers a store that was rolled back has given out again.
 
 use weir_core::{Epoch, SessionId, VolumeId};
-use weir_wire::control::{Answer, ControlCall, Refusal};
+use weir_wire::control::{Answer, ControlCall, Lookup, Refusal};
 use weir_wire::rpc::{Call, Responder};
 
 use super::Dispatcher;
@@ -25,6 +25,12 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         }
         ControlCall::Claim(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, Err(Refusal::SessionEnded));
+        }
+        ControlCall::Lookup(call, to)
+            if call.session.get().is_some_and(|&id| belongs_to_another(dispatcher, &to, Session(id))) =>
+        {
+            // No client is served under that session, so only the use is left out.
+            return Some(ControlCall::Lookup(Lookup { session: Default::default(), ..call }, to));
         }
         ControlCall::Leave(call, to) if belongs_to_another(dispatcher, &to, Session(call.session)) => {
             refuse(dispatcher, to, ());

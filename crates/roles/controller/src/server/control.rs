@@ -74,7 +74,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
         }
         ControlCall::Leave(call, to) => dispatcher.answer(to, |leader| {
             leader.decide(|state| state.note_departure(call.session));
-            ready(Ok(()))
+            leader.durable(())
         }),
         ControlCall::Lookup(call, to) => dispatcher.answer(to, |leader| {
             let asked = call.clone();

@@ -116,7 +116,11 @@ impl ControllerState {
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
-        let found = self.volumes.lookup(&self.cx, &self.sessions, self.cell.cluster_version(), call)?;
+        let version = self.cell.cluster_version();
+        let found = self.volumes.lookup(&self.cx, &self.sessions, version, call)?;
+        if let Some(&session) = call.session.get() {
+            self.sessions.note_use(&mut self.cx, version, session, found.info.id);
+        }
         Some(LookedUp { is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
     }
 
@@ -171,7 +175,7 @@ impl ControllerState {
     pub fn end_eviction(&mut self, id: PollId, call: &EvictClients) -> ClientList {
         self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, id);
         if call.whom == Whom::Connections(Vec::new()) {
-            self.sessions.give_up_missing_clients(&call.volumes);
+            self.sessions.give_up_missing_clients(&mut self.cx, &call.volumes);
         }
         self.end_client_poll(id)
     }
@@ -218,7 +222,7 @@ impl ControllerState {
     }
 
     pub fn note_departure(&mut self, id: SessionId) {
-        self.sessions.note_departure(self.cx.now, id)
+        self.sessions.note_departure(&mut self.cx, id)
     }
 
     pub fn note_path_of_session(&mut self, id: SessionId, is_relayed: bool) {

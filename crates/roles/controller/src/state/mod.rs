@@ -132,6 +132,7 @@ impl ControllerState {
         };
         state.jobs.set_cluster_version(state.cell.cluster_version());
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
+        state.sessions.inherit_uses(now, records.uses);
         state.resume(records.volumes);
         state
     }
@@ -139,9 +140,10 @@ impl ControllerState {
     /// Works out all that follows from the records, and starts the work that is due.
     fn resume(&mut self, volumes: BTreeMap<VolumeId, VolumeRecord>) {
         self.nodes.ids().for_each(|id| self.describe_node(id));
-        volumes
-            .into_values()
-            .for_each(|volume| self.volumes.add_volume(self.cx.now, &mut self.sessions, volume));
+        for (id, volume) in volumes {
+            volume.owner.into_iter().for_each(|owner| self.presume_use(owner, id));
+            self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
+        }
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);

@@ -1,5 +1,6 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
+use weir_core::compat::Gate;
 use weir_core::{MetadataVersion, Policy, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
@@ -26,10 +27,11 @@ impl ControllerState {
         });
         let lease = self.sessions.renew_lease(&mut self.cx, &self.nodes, &renew, revives)?;
         self.sessions.note_report(self.cx.now, &mut self.counters, &mut self.latencies, &mut renew);
-        for &volume in renew.used_from_afar.get().into_iter().flatten() {
-            if self.volumes.get(volume).is_some() {
-                self.sessions.note_claim(id, volume);
+        if let Some(in_use) = renew.in_use.get() {
+            for &volume in in_use.iter().filter(|&&volume| self.volumes.get(volume).is_some()) {
+                self.sessions.note_use(&mut self.cx, self.cell.cluster_version(), id, volume);
             }
+            self.sessions.end_unreported_uses(&mut self.cx, id);
         }
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
@@ -56,6 +58,14 @@ impl ControllerState {
             }
         }
         Ok(lease)
+    }
+
+    /// Until version 9 no gateway says which volumes have clients, so any that it claims or owns may have.
+    pub(super) fn presume_use(&mut self, id: SessionId, volume: VolumeId) {
+        let version = self.cell.cluster_version();
+        if Gate::<9>::open(version).is_err() {
+            self.sessions.note_use(&mut self.cx, version, id, volume);
+        }
     }
 
     /// Returns the lease that was `granted` when the renewal arrived, or less if the confirmation has cast doubt on it.
@@ -120,7 +130,7 @@ impl ControllerState {
             return Err(Refusal::SessionEnded);
         }
         if self.volumes.get(claim.volume).is_some() {
-            self.sessions.note_claim(claim.session, claim.volume);
+            self.presume_use(claim.session, claim.volume);
         }
         if !self.is_validated() {
             return Ok(Claimed::Wait);

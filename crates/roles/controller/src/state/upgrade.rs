@@ -45,6 +45,7 @@ impl ControllerState {
 
         tracing::info!(version, "switching a new version on");
         self.cell.raise_version(&mut self.cx);
+        self.sessions.record_uses(&mut self.cx, self.cell.cluster_version());
         self.jobs.set_cluster_version(self.cell.cluster_version());
         self.space.set_cluster_version(self.cell.cluster_version());
         Ok(())

@@ -11,6 +11,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::select;
+use weir_core::compat::Added;
 use weir_core::compat::Gate;
 use weir_core::{CellId, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
@@ -72,7 +73,7 @@ impl Membership {
     pub async fn look_up(&self, lookup: &Lookup) -> Option<(Option<SessionId>, LookedUp)> {
         loop {
             let session = self.session();
-            let volume = self.controllers.call(lookup).await?;
+            let volume = self.controllers.call(&self.under(session, lookup)).await?;
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
                 // A store that has the volume is no empty one that was met by mistake, and now a client depends on it.
@@ -82,6 +83,12 @@ impl Membership {
                 return Some((session, volume));
             }
         }
+    }
+
+    fn under(&self, session: Option<SessionId>, lookup: &Lookup) -> Lookup {
+        let settings = self.state.borrow().settings_and_space.map(|(settings, _)| settings);
+        let session = session.zip(settings).map(|(id, it)| Added::if_switched_on(it.cluster_version, id));
+        Lookup { session: session.unwrap_or_default(), ..lookup.clone() }
     }
 
     pub async fn until_in_session(&self) {

@@ -21,14 +21,15 @@ impl Dispatcher {
     ///
     /// It waits for every shard. So the lease runs out if one of them hangs, and another gateway can take its volumes.
     pub async fn report(&self, cell: CellId, renew: &mut Renew, everything: bool, metered: Option<Duration>) {
+        // These come first, so that a client which is on its way to a shard is not missed.
+        let mut in_use = self.handshakes.found_in(cell);
         let mut blank = renew.clone();
         let parts = self.call_all(async move |shard| {
             shard.report(cell, &mut blank, everything, metered);
-            (blank, shard.used_from_afar(cell))
+            (blank, shard.in_use(cell))
         });
-        let mut used_from_afar = Vec::new();
         for (part, used) in parts.await {
-            used_from_afar.extend(used);
+            in_use.extend(used);
             let Renew {
                 garbage,
                 dying,
@@ -40,7 +41,7 @@ impl Dispatcher {
                 cursor: _,
                 counters: _,
                 latencies: _,
-                used_from_afar: _,
+                in_use: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);
@@ -53,10 +54,8 @@ impl Dispatcher {
                 }
             }
         }
-        if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space
-            && !used_from_afar.is_empty()
-        {
-            renew.used_from_afar = Added::if_switched_on(settings.cluster_version, used_from_afar);
+        if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
+            renew.in_use = Added::if_switched_on(settings.cluster_version, in_use);
         }
         renew.shut_outs.sort_by_key(|report| report.last_age);
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);

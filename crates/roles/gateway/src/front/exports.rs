@@ -38,7 +38,7 @@ impl Export {
     /// Waits for a session if the gateway had none, and repeats the lookup under it. Meanwhile the client waits, as it would
     /// for a lease.
     pub async fn find_session(&mut self) {
-        let lookup = Lookup { name: self.info.name.clone(), tenant: self.connecting.tenant() };
+        let lookup = Lookup { tenant: self.connecting.tenant(), ..Lookup::of(&self.info.name) };
         while self.session.is_none() {
             self.guard.cell.until_in_session().await;
             match self.guard.cell.look_up(&lookup).await {
@@ -86,7 +86,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let tenant = tenant_of(client)?;
     let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
     // With the tenant in it, asking for another tenant's volume does not count as a use of that volume.
-    let lookup = Lookup { name: name.into(), tenant: tenant.map(Into::into) };
+    let lookup = Lookup { tenant: tenant.map(Into::into), ..Lookup::of(name) };
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
         let turn = quota.lookups.acquire().await;

@@ -171,9 +171,9 @@ impl Route {
             && self.cell.session().is_none_or(|session| self.claims.get().are_over(session))
     }
 
-    /// Returns the volume if it has clients here, and is not owned here.
-    pub fn used_from_afar(&self) -> Option<VolumeId> {
-        (self.owned().is_none() && self.has_clients()).then_some(self.info.id)
+    /// Returns the volume if it has clients here.
+    pub fn in_use(&self) -> Option<VolumeId> {
+        self.has_clients().then_some(self.info.id)
     }
 
     pub fn open_clients(&self) -> Vec<OpenClient> {

@@ -89,8 +89,8 @@ impl Shard {
             .extend(self.routes.within(&cell).iter().filter_map(|route| route.shut_outs(self.host.now())));
     }
 
-    pub fn used_from_afar(&self, cell: CellId) -> Vec<VolumeId> {
-        self.routes.within(&self.cell(cell)).iter().filter_map(|route| route.used_from_afar()).collect()
+    pub fn in_use(&self, cell: CellId) -> Vec<VolumeId> {
+        self.routes.within(&self.cell(cell)).iter().filter_map(|route| route.in_use()).collect()
     }
 
     pub fn add_to_totals(&self) {

@@ -4,8 +4,8 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::Policy;
-use weir_host::Host;
+use weir_core::{Policy, VolumeId};
+use weir_host::{Host, Instant};
 use weir_wire::Controllers;
 use weir_wire::admin::{
     ChangePolicy, DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport,
@@ -25,6 +25,8 @@ use crate::{Cluster, Volume};
 
 const BETWEEN_POLLS: Duration = Duration::from_millis(20);
 const BETWEEN_TRIES: Duration = Duration::from_millis(300);
+/// The operator waits this long for a gateway that is missing.
+const GIVES_UP_AFTER: Duration = Duration::from_secs(60);
 
 pub(super) struct Admin {
     pub host: Host,
@@ -147,15 +149,25 @@ impl Admin {
         let call = RollBack { request: self.host.random(), targets: vec![target] };
         let controllers = self.controllers_of(&snapshot.name).await;
         tracing::info!(snapshot.name, ?call);
-        let write = snapshot.volume.send_rollback(&content);
+        let (write, began) = (snapshot.volume.send_rollback(&content), self.host.now());
         while let Err(why) = controllers.call(&call).await {
             tracing::info!(snapshot.name, why, "a rollback was refused");
             snapshot.volume.set_stopped(true);
-            self.host.sleep(BETWEEN_TRIES).await;
+            self.wait_for_clients(&controllers, report.volume, began).await;
         }
         tracing::info!(snapshot.name, "rolled back");
         snapshot.volume.acknowledge_rollback(write);
         snapshot.volume.set_stopped(false);
+    }
+
+    /// Pauses before the next try. In the end it gives up the clients of missing gateways, and evicts no others.
+    async fn wait_for_clients(&self, controllers: &Controllers, volume: VolumeId, since: Instant) {
+        self.host.sleep(BETWEEN_TRIES).await;
+        if self.host.now() - since > GIVES_UP_AFTER {
+            controllers
+                .call(&EvictClients { volumes: vec![volume], whom: Whom::Connections(Vec::new()) })
+                .await;
+        }
     }
 
     /// Asks until it is done. Only a reader is a reason to refuse, and none is if it is forced.
@@ -164,9 +176,10 @@ impl Admin {
         let controllers = self.controllers_of(&snapshot.name).await;
         tracing::info!(snapshot.name, ?call);
         snapshot.is_being_deleted.set(true);
+        let began = self.host.now();
         while let Err(why) = controllers.call(&call).await {
             assert!(!force, "{} was not deleted: {why}", snapshot.name);
-            self.host.sleep(BETWEEN_TRIES).await;
+            self.wait_for_clients(&controllers, call.snapshots[0], began).await;
         }
         assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);
     }

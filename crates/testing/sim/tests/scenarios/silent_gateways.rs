@@ -121,7 +121,7 @@ fn a_volume_is_not_deleted_while_a_gateway_without_a_lease_forwards_writes_to_it
 }
 
 #[test]
-fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_a_minute_has_passed() {
+fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_replaced() {
     for (shared, way) in [false, true].into_iter().flat_map(|shared| (0..3).map(move |way| (shared, way))) {
         let cluster = Cluster::new(1, Shape::roomy(5));
         let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), shared);
@@ -130,16 +130,23 @@ fn what_a_missing_gateway_served_is_in_use_until_it_is_back_or_given_up_or_a_min
         guest.write(0..8);
         let volumes = vec![cluster.report_on(&volume).info.id];
         cluster.partition(Gateway(1), Controller(0));
-        cluster.world.run_for(30 * SECOND);
-        assert!(cluster.ask(&deletion(false)).is_err_and(|why| why.contains("waiting for g1")));
+        for away in [30, 700] {
+            cluster.world.run_for(away * SECOND);
+            assert!(is_deletion_refused_for_g1(&cluster), "after {away} s more");
+        }
         assert_eq!(cluster.ask(&ListClients { volumes: volumes.clone() }).silent_gateways, ["g1"]);
 
         let write = guest.begin_write(0..1);
         match way {
             0 => cluster.heal(),
             1 => drop(cluster.ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) })),
-            _ => cluster.world.run_for(30 * SECOND),
+            _ => {
+                cluster.process(Gateway(1)).lose_power();
+                cluster.heal()
+            }
         }
+        cluster.world.run_for(10 * SECOND);
+        cluster.restart(Controller(0));
         cluster.world.run_for(10 * SECOND);
         assert_eq!(cluster.ask(&deletion(false)), Ok(()), "shared: {shared}, way {way}");
         cluster.heal();
@@ -360,9 +367,7 @@ fn a_volume_is_in_use_by_a_missing_gateway_s_client_that_has_sent_nothing_or_who
     assert_eq!(outcomes, [true; 2], "the volume was deleted under its client");
 }
 
-// L11: only the leader remembers a session that has ended.
 #[test]
-#[should_panic(expected = "the volume was deleted under its guest")]
 fn what_a_missing_gateway_served_is_still_in_use_after_a_failover() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let (_volume, _guest) = used_through_g1(&cluster);
@@ -372,6 +377,31 @@ fn what_a_missing_gateway_served_is_still_in_use_after_a_failover() {
     cluster.restart(Controller(0));
     cluster.world.run_for(10 * SECOND);
     assert!(is_deletion_refused_for_g1(&cluster), "the volume was deleted under its guest");
+}
+
+/// No leader sees the gateway fall silent, and no renewal has named the client.
+#[test]
+fn a_client_that_has_just_connected_keeps_its_volume_in_use_if_its_gateway_fails_with_the_leader() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    replicated(&cluster, 3, BLOCKS);
+    cluster.world.run_for(5 * SECOND);
+    let _client = plain_client(&cluster, 1, "disk");
+    cluster.process(Gateway(1)).pause();
+    cluster.restart(Controller(0));
+    cluster.world.run_for(20 * SECOND);
+    assert!(is_deletion_refused_for_g1(&cluster), "the volume was deleted under its client");
+}
+
+#[test]
+fn a_volume_whose_clients_had_left_is_not_in_use_although_its_owner_is_missing() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = replicated(&cluster, 3, BLOCKS);
+    cluster.attach(&volume, 1).write(0..8);
+    cluster.world.run_for(3 * SECOND);
+    cluster.process(Gateway(1)).lose_power();
+    cluster.restart(Controller(0));
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(cluster.ask(&deletion(false)), Ok(()));
 }
 
 #[test]

@@ -409,7 +409,7 @@ fn a_tenant_s_lookup_of_another_s_volume_finds_nothing_and_is_no_use_of_it() {
         .unwrap();
     for (tenant, is_its_own) in [("blue", false), ("red", true)] {
         let poll = rig.cell.begin_client_poll(vec![volume]);
-        let found = rig.cell.lookup(&Lookup { name: "v".into(), tenant: Some(tenant.into()) });
+        let found = rig.cell.lookup(&Lookup { tenant: Some(tenant.into()), ..Lookup::of("v") });
         assert_eq!((found.is_some(), rig.cell.check_unused(poll, "").is_err()), (is_its_own, is_its_own));
     }
 }

@@ -378,7 +378,7 @@ impl Rig {
             waits: vec![],
             activity: vec![],
             shut_outs: vec![],
-            used_from_afar: Default::default(),
+            in_use: Default::default(),
         }
     }
 

@@ -64,7 +64,7 @@ fn a_volume_s_snapshots_change_tenant_with_it_and_its_clones_do_not() {
     rig.flush();
     rig.fail_over();
     let is_red_s =
-        |name: &str| rig.cell.lookup(&Lookup { name: name.into(), tenant: Some("red".into()) }).is_some();
+        |name: &str| rig.cell.lookup(&Lookup { tenant: Some("red".into()), ..Lookup::of(name) }).is_some();
     assert_eq!(["v", "v@a", "c"].map(is_red_s), [false, false, true]);
 }
 
@@ -122,7 +122,7 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
 
 fn finds(rig: &mut Rig, tenant: &str) -> [bool; 2] {
     ["v", "v@a"]
-        .map(|name| rig.cell.lookup(&Lookup { name: name.into(), tenant: Some(tenant.into()) }).is_some())
+        .map(|name| rig.cell.lookup(&Lookup { tenant: Some(tenant.into()), ..Lookup::of(name) }).is_some())
 }
 
 #[test]

@@ -1,0 +1,106 @@
+//! Which volumes have clients at which gateways, for when a gateway can no longer be asked.
+//!
+//! A gateway that has lost its lease is **missing**. It serves nobody, but its guests may be waiting for it, and to
+//! their owners their volumes are in use. It may also be dead for good, and no length of silence tells which. So a use
+//! is recorded before its client is served, outlives its session, and ends only on somebody's word: the gateway's own,
+//! that of one which joins under its name, or an operator's.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::{SessionId, VolumeId};
+use weir_host::Instant;
+
+use super::Sessions;
+use crate::context::Context;
+use crate::records::{Key, UseRecord};
+
+/// A renewal that leaves out a newer use may have been sent before that began.
+const REPORTED_WITHIN: Duration = Duration::from_secs(2);
+
+/// The uses under one session, which may have ended.
+pub struct Uses {
+    gateway: String,
+    /// When each was last heard of.
+    volumes: BTreeMap<VolumeId, Instant>,
+}
+
+impl Sessions {
+    pub fn inherit_uses(&mut self, now: Instant, records: BTreeMap<(SessionId, VolumeId), UseRecord>) {
+        for ((id, volume), UseRecord { gateway, .. }) in records {
+            let uses = self.uses.entry(id).or_insert(Uses { gateway, volumes: BTreeMap::new() });
+            uses.volumes.insert(volume, now);
+        }
+    }
+
+    /// The volume must exist. Before version 9 only this term knows of the use.
+    pub fn note_use(&mut self, cx: &mut Context, version: ClusterVersion, id: SessionId, volume: VolumeId) {
+        let Some(gateway) = self.all.get(&id).map(|session| &session.record.name) else { return };
+        let new = || Uses { gateway: gateway.clone(), volumes: BTreeMap::new() };
+        let is_new = self.uses.entry(id).or_insert_with(new).volumes.insert(volume, cx.now).is_none();
+        if let (true, Ok(gate)) = (is_new, Gate::open(version)) {
+            cx.put(Key::Use(id, volume), &UseRecord { gate, gateway: gateway.clone() });
+        }
+    }
+
+    /// Records the uses from before version 9 was switched on.
+    pub fn record_uses(&self, cx: &mut Context, version: ClusterVersion) {
+        let Ok(gate) = Gate::open(version) else { return };
+        for (&id, uses) in &self.uses {
+            let record = UseRecord { gate, gateway: uses.gateway.clone() };
+            uses.volumes.keys().for_each(|&volume| cx.put(Key::Use(id, volume), &record));
+        }
+    }
+
+    /// Call this once the uses that a renewal names have been noted.
+    pub fn end_unreported_uses(&mut self, cx: &mut Context, id: SessionId) {
+        let now = cx.now;
+        self.end_uses_of(cx, id, |_, heard_of| now - heard_of > REPORTED_WITHIN);
+    }
+
+    /// Its gateway has left, or is known to be dead.
+    pub(super) fn end_all_uses_of(&mut self, cx: &mut Context, id: SessionId) {
+        self.end_uses_of(cx, id, |_, _| true);
+    }
+
+    /// A gateway that joins has no clients from before. If another of its name is alive, that names its own again.
+    pub(super) fn end_uses_at(&mut self, cx: &mut Context, gateway: &str) {
+        let earlier = self.uses.iter().filter(|(_, uses)| uses.gateway == gateway).map(|(&id, _)| id);
+        Vec::from_iter(earlier).into_iter().for_each(|id| self.end_all_uses_of(cx, id));
+    }
+
+    pub(super) fn end_uses_of_volume(&mut self, cx: &mut Context, volume: VolumeId) {
+        self.uses.retain(|&id, uses| {
+            if uses.volumes.remove(&volume).is_some() {
+                cx.delete(Key::Use(id, volume));
+            }
+            !uses.volumes.is_empty()
+        });
+    }
+
+    /// An operator has given up the clients that sessions which have ended had of these volumes.
+    pub fn give_up_missing_clients(&mut self, cx: &mut Context, volumes: &[VolumeId]) {
+        let volumes = BTreeSet::from_iter(volumes);
+        for id in Vec::from_iter(self.uses.keys().copied().filter(|id| !self.all.contains_key(id))) {
+            self.end_uses_of(cx, id, |volume, _| volumes.contains(&volume));
+        }
+    }
+
+    fn end_uses_of(&mut self, cx: &mut Context, id: SessionId, ends: impl Fn(VolumeId, Instant) -> bool) {
+        let Some(uses) = self.uses.get_mut(&id) else { return };
+        for (volume, _) in uses.volumes.extract_if(.., |&volume, heard_of| ends(volume, *heard_of)) {
+            cx.delete(Key::Use(id, volume));
+        }
+        if uses.volumes.is_empty() {
+            self.uses.remove(&id);
+        }
+    }
+
+    /// Returns the missing gateways that were serving the volume.
+    pub fn missing_gateways_of(&self, now: Instant, volume: VolumeId) -> impl Iterator<Item = &String> {
+        let is_missing = move |id| self.all.get(id).is_none_or(|session| session.lease.has_run_out(now));
+        let users = self.uses.iter().filter(move |(_, uses)| uses.volumes.contains_key(&volume));
+        users.filter(move |(id, _)| is_missing(id)).map(|(_, uses)| &uses.gateway)
+    }
+}
