@@ -23,7 +23,15 @@ If two of four nodes are dead, a new node is repaired onto at once, but nothing 
 - At version 8, `node forget` refused a node with a last copy until it was lost, and a store that is not validated declares none lost. It is now enough that it has been away for that long.
 - Only the first node of a failure domain was ever asked to save. If its disks had failed, writes waited for ever after a failover, and status did not say why. All are now asked from the next tick on.
 
-**What is left.** A node whose disks go back still counts as heard, and an expected failure shows it. Nothing tells it from a node that never had the extent, and waiting for one more node would let one dead node stop 2 copies.
+A node whose disks had gone back with the store also counted as heard. [More nodes now save each extent](bug-unsaved-extents.md), so another exposes that store.
 
 Small cells can need an operator within their volumes' tolerance. A cell of four domains with a 3-copy volume goes on counting a node that was lost long ago, and one that is down to three domains waits for two of them.
 Status names the nodes, and forgetting them ends the wait.
+
+## What cannot be fixed
+
+Take three nodes and 2 copies. C is down, and a write is acknowledged on A and B, as the policy promises. The power fails, the store and A's disks go back to just before that write, and A and C start.
+Every byte that the controller, A, C and a restarted gateway hold is now what they would hold had the write never been made, and had B died for good. The policy promises service in that second case, so the first is served too.
+
+Counting a node's starts does not help, since its image and the store's are of one instant, and any other memory of it would have to be on B. Waiting for B would let one dead node stop every failover.
+So only more witnesses help, and the expected failure has none: the controller reaches two nodes at the last write. Refusing that write would break the same promise.

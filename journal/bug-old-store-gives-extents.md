@@ -15,8 +15,7 @@ copies now stops attached volumes too. See [late witnesses](bug-late-witnesses.m
 
 **What was not enough.** Waiting only for the owner's renewal passes the review's script, but a gateway that knows no better than the store would still be served from it.
 
-**What is left.** If the store goes back by less than a heartbeat, one gateway may hold an extent that no node has heard of. The nodes validate the store, and that gateway exposes it only afterwards.
-Closing that would put a sync on three nodes before every extent, or make each failover wait for every gateway.
+**What was left.** If the store went back by less than a heartbeat, one gateway could hold an extent that no node had heard of. [Nodes now save each extent first](bug-unsaved-extents.md).
 
 The random seeds now put in an old store and then the right one. They found that its listings denied snapshots which existed, so those wait for validation too.
 

@@ -13,7 +13,13 @@ node only echoes its version, which the leader needs in order to know that a hea
 
 **What failed.** Withholding versions again after each outage of the store made leases lapse when it kept going away. Nodes hold that term's versions already, so a term that has once been validated goes on giving them.
 
-**What is left.** A store that lacks nothing confirmed is validated while a node or a gateway that has seen a little more is away. It must be, or one dead node would stop the cell. When they return, both stores are refused
-until the one that has served is restored, and status says that it has served. An expected failure shows this. A full fix needs a way to tell a node that what it has seen did not matter.
+## What is left
 
-**An independent review** started a gateway of 0.1.0 beside an old store under this controller. That gateway still keeps the store's version, and then refuses the right one. So the gateways' part needs them upgraded.
+A store is validated while a node or a gateway that has seen a little more is away. It must be, or one dead node would stop the cell. When they return, both stores are refused
+until the one that has served is restored, and status says that it has served. An expected failure shows this. Writes could be lost too, until [extents were saved before use](bug-unsaved-extents.md). Now it only stops the cell.
+
+Neither way of going on unasked is safe.
+
+- The former store cannot be accepted, since it lacks what the other has acknowledged and confirmed since.
+- The late node cannot be overruled. A node must save a version before anybody knows whether a quorum will. So one that alone has saved it looks exactly like the last witness of a confirmed change, whose other witnesses were forgotten or
+  [have gone back](bug-late-witnesses.md#what-cannot-be-fixed). Overruling it would turn that stop into a silent loss. For the same reason it does not help to spread only the versions that a quorum has saved.

@@ -4,6 +4,9 @@
 //! so many witnesses that the rest could not be a quorum, so one of those that it hears exposes a store that lacks the
 //! command.
 //!
+//! An extent, and a change of writer, are saved too before any write relies on them. Writes must go on where a command
+//! may wait, so the number of witnesses for those follows how many are at hand.
+//!
 //! A term knows only the witnesses that its store names. So a change of witnesses is itself saved by a quorum of the old
 //! ones first. Until then a node that is new, or back after it was lost, counts for nothing, and no extent is
 //! opened that it might get.
@@ -40,6 +43,13 @@ pub enum Standing {
 /// Stands for all that had been decided when it was taken. Tickets rise within a term.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord)]
 pub struct SaveTicket(u64);
+
+/// The last ticket that writes have waited for, and the last that enough witnesses have saved for them.
+#[derive(Clone, Copy, Default)]
+pub struct SavesForWrites {
+    wanted: SaveTicket,
+    saved: SaveTicket,
+}
 
 /// One node's part in witnessing.
 pub struct Seat {
@@ -87,6 +97,17 @@ fn quorum_of(domains: usize) -> usize {
     (domains / 2 + 1).min(domains).min(LARGEST_QUORUM)
 }
 
+/// Returns how many failure domains must save a change before writes with this many copies rely on it.
+///
+/// A term serves such a volume only if fewer domains are unheard than it has copies, and than a quorum, so that many
+/// are the least. Twice the failures that it survives, and one more, expose a rollback even if as many again are heard
+/// with disks that have gone back. Beyond a quorum, those failures are not waited for.
+fn savers_for_writes(copies: u8, at_hand: usize, quorum: usize) -> usize {
+    let failures = usize::from(copies) - 1;
+    let least = at_hand.max(copies.into()).min(quorum);
+    at_hand.saturating_sub(failures).min(2 * failures + 1).max(least)
+}
+
 impl Membership {
     fn witnesses(&self) -> impl Iterator<Item = &Node> {
         self.all.iter().filter(|node| node.is_witness())
@@ -121,10 +142,32 @@ impl Membership {
         self.last_ticket
     }
 
+    /// Does the same for a change that writes with this many copies will rely on.
+    pub fn ask_to_save_for_writes(&mut self, cx: &mut Context, cell: &CellInfo, copies: u8) -> SaveTicket {
+        self.last_ticket.0 += 1;
+        self.saves_for_writes.entry(copies).or_default().wanted = self.last_ticket;
+        self.call_witnesses(cx, cell, Some(self.savers_for_writes(cx.now, copies) + SPARE_WITNESSES));
+        self.last_ticket
+    }
+
+    pub fn is_saved_for_writes(&self, ticket: SaveTicket, copies: u8) -> bool {
+        self.saves_for_writes.get(&copies).is_some_and(|saves| ticket <= saves.saved)
+    }
+
+    pub fn do_writes_wait_for_saves(&self) -> bool {
+        self.saves_for_writes.values().any(|saves| saves.saved < saves.wanted)
+    }
+
+    fn savers_for_writes(&self, now: Instant, copies: u8) -> usize {
+        let at_hand = self.witnesses().filter(|node| node.answers(now) && node.trouble.is_none());
+        savers_for_writes(copies, count_domains(at_hand), self.witness_quorum())
+    }
+
     /// Asks one node in each of `most` failure domains. Without a limit it asks every node, since the first of a domain
     /// may be one that cannot save.
     fn call_witnesses(&mut self, cx: &mut Context, cell: &CellInfo, most: Option<usize>) {
-        if self.is_saved(self.last_ticket) || !self.is_store_validated(cx.now, cell) {
+        let is_all_saved = self.is_saved(self.last_ticket) && !self.do_writes_wait_for_saves();
+        if is_all_saved || !self.is_store_validated(cx.now, cell) {
             return;
         }
         self.count_saves(cx);
@@ -155,13 +198,20 @@ impl Membership {
     fn count_saves(&mut self, cx: &mut Context) {
         let (mut savers, mut domains) = (self.witnesses().collect::<Vec<_>>(), BTreeSet::new());
         savers.sort_by_key(|node| std::cmp::Reverse(node.seat.saved));
-        let mut best = savers.into_iter().filter(|node| domains.insert(&node.domain));
-        let saved = match self.witness_quorum().checked_sub(1) {
-            Some(last) => best.nth(last).map(|node| node.seat.saved).unwrap_or_default(),
-            None => self.last_ticket,
+        let best = savers.into_iter().filter(|node| domains.insert(&node.domain));
+        let best: Vec<_> = [self.last_ticket].into_iter().chain(best.map(|node| node.seat.saved)).collect();
+        let now = cx.now;
+        let mut raise = |saved: &mut SaveTicket, domains: usize| {
+            let now_saved = best.get(domains).copied().unwrap_or_default();
+            cx.wake_if(now_saved > *saved);
+            *saved = now_saved.max(*saved);
         };
-        cx.wake_if(saved > self.saved_by_quorum);
-        self.saved_by_quorum = self.saved_by_quorum.max(saved);
+        let quorum = self.witness_quorum();
+        raise(&mut self.saved_by_quorum, quorum);
+        for (copies, mut saves) in self.saves_for_writes.clone() {
+            raise(&mut saves.saved, self.savers_for_writes(now, copies));
+            self.saves_for_writes.insert(copies, saves);
+        }
         self.finish_changes_of_seats();
     }
 

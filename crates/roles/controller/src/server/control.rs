@@ -17,7 +17,7 @@ use weir_wire::versions::{Meet, Met};
 use super::leader::Leader;
 use super::{Dispatcher, authorization};
 use crate::ownership::Priority;
-use crate::state::ControllerState;
+use crate::state::{ControllerState, WriteTicket};
 
 /// Notifications gather for this long, so a gateway renews 50 times a second at most.
 const GATHER_NOTIFICATIONS: Duration = Duration::from_millis(20);
@@ -307,7 +307,13 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
                 reply = Ok(Claimed::Wait);
             }
         }
+        let ticket = leader.look(|state| state.ticket_for_writes(claim.volume));
         let mut reply = leader.confirmed(reply).await?;
+        let has_writer =
+            claim.writer.is_some() && matches!(reply, Ok(Claimed::Kept | Claimed::Elsewhere { .. }));
+        if has_writer && !is_saved_in_time(&leader, ticket).await {
+            return Ok(Ok(Claimed::Wait));
+        }
         if let Ok(Claimed::Granted(attachment)) = &mut reply {
             // The confirmation may have begun the grace period again.
             if leader.decide(ControllerState::wait_for_grace_period) {
@@ -332,12 +338,23 @@ async fn meet(leader: Rc<Leader>, call: Meet) -> Answer<Result<Met, Refusal>> {
 
 /// Here and in a grant, the metadata version must be from after the commit.
 fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Opened, Refusal>>> {
+    let volume = open.volume;
     let reply = fallible(&leader, |state| state.open(open));
+    let ticket = leader.look(|state| state.ticket_for_writes(volume));
     async move {
         let mut reply = reply.await?;
         if let Ok(Opened::Extent { metadata_version, .. }) = &mut reply {
+            if !is_saved_in_time(&leader, ticket).await {
+                return Err(NotActive);
+            }
             *metadata_version = leader.leadership.metadata_version();
         }
         Ok(reply)
     }
+}
+
+/// A caller that asks again waits for the same ticket, so witnesses that are slow to save hold nothing up for ever.
+async fn is_saved_in_time(leader: &Leader, ticket: Option<WriteTicket>) -> bool {
+    let is_saved = || ticket.is_none_or(|ticket| leader.look(|state| state.is_saved_for_writes(ticket)));
+    leader.host.timeout(HOLD_UNTIL_READY, leader.wake.until(is_saved)).await.is_ok()
 }

@@ -28,6 +28,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use status::Expiries;
+pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, Term, VolumeId};
 use weir_host::Instant;
 use weir_wire::latency::Latencies;
@@ -64,6 +65,8 @@ pub struct ControllerState {
     volumes: Volumes,
     /// The volumes with a change that clients must not learn of before this ticket has been saved.
     unsaved_volumes: BTreeMap<VolumeId, SaveTicket>,
+    /// The volumes with a new extent or writer that no write may rely on yet.
+    unsaved_writes: BTreeMap<VolumeId, WriteTicket>,
     versions: Versions,
     tenants: Tenants,
     trash: Trash,
@@ -115,6 +118,7 @@ impl ControllerState {
             sessions: Sessions::new(now, records.sessions, &records.leases, leaderless_interval),
             volumes: Volumes::default(),
             unsaved_volumes: BTreeMap::new(),
+            unsaved_writes: BTreeMap::new(),
             versions: Versions::new(&records.versions, &records.volumes),
             tenants,
             trash: Trash::new(records.trash_clock, &records.volumes, now),

@@ -111,15 +111,17 @@ impl ControllerState {
     }
 
     pub fn claim(&mut self, claim: Claim) -> Result<Claimed, Refusal> {
-        let holder = |state: &Self| {
-            let volume = state.volumes.get(claim.volume)?;
-            volume.record.writers.attachments.holder.as_ref().map(|holder| holder.id)
-        };
-        let before = holder(self);
+        let writers = |state: &Self| Some(state.volumes.get(claim.volume)?.record.writers.clone());
+        let before = writers(self);
         let claimed = self.answer_claim(claim);
+        let Some((before, after)) = before.zip(writers(self)) else { return claimed };
         // A migration's first write ends the old attachment, which must never write again.
-        if holder(self) != before {
+        if after.attachments.holder != before.attachments.holder {
             self.hide_until_saved([claim.volume]);
+        }
+        // A new owner writes only to a new extent, which is saved later still.
+        if after != before && !matches!(claimed, Ok(Claimed::Granted(_))) {
+            self.hold_writes_until_saved(claim.volume);
         }
         claimed
     }

@@ -7,6 +7,10 @@ use weir_wire::snapshots::volume_name_of;
 use super::ControllerState;
 use crate::membership::SaveTicket;
 
+/// Stands for a change that a volume's writes wait for, with the copies that they have.
+#[derive(Clone, Copy)]
+pub struct WriteTicket(SaveTicket, u8);
+
 impl ControllerState {
     pub fn is_validated(&self) -> bool {
         self.nodes.is_store_validated(self.cx.now, &self.cell)
@@ -68,6 +72,21 @@ impl ControllerState {
         self.unsaved_volumes.get(&volume).is_none_or(|&ticket| self.nodes.is_saved(ticket))
     }
 
+    /// A store that lacked the volume's new extent or writer would lose its writes, or let an older one land on them.
+    pub(super) fn hold_writes_until_saved(&mut self, volume: VolumeId) {
+        let copies = self.volumes[volume].record.info.policy.copies();
+        let ticket = self.nodes.ask_to_save_for_writes(&mut self.cx, &self.cell, copies);
+        self.unsaved_writes.insert(volume, WriteTicket(ticket, copies));
+    }
+
+    pub fn ticket_for_writes(&self, volume: VolumeId) -> Option<WriteTicket> {
+        self.unsaved_writes.get(&volume).copied()
+    }
+
+    pub fn is_saved_for_writes(&self, WriteTicket(ticket, copies): WriteTicket) -> bool {
+        self.nodes.is_saved_for_writes(ticket, copies)
+    }
+
     pub fn ask_to_save(&mut self) -> SaveTicket {
         self.nodes.ask_to_save(&mut self.cx, &self.cell)
     }
@@ -88,5 +107,7 @@ impl ControllerState {
         self.review_validation();
         self.nodes.watch_witnesses(&mut self.cx, &self.cell);
         self.unsaved_volumes.retain(|_, ticket| !self.nodes.is_saved(*ticket));
+        self.unsaved_writes
+            .retain(|_, &mut WriteTicket(it, copies)| !self.nodes.is_saved_for_writes(it, copies));
     }
 }

@@ -113,6 +113,28 @@ fn an_attachment_that_a_migration_s_first_write_has_ended_never_writes_again() {
     });
 }
 
+/// The newer writer finds an extent open, so only its claim tells of it. The older connection's gateway sleeps through it all.
+#[test]
+fn a_write_that_was_abandoned_does_not_land_on_that_of_a_writer_whose_claim_the_store_has_lost() {
+    check("an abandoned write landed", |cluster, _, wait| {
+        cluster.world.run_for(10 * SECOND + wait);
+        cluster.wait("a write", connect(cluster, 0, "disk").unwrap().write(4096, block())).unwrap();
+        let abandoned = connect(cluster, 1, "disk").unwrap();
+        cluster.process(Gateway(1)).pause();
+        let mut late = Box::pin(abandoned.write(0, vec![1; BLOCK_BYTES].into()));
+        assert!(cluster.world.try_block_on(SECOND / 1000, &mut late).is_none());
+        let writer = connect(cluster, 0, "disk").unwrap();
+        let old = cluster.stores[0].image();
+        cluster.wait("a write", writer.write(0, block())).unwrap();
+
+        let others = cluster.shape.machines().into_iter().filter(|&machine| machine != Gateway(1));
+        others.for_each(|machine| cluster.process(machine).lose_power());
+        cluster.stores[0].replace(old);
+        cluster.heal();
+        matches!(cluster.world.try_block_on(30 * SECOND, late), Some(Ok(_)))
+    });
+}
+
 #[test]
 fn a_client_that_was_evicted_while_its_gateway_slept_never_writes_again() {
     check("an evicted client wrote again", |cluster, volume, wait| {

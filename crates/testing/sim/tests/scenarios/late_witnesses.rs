@@ -12,7 +12,7 @@ use weir_wire::admin::{ChangePolicy, CreateVolumes, ExtentReport, MaintainNode, 
 use weir_wire::disk::DiskAction;
 use weir_world::Drive;
 
-use crate::{SECOND, is_read_within, replicated};
+use crate::{SECOND, cut_off, is_read_within, replicated};
 
 const NODES: usize = 7;
 
@@ -49,16 +49,19 @@ fn holders_of_new_extents(cluster: &Cluster, known: &[ExtentReport]) -> Vec<usiz
     holders
 }
 
-/// Overwrites the volume in a new extent that the store then forgets, and returns the nodes that have it.
+/// Overwrites the volume in a new extent that the store then forgets, and returns the nodes that have it. Those are
+/// the only two that the controller reaches, so no other knows of it.
 fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: impl FnOnce()) -> Vec<usize> {
     let guest = cluster.attach(volume, 0);
     guest.write(0..8);
     cluster.world.run_for(30 * SECOND);
-    hold_up_heartbeats(cluster);
+    (2..NODES).for_each(|node| cut_off(cluster, Node(node)));
     let (old, known) = (cluster.stores[0].image(), cluster.extents());
     just_before();
+    cluster.world.run_for(2 * SECOND);
     guest.write(0..8);
     let holders = holders_of_new_extents(cluster, &known);
+    assert_eq!(holders, [0, 1]);
     black_out_and_roll_back(cluster, old);
     holders
 }
@@ -91,7 +94,7 @@ fn a_node_whose_maintenance_had_just_ended_is_waited_for() {
         let (cluster, volume) = cluster_with_a_volume(seed);
         let name = || Node(0).to_string();
         cluster.ask(&MaintainNode { name: name(), period: 3600 * SECOND }).unwrap();
-        // No node hears of it, so it takes effect without being confirmed.
+        // Too few nodes hear of it, so it takes effect without being confirmed.
         let resume = || assert_eq!(cluster.try_ask(&ResumeNode { name: name() }), None);
         let holders = lose_the_last_extent(&cluster, &volume, resume);
         power_on_all_but(&cluster, &holders);
@@ -212,10 +215,33 @@ fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_
     }
 }
 
-// M3: nothing tells such a node from one that never had the extent.
+/// As many holders as the policy survives go back with the store, and as many again are late.
+#[test]
+fn a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served() {
+    for (seed, (nodes, copies)) in (0..24).zip([(4, 2), (NODES, 2), (NODES, 3)].into_iter().cycle()) {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
+        let volume = replicated(&cluster, copies, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND + seed as u32 * SECOND / 8);
+        let images: Vec<_> = (0..nodes).map(|node| cluster.image_of(node)).collect();
+        let (old, known) = (cluster.stores[0].image(), cluster.extents());
+        guest.write(0..8);
+        let mut faulty = holders_of_new_extents(&cluster, &known);
+        black_out_and_roll_back(&cluster, old);
+
+        faulty.extend(Vec::from_iter((0..nodes).filter(|node| !faulty.contains(node))));
+        let failures = usize::from(copies) - 1;
+        faulty[..failures].iter().for_each(|&node| cluster.roll_back(node, &images[node]));
+        power_on_all_but(&cluster, &faulty[failures..2 * failures]);
+        is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    }
+}
+
+// M3: nothing tells such a node from one that never had the extent, and nobody else could be told.
 #[test]
 #[should_panic(expected = "not linearizable")]
-fn a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served() {
+fn nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write() {
     let (cluster, volume) = cluster_with_a_volume(1);
     let mut images = Vec::new();
     let holders = lose_the_last_extent(&cluster, &volume, || {

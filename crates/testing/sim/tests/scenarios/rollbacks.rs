@@ -6,14 +6,14 @@ use std::time::Duration;
 use rand::Rng;
 use weir_core::Policy;
 use weir_metastore::store::Image;
-use weir_sim::Machine::{self, Controller, Gateway, Node};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::admin::MaintainNode;
 use weir_wire::control::LEASE;
 use weir_wire::status::NodeState;
 use weir_world::DiskFaults;
 
-use crate::{MILLISECOND, SECOND, is_read_within, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 #[test]
 fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
@@ -72,9 +72,10 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);
         cluster.world.run_for(30 * SECOND);
-        // No node gets an answer to a heartbeat between the image and the blackout.
-        (0..7).for_each(|node| cluster.partition(Controller(0), Node(node)));
+        // Only the nodes that take the extent hear anything between the image and the blackout.
+        (2..7).for_each(|node| cut_off(&cluster, Node(node)));
         let (old, known) = (cluster.stores[0].image(), cluster.extents());
+        cluster.world.run_for(2 * SECOND);
         guest.write(0..8);
         let mut holders = cluster.extents();
         holders.retain(|extent| known.iter().all(|old| old.id != extent.id));
@@ -160,14 +161,6 @@ impl<'a> Stage<'a> {
         cluster.world.run_for(time);
         drop(successor);
         cluster.world.try_block_on(SECOND, guest.begin_read(0..8));
-    }
-}
-
-fn cut_off(cluster: &Cluster, machine: Machine) {
-    cluster.shape.controllers_of(0).for_each(|controller| cluster.partition(machine, controller));
-    if let Node(_) = machine {
-        // They would relay the controller's calls.
-        (0..cluster.shape.nodes()).for_each(|other| cluster.partition(machine, Node(other)));
     }
 }
 

@@ -9,7 +9,7 @@ use weir_wire::admin::{DrainNode, ListVolumes};
 use weir_wire::control::Release;
 use weir_wire::rpc::Link;
 
-use crate::{MILLISECOND, SECOND, is_read_within, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 const NODES: usize = 5;
 
@@ -146,6 +146,38 @@ fn one_controller_on_an_empty_store_answers_no_command_and_stops_nothing() {
         guest.write(0..8);
         guest.verify(0..8);
         cluster.restart(active);
+    }
+}
+
+/// The gateway is out of touch while the nodes validate the old store, and until then it alone may know of the extent.
+#[test]
+fn no_write_is_acknowledged_in_an_extent_that_a_validated_store_lacks() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape::roomy(NODES));
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        for node in (0..NODES).map(Node) {
+            cut_off(&cluster, node);
+            cluster.partition(Gateway(0), node);
+        }
+        let old = cluster.stores[0].image();
+        let mut write = Box::pin(guest.begin_write(0..8));
+        assert_eq!(cluster.world.try_block_on(20 * MILLISECOND, &mut write), None);
+        cluster.process(Gateway(0)).pause();
+        put_in(&cluster, old);
+        cluster.world.heal();
+        cut_off(&cluster, Gateway(0));
+        cluster.world.run_for(2 * SECOND);
+        cluster.process(Gateway(0)).resume();
+        cluster.world.try_block_on(SECOND, &mut write);
+
+        // The guide says to restore the store that has served.
+        cluster.black_out();
+        cluster.restore_store_from_itself();
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND), "seed {seed}");
     }
 }
 

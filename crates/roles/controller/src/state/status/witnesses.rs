@@ -16,7 +16,8 @@ impl ControllerState {
         }
         let missing = list(self.nodes.missing_witnesses(self.cx.now).map(Node::name));
         if !missing.is_empty() && self.is_validated() {
-            let unused = if self.may_open_extents() { "" } else { ", and writes wait" };
+            let do_writes_wait = !self.may_open_extents() || self.nodes.do_writes_wait_for_saves();
+            let unused = if do_writes_wait { ", and writes wait" } else { "" };
             warnings.push(format!(
                 "Too few nodes can save a change to the metadata, so no command is confirmed{unused}. \
                  Bring back some of {missing}, or forget those that are gone for good."

@@ -1,0 +1,16 @@
+# Writes relied on an extent or a claim that no node had saved (M3, M9)
+
+**How it showed.** Three tests each roll the store back by a moment, and it is validated.
+
+- A gateway had an extent that no node had heard of, and acknowledged writes in it afterwards. Restoring the store that had served lost them (`no_write_is_acknowledged_in_an_extent_that_a_validated_store_lacks`).
+- Only its two holders knew of an extent. One had gone back too, and the other was late, so older bytes were served (`a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served`).
+- A writer's claim was lost, and an older connection's abandoned write landed (`a_write_that_was_abandoned_does_not_land_on_that_of_a_writer_whose_claim_the_store_has_lost`).
+
+**Cause.** Only commands waited for witnesses. An extent was known to its holders from its first append, and a claim to nobody before the next heartbeat.
+
+**Fix.** The controller answers both only once witnesses have saved them (`savers_for_writes` in `controller/membership/witnesses`). No message has changed.
+
+**Why not a command's quorum.** It would stop the writes of 2 copies on the last two of four nodes, and it is too small for 3 copies. So the number follows the policy and the domains that answer.
+
+**Cost.** Each extent, and each change of writer, waits for one sync on up to three nodes, or five with 3 copies, and three more are asked. A busy log opens its extents in advance.
+A controller that reaches gateways and no nodes gives out no extent. If more nodes freeze at once than the policy survives, a new extent may wait 1.5 s, until they are no longer counted.
