@@ -35,3 +35,6 @@ Every byte that the controller, A, C and a restarted gateway hold is now what th
 
 Counting a node's starts does not help, since its image and the store's are of one instant, and any other memory of it would have to be on B. Waiting for B would let one dead node stop every failover.
 So only more witnesses help, and the expected failure has none: the controller reaches two nodes at the last write. Refusing that write would break the same promise.
+
+Nor can a new leader go on while as many domains are away as a volume has copies. They may have been the only ones at hand at the last write, which a store that has gone back would not show.
+`nodes_that_take_over_five_minutes_to_boot_do_not_let_old_data_be_served` is that case, and an expected failure shows the wait.

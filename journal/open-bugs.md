@@ -15,6 +15,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
+| M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed). | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 
 **What the tests do not show.** No test has the queue of writes of S4.
 That of S8 sets the count forward. The missed 10 ms has no test, since tests never assert speed.

@@ -118,6 +118,21 @@ fn forgetting_a_node_that_never_returns_ends_the_wait() {
     assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
 
+// M3: for all that the new leader knows, those two have a later extent, which its store has lost.
+#[test]
+#[should_panic(expected = "the volume waits")]
+fn a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away() {
+    let (cluster, volume) = cluster_with_a_volume(1);
+    cluster.attach(&volume, 0).write(0..8);
+    let away: Vec<_> =
+        (0..NODES).filter(|node| !cluster.first_extent_nodes().contains(node)).take(2).collect();
+    away.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
+    cluster.world.run_for(10 * SECOND);
+    assert!(is_read_within(&cluster, &volume, 0, 15 * SECOND));
+    cluster.restart(Controller(0));
+    assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "the volume waits");
+}
+
 #[test]
 fn nodes_that_started_on_empty_disks_are_heard_once_their_own_return() {
     let (cluster, volume) = cluster_with_a_volume(1);

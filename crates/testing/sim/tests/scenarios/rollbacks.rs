@@ -504,38 +504,45 @@ fn a_gateway_that_had_been_silent_reads_again_with_as_many_nodes_dead_as_its_pol
     }
 }
 
+/// The other nodes go back with the store, so only the suspect ones know of the successor and of what it had written.
 #[test]
 fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_have_written_to() {
     for (seed, suspect_for) in (0..20).map(|seed| (seed, 6)).chain((0..4).map(|seed| (seed, 310))) {
         let cluster =
             Cluster::new(seed, Shape { controllers: 3, rebuild_after: 3600 * SECOND, ..Shape::roomy(6) });
         let volume = replicated(&cluster, 2, 8);
-        let writer = cluster.attach(&volume, 0);
-        writer.write(0..8);
+        cluster.attach(&volume, 0).write(0..8);
         cluster.world.run_for(30 * SECOND);
         let (leader, homes) = (cluster.active_controller(), cluster.first_extent_nodes());
         let others: Vec<_> = cluster.shape.controllers_of(0).filter(|&other| other != leader).collect();
-        let suspects: Vec<_> = (0..6).filter(|node| !homes.contains(node)).take(2).map(Node).collect();
-        for node in (0..6).map(Node) {
-            let out_of_reach = if suspects.contains(&node) { &[leader][..] } else { &others };
-            out_of_reach.iter().for_each(|&controller| cluster.partition(node, controller));
-        }
+        let suspects: Vec<_> = (0..6).filter(|node| !homes.contains(node)).take(2).collect();
+        suspects.iter().for_each(|&node| cut_off(&cluster, Node(node)));
         cluster.stop_gateway(1);
         cluster.world.run_for(suspect_for * SECOND + seed as u32 * 10 * MILLISECOND);
         cluster.process(leader).pause();
         cluster.world.run_for(50 * MILLISECOND);
         let old = cluster.stores[0].image();
-        cluster.partition(Gateway(0), leader);
+        let ignorant = (0..6).filter(|node| !suspects.contains(node));
+        let images: Vec<_> = ignorant.map(|node| (node, cluster.image_of(node))).collect();
+        cluster.world.heal();
+        let knowing = suspects.iter().map(|&node| Node(node)).chain(others).chain([Gateway(0)]);
+        let all = cluster.shape.machines().into_iter().filter(|&machine| machine != leader);
+        all.for_each(|machine| cluster.partition(machine, leader));
         cluster.world.run_for(7 * SECOND);
-        // The successor has not heard enough nodes to give out an extent.
-        assert_eq!(cluster.world.try_block_on(20 * SECOND, writer.begin_write(0..8)), None);
+        cluster.attach(&volume, 0).write(0..8);
 
-        let holders = others.into_iter().chain(suspects).chain([Gateway(0)]);
-        holders.for_each(|machine| cluster.process(machine).lose_power());
+        knowing.clone().for_each(|machine| cluster.process(machine).lose_power());
+        images.iter().for_each(|(node, image)| cluster.roll_back(*node, image));
         cluster.stores[0].replace(old);
+        cluster.world.heal();
+        knowing.for_each(|machine| cluster.partition(machine, leader));
+        images.iter().for_each(|&(node, _)| cluster.ensure_running(Node(node)));
         cluster.ensure_running(leader);
         cluster.world.run_for(SECOND);
         cluster.ensure_running(Gateway(1));
-        assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND));
+        assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND), "seed {seed}");
+        let names = format!("Start {}, {}, or", Node(suspects[0]), Node(suspects[1]));
+        let warnings = cluster.status().warnings;
+        assert!(warnings[0].contains(&names), "seed {seed}: {warnings:?}");
     }
 }
