@@ -2,11 +2,12 @@
 
 use std::pin::pin;
 use std::rc::Rc;
+
 use std::time::Duration;
 
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, Gate};
-use weir_metastore::{MemoryStore, Overwrite};
+use weir_metastore::MemoryStore;
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
@@ -20,7 +21,7 @@ use weir_wire::tenants::{ListQuotas, SetQuota, TenantQuota};
 use weir_wire::upgrade::SwitchOn;
 use weir_world::Process;
 
-use crate::{SECOND, copies};
+use crate::{SECOND, copies, set_back_to_version_8};
 
 /// The directory's store comes after those of the cells.
 const DIRECTORY: usize = 2;
@@ -102,15 +103,7 @@ fn start_gateway_while_the_cells_are(cluster: &Cluster, cells: &[usize]) {
 fn two_cells_at_version_8() -> Cluster {
     let cluster = two_cells();
     [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
-    let host = cluster.world.host();
-    for store in cluster.stores[..DIRECTORY].iter().map(|store| store.connect(&host, "test")) {
-        cluster.wait("the cell's record to be changed", async {
-            let mut backup = weir_metastore::backup(&host, store.clone()).await.unwrap().unwrap();
-            // The cluster's version follows the record's format and the cell's number.
-            backup.records.get_mut(&b"cell"[..]).unwrap()[2] = 8;
-            weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO).await.unwrap();
-        });
-    }
+    (0..DIRECTORY).for_each(|cell| set_back_to_version_8(&cluster, cell));
     cluster.heal();
     cluster.world.run_for(15 * SECOND);
     cluster
