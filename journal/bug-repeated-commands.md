@@ -22,4 +22,7 @@ deletion or a rename waits up to 15 s for a cell that is down before it is recor
 
 **An independent review** found that `delete` said "Deleted" of a volume that had been rolled back and renamed while its prompt waited. It now looks again after the
 prompt, before its first try (`a_volume_that_is_rolled_back_and_renamed_while_the_prompt_waits_is_not_reported_as_deleted`). That also tells apart two volumes that
-the directory has learnt from one cell. Both mistakes remain possible if all of that happens while the call itself is being tried.
+the directory has learnt from one cell. Mixing those two up remains possible while the call itself is being tried.
+
+A rollback and a rename during the call's tries had the same effect, since a rollback gives a volume a new identifier. From version 9 its record and its report keep the first one, and the command looks for that
+(`nor_is_one_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way`). The controller also took a volume that was rolled back during its poll of the gateways for deleted, and now refuses (`a_deletion_that_a_rollback_overtakes_is_not_reported_as_done`).

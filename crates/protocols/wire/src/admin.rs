@@ -191,6 +191,15 @@ pub struct VolumeReport {
     pub converting_bytes: u64,
     /// Recent traffic, or `None` while the volume is idle.
     pub usage: Option<Usage>,
+    /// The identifier that it had at first, if it has been rolled back since.
+    pub first_id: Added<9, VolumeId>,
+}
+
+impl VolumeReport {
+    /// Returns an identifier that no rollback changes, once version 9 has been switched on.
+    pub fn lasting_id(&self) -> VolumeId {
+        self.first_id.get().copied().unwrap_or(self.info.id)
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

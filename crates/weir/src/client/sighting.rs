@@ -6,7 +6,7 @@ use anyhow::{Context, Error, Result, ensure};
 use futures::future::{join_all, select_ok};
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{DescribeVolume, GetStatus, ListVolumes, Outcome};
+use weir_wire::admin::{DescribeVolume, GetStatus, ListVolumes, Outcome, VolumeReport};
 use weir_wire::control::VolumeInfo;
 use weir_wire::rpc::Call;
 use weir_wire::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
@@ -14,7 +14,20 @@ use weir_wire::snapshots::FindSnapshots;
 
 use super::Client;
 
-type Identifiers = BTreeMap<String, VolumeId>;
+type Identifiers = BTreeMap<String, Identifier>;
+
+#[derive(Clone, Copy)]
+struct Identifier {
+    now: VolumeId,
+    /// A rollback gives a volume a new identifier, and leaves this one.
+    lasting: VolumeId,
+}
+
+impl Identifier {
+    fn of(id: VolumeId) -> Self {
+        Self { now: id, lasting: id }
+    }
+}
 
 /// Some volumes, or one snapshot, as they were when a command looked them up.
 pub struct Sighting<'a> {
@@ -26,7 +39,7 @@ pub struct Sighting<'a> {
 impl<'a> Sighting<'a> {
     /// Is for a call that the cell decides, about a volume or a snapshot that it has just described.
     pub async fn of(cell: &'a Client, info: &VolumeInfo) -> Result<Self> {
-        Self::with(cell, vec![(info.name.clone(), info.id)]).await
+        Self::with(cell, vec![(info.name.clone(), Identifier::of(info.id))]).await
     }
 
     /// Looks up volumes, or one snapshot, for a call that their cell decides.
@@ -36,8 +49,8 @@ impl<'a> Sighting<'a> {
         Self::with(cell, pairs.collect::<Result<_>>()?).await
     }
 
-    async fn with(cell: &'a Client, volumes: Vec<(String, VolumeId)>) -> Result<Self> {
-        let bearers = volumes.iter().map(|&(_, id)| Bearer::Volume(id)).collect();
+    async fn with(cell: &'a Client, volumes: Vec<(String, Identifier)>) -> Result<Self> {
+        let bearers = volumes.iter().map(|&(_, id)| Bearer::Volume(id.now)).collect();
         let seen = gate_of(cell).await?.map(|gate| Added::new(gate, bearers)).unwrap_or_default();
         Ok(Self { cells: vec![(cell, Some(volumes.into_iter().collect()))], seen })
     }
@@ -74,7 +87,7 @@ impl<'a> Sighting<'a> {
     /// Returns the identifiers, or `None` if a cell could not tell them.
     pub fn ids(&self) -> Option<Vec<VolumeId>> {
         let cells: Option<Vec<_>> = self.cells.iter().map(|(_, ids)| ids.as_ref()).collect();
-        Some(cells?.into_iter().flat_map(BTreeMap::values).copied().collect())
+        Some(cells?.into_iter().flat_map(BTreeMap::values).map(|id| id.now).collect())
     }
 
     /// Makes a call about these volumes, as [`Client::order`] does.
@@ -110,10 +123,10 @@ impl<'a> Sighting<'a> {
         for (cell, ids) in &self.cells {
             let Some(ids) = ids else { return false };
             let Ok(volumes) = cell.ask(&ListVolumes).await else { return false };
-            let listed = BTreeSet::from_iter(volumes.iter().map(|volume| volume.info.id));
-            // A volume that is rolled back gets a new identifier, but it keeps its snapshots.
+            let listed = BTreeSet::from_iter(volumes.iter().map(VolumeReport::lasting_id));
+            // Before version 9, only its name and its snapshots show a volume that has been rolled back.
             let is_rolled_back = volumes.iter().any(|it| it.snapshots > 0 && ids.contains_key(&it.info.name));
-            if is_rolled_back || ids.values().any(|id| listed.contains(id)) {
+            if is_rolled_back || ids.values().any(|id| listed.contains(&id.lasting)) {
                 return false;
             }
         }
@@ -121,13 +134,13 @@ impl<'a> Sighting<'a> {
     }
 }
 
-fn id_of(ids: &Identifiers, name: &str) -> Result<VolumeId> {
+fn id_of(ids: &Identifiers, name: &str) -> Result<Identifier> {
     ids.get(name).copied().with_context(|| format!("there is no volume '{name}'"))
 }
 
 fn check_same(before: &Identifiers, now: &Identifiers) -> Result<()> {
     before.iter().try_for_each(|(name, id)| {
-        ensure!(now.get(name) == Some(id), no_longer_the_same(name));
+        ensure!(now.get(name).is_some_and(|it| it.now == id.now), no_longer_the_same(name));
         Ok(())
     })
 }
@@ -138,15 +151,18 @@ async fn identify_again(cell: &Client, before: &Identifiers) -> Result<Identifie
 
 /// Returns the identifiers of those of the names that exist.
 async fn identify(cell: &Client, names: &[String]) -> Result<Identifiers> {
-    let infos: Vec<VolumeInfo> = match names {
+    let entry = |volume: VolumeReport| {
+        let id = Identifier { now: volume.info.id, lasting: volume.lasting_id() };
+        (volume.info.name, id)
+    };
+    let all: Identifiers = match names {
         [name] if name.contains('@') => {
             let found = cell.order(&FindSnapshots { names: names.to_vec() }).await?;
-            found.into_iter().map(|snapshot| snapshot.info).collect()
+            found.into_iter().map(|it| (it.info.name, Identifier::of(it.info.id))).collect()
         }
-        [name] => Vec::from_iter(cell.ask(&DescribeVolume { name: name.clone() }).await?.map(|it| it.info)),
-        _ => cell.ask(&ListVolumes).await?.into_iter().map(|volume| volume.info).collect(),
+        [name] => cell.ask(&DescribeVolume { name: name.clone() }).await?.into_iter().map(entry).collect(),
+        _ => cell.ask(&ListVolumes).await?.into_iter().map(entry).collect(),
     };
-    let all = Identifiers::from_iter(infos.into_iter().map(|info| (info.name, info.id)));
     Ok(names.iter().filter_map(|name| Some((name.clone(), *all.get(name)?))).collect())
 }
 

@@ -109,3 +109,36 @@ fn a_volume_that_is_rolled_back_and_renamed_while_the_prompt_waits_is_not_report
     assert_eq!(names(&cluster), ["kept"]);
     assert!(!output.status.success() && why.contains("since this command began"), "{why} {output:?}");
 }
+
+#[test]
+fn nor_is_one_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way() {
+    let cluster = Cluster::start(&spec("", &[128; 4]));
+    cluster.run("volume create db --size 8MiB --stripe none");
+    let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+    let line = format!("volume delete db --yes --tcp-only --cluster {}", listener.local_addr().unwrap());
+    let deleting = thread::spawn(move || weir().args(line.split(' ')).output().unwrap());
+
+    // Only the call that deletes has a list of names and then `force`.
+    let call = &weir_core::compat::encode(&(vec!["db"], false))[1..];
+    let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(&controller).unwrap());
+    thread::spawn(move || relay(&listener, &controller, || false));
+    let mut has_raced = false;
+    thread::scope(|scope| {
+        scope.spawn(|| io::copy(&mut &far, &mut &near));
+        let mut sent = [0; 65536];
+        while let Ok(length @ 1..) = (&near).read(&mut sent) {
+            if !has_raced && sent[..length].windows(call.len()).any(|bytes| bytes == call) {
+                cluster.run("snapshot create db@a");
+                cluster.run("snapshot rollback db@a --yes");
+                cluster.run("volume rename db kept");
+                has_raced = true;
+            }
+            let _unless_done = (&far).write_all(&sent[..length]);
+        }
+        let _unless_closed = far.shutdown(Shutdown::Both);
+    });
+    let output = deleting.join().unwrap();
+    assert_eq!(names(&cluster), ["kept"]);
+    assert!(has_raced && !output.status.success(), "{output:?}");
+}

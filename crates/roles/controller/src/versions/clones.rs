@@ -18,6 +18,8 @@ pub struct Branch {
     pub request: u64,
     /// The number of the call that gave the name, if it takes over that of an older head.
     pub named_by: Added<9, u64>,
+    /// The identifier of the first of those older heads.
+    pub first_id: Added<9, VolumeId>,
     /// The name of the snapshot that it counts as a clone of.
     pub origin: Option<String>,
 }
@@ -29,7 +31,7 @@ impl Versions {
         sessions: &mut Sessions,
         volumes: &mut Volumes,
         extents: &Extents,
-        Branch { snapshot, info, request, named_by, origin }: Branch,
+        Branch { snapshot, info, request, named_by, first_id, origin }: Branch,
     ) {
         let (id, tree) = (info.id, &mut self.tree);
         tree.branch(snapshot, id, |span| extents.within(span).next().is_some());
@@ -41,7 +43,7 @@ impl Versions {
         volumes.add_volume(
             cx.now,
             sessions,
-            VolumeRecord { holding, next_extent, origin, named_by, ..record },
+            VolumeRecord { holding, next_extent, origin, named_by, first_id, ..record },
         );
         self.save_version(cx, volumes, id);
         self.consider_for_review(volumes, id);

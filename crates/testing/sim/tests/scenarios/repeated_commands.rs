@@ -2,16 +2,22 @@
 
 use std::num::NonZeroU64;
 
+use futures::future::join;
 use weir_core::Policy;
 use weir_core::compat::{Added, ClusterVersion, Gate};
-use weir_sim::{Cluster, Shape};
+use weir_sim::{Cluster, Machine, Shape};
 use weir_wire::admin::{CapVolume, ChangePolicy, DeleteVolumes, GrowVolume};
 use weir_wire::control::VolumeInfo;
 use weir_wire::names::RenameVolume;
+use weir_wire::rpc::Link;
 use weir_wire::seen::{Bearer, FindBearers, Seen};
-use weir_wire::snapshots::{CloneSnapshot, CreateSnapshots, Creation, FindSnapshots, FlattenVolume};
+use weir_wire::snapshots::{
+    CloneSnapshot, CreateSnapshots, Creation, FindSnapshots, FlattenVolume, RollBack, RollbackTarget,
+};
 use weir_wire::tenants::SetTenant;
 use weir_wire::usage::Caps;
+
+use crate::replicated;
 
 fn gate() -> Gate<9> {
     Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
@@ -110,5 +116,23 @@ fn no_command_acts_on_a_volume_that_has_been_given_the_name_since_it_looked() {
         let is_refused =
             |answer: &Result<(), String>| answer.as_ref().is_err_and(|why| why.contains("since this"));
         assert!(answers.iter().all(is_refused), "{answers:?}");
+    }
+}
+
+/// Both calls wait for the gateways' lists of clients.
+#[test]
+fn a_deletion_that_a_rollback_overtakes_is_not_reported_as_done() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 3, 8);
+        let snapshot = cluster.report_on_snapshot(&cluster.snapshot(&volume, "old"));
+        let targets = vec![RollbackTarget { volume: snapshot.volume, snapshot: snapshot.info.id }];
+        let deletion =
+            DeleteVolumes { names: vec!["disk".into()], force: false, seen: see(&cluster, "disk") };
+        let link = Link::new(&cluster.world.host(), &Machine::Controller(0).address());
+        let calls = join(link.call(&RollBack { request: 1, targets }), link.call(&deletion));
+        let (rolled_back, deleted) = cluster.wait("both answers", calls);
+        assert_eq!(rolled_back.unwrap(), Ok(Ok(())));
+        assert!(matches!(deleted, Ok(Ok(Err(_)))), "seed {seed}: {deleted:?}");
     }
 }

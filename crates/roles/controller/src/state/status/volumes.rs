@@ -19,6 +19,7 @@ impl ControllerState {
         let snapshots = || self.volumes.snapshots_of(&volume.record.info.name);
         VolumeReport {
             info: volume.record.info.clone(),
+            first_id: volume.record.first_id,
             owner: self
                 .volumes
                 .owner_of(&self.sessions, id)
