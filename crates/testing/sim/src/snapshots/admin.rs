@@ -153,7 +153,7 @@ impl Admin {
         while let Err(why) = controllers.call(&call).await {
             tracing::info!(snapshot.name, why, "a rollback was refused");
             snapshot.volume.set_stopped(true);
-            self.wait_for_clients(&controllers, report.volume, began).await;
+            self.wait_for_clients(controllers, report.volume, began).await;
         }
         tracing::info!(snapshot.name, "rolled back");
         snapshot.volume.acknowledge_rollback(write);
@@ -179,7 +179,7 @@ impl Admin {
         let began = self.host.now();
         while let Err(why) = controllers.call(&call).await {
             assert!(!force, "{} was not deleted: {why}", snapshot.name);
-            self.wait_for_clients(&controllers, call.snapshots[0], began).await;
+            self.wait_for_clients(controllers, call.snapshots[0], began).await;
         }
         assert!(self.find(&snapshot.name).await.is_err(), "{} outlives its deletion", snapshot.name);
     }
