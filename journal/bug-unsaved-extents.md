@@ -12,5 +12,7 @@
 
 **Why not a command's quorum.** It would stop the writes of 2 copies on the last two of four nodes, and it is too small for 3 copies. So the number follows the policy and the domains that answer.
 
+**What failed.** At first the least number held even once too many nodes were lost to place any write. Such writes then waited for ever, where they must be refused.
+
 **Cost.** Each extent, and each change of writer, waits for one sync on up to three nodes, or five with 3 copies, and three more are asked. A busy log opens its extents in advance.
 A controller that reaches gateways and no nodes gives out no extent. If more nodes freeze at once than the policy survives, a new extent may wait 1.5 s, until they are no longer counted.

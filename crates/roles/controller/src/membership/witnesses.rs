@@ -102,9 +102,11 @@ fn quorum_of(domains: usize) -> usize {
 /// A term serves such a volume only if fewer domains are unheard than it has copies, and than a quorum, so that many
 /// are the least. Twice the failures that it survives, and one more, expose a rollback even if as many again are heard
 /// with disks that have gone back. Beyond a quorum, those failures are not waited for.
-fn savers_for_writes(copies: u8, at_hand: usize, quorum: usize) -> usize {
+///
+/// With fewer domains `left` than copies no write can be placed, and it must not wait here for its refusal.
+fn savers_for_writes(copies: u8, at_hand: usize, left: usize, quorum: usize) -> usize {
     let failures = usize::from(copies) - 1;
-    let least = at_hand.max(copies.into()).min(quorum);
+    let least = at_hand.max(left.min(copies.into())).min(quorum);
     at_hand.saturating_sub(failures).min(2 * failures + 1).max(least)
 }
 
@@ -160,7 +162,8 @@ impl Membership {
 
     fn savers_for_writes(&self, now: Instant, copies: u8) -> usize {
         let at_hand = self.witnesses().filter(|node| node.answers(now) && node.trouble.is_none());
-        savers_for_writes(copies, count_domains(at_hand), self.witness_quorum())
+        let left = self.witnesses().filter(|node| !node.record.lost);
+        savers_for_writes(copies, count_domains(at_hand), count_domains(left), self.witness_quorum())
     }
 
     /// Asks one node in each of `most` failure domains. Without a limit it asks every node, since the first of a domain
