@@ -8,9 +8,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L3 | What is left of it: nodes that start on blank files one after another look like nodes that get new disks, which must rejoin unasked. See [why](bug-late-disks.md#when-some-disks-stay-blank-p25). | [`nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
-| M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M3 | What is left of it: a node whose disks have gone back counts as heard, which matters if too few others could save the last extent. [Its entry](bug-late-witnesses.md#what-cannot-be-fixed) shows why nothing can tell. | [`nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
+| M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
