@@ -10,3 +10,6 @@ after an inventory, and is lost after `rebuild_after`. If calls to half of the n
 **The tests.** `a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive`, and the one after it.
 
 **What it cost.** There is a new call, so until version 9 is on only a failed inventory shows the fault, which may take an hour. A node that other nodes can call, and gateways cannot, is still `up`.
+
+**An independent review** found that `weir node forget` gave up such a node without `--lose-data` although it had the last copy. Any node whose heartbeats arrived vouched for its pieces, even for
+itself. Now only other nodes do, and only if they can be called (`a_node_that_cannot_be_called_is_not_forgotten_with_a_last_copy_and_vouches_for_no_other`).

@@ -84,9 +84,9 @@ impl Membership {
         }
         let needs_node = |extent: &&ExtentId| {
             let extent = &extents[*extent];
-            let others =
-                extent.layout.pieces().iter().filter(|&&piece| self.may_stand_in(cx.now, extent, piece));
-            others.count() < extent.layout.scheme().data_pieces()
+            let others = extent.layout.pieces().iter().filter(|piece| piece.node != id);
+            others.filter(|&&piece| self.may_stand_in(cx.now, extent, piece)).count()
+                < extent.layout.scheme().data_pieces()
         };
         let or_else = match can_insist {
             true => "add --lose-data to give that up",
@@ -107,7 +107,8 @@ impl Membership {
         let node = &self[piece.node];
         let is_checked = node.inventory.is_current() && !is_open(extent);
         let is_emptied = !is_checked && Some(piece.id) <= node.inventory.emptied_up_to;
-        node.answers(now) && node.trouble.is_none() && !node.faults.contains_key(&piece.id) && !is_emptied
+        let is_in_reach = node.answers(now) && !node.cannot_be_called();
+        is_in_reach && node.trouble.is_none() && !node.faults.contains_key(&piece.id) && !is_emptied
     }
 
     /// Removes a node, so that gateways stop waiting for what it may have held.

@@ -48,6 +48,26 @@ fn a_node_that_nobody_can_call_is_lost_although_its_heartbeats_arrive() {
 }
 
 #[test]
+fn a_node_that_cannot_be_called_is_not_forgotten_with_a_last_copy_and_vouches_for_no_other() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    let extent = rig.write(owned, 1).remove(0);
+    let [dead, cut_off] = [0, 1].map(|nth| extent.layout.pieces()[nth].node.0 as usize);
+    rig.kill(dead);
+    for _ in 0..300 {
+        rig.nodes[cut_off].is_alive = true;
+        rig.hear(cut_off);
+        rig.kill(cut_off);
+        rig.run(0.1);
+    }
+    assert_eq!(state(&mut rig, cut_off), Lost);
+    for node in [cut_off, dead] {
+        let outcome = rig.cell.forget_node(&format!("n{node}"), false);
+        assert!(outcome.is_err_and(|why| why.contains("last copy")), "n{node} is forgotten");
+    }
+}
+
+#[test]
 fn a_controller_that_can_call_nobody_blames_no_node() {
     let mut rig = Rig::new(&[64; 5]);
     for _ in 0..600 {
