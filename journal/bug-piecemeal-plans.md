@@ -13,3 +13,6 @@ It first changes plans that have not begun. If none helps, it moves pieces that 
 **The cost.** Some pieces are copied twice. Until way has been made, status says that extents have no node with room, and states no bound.
 
 **What was rejected.** Planning everything again in one step, since that step grows with the node, and does not help once the first pieces have been rebuilt.
+
+**An independent review** found that a changed plan could be dropped for good: it seemed to await a recheck of its new target, which was over. It is now looked at when it is changed
+(`plans_that_have_been_changed_are_carried_out_while_the_pieces_of_another_node_are_visited`). In 150 cells with mixed pieces and several losses, drains or a maintenance, the moves always came to an end.

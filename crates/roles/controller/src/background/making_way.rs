@@ -116,7 +116,8 @@ impl Repairs {
             some.filter_map(|id| Some((id, self.pending[&id].moves.iter().find(is_from_elsewhere)?.piece)))
                 .collect()
         };
-        movable.retain(|&(id, _)| !env.jobs.is_busy(id));
+        let is_stale = |id| self.pending.contains_key(&id) && self.awaits_recheck(env.extents, id);
+        movable.retain(|&(id, _)| !env.jobs.is_busy(id) && !is_stale(id));
         movable
     }
 
@@ -145,7 +146,8 @@ impl Repairs {
             let redirect = |&old: &Move| if old.piece == piece { Move { piece, to } } else { old };
             let moves = repair.moves.iter().map(redirect).collect();
             self.set_moves(env, id, moves);
-            self.queue_repair(id);
+            // Otherwise it could seem to await a recheck of its new target, which has been made without it.
+            self.update_health(env, id);
         } else {
             self.move_good_piece(env, id, Move { piece, to });
             self.making_way.push(id);
