@@ -18,3 +18,6 @@ The first two make their small extents by a setting.
 
 **An attempt that failed.** At first each kind of room was checked by itself. In a cell of two large and eight small nodes, both held, while the large ones had no entries and the small ones no bytes.
 So an entry now counts only with the bytes for an average piece. That is exact for equal pieces. For unequal ones it is an estimate, with the reserves as its margin.
+
+**An independent review** filled 60 cells of unequal nodes with small and large pieces by turns. The headroom always held, overwrites were taken, and the fullest node was rebuilt.
+It found one more cost. A cell whose tables were already too full for a rebuild when it is upgraded has broken headroom, so it takes no writes, not even overwrites, until it gets more disks or something is deleted.
