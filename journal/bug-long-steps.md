@@ -31,3 +31,6 @@ The start of a term still visits every extent, and has 5 s for it.
 priority those snapshots cost four. Before inventories were sifted, and at the usual priority, the rack was declared lost after 147 s and two failovers beyond the one that was ordered.
 Draining a 48 TB node among 1.9 million extents still cost one or two failovers in both runs, and calling that off cost one in one of them. Neither looped. The cause was not traced: planning
 32,768 extents in one step, and the drain's dry run, are the likely ones.
+
+**An independent review** found two faults, which are mended and have tests in the same file. Remains kept a volume's open extents, and the controller panicked when it came to seal one whose
+creator was gone. Those are now deleted at once. And one bad piece in a tick that was full had its whole node visited again, so a stream of them kept every tick full. A few are now always looked at directly.

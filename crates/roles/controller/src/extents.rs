@@ -69,7 +69,7 @@ impl Extents {
     }
 
     /// Returns those that the volume created, whoever keeps them now.
-    pub fn of(&self, volume: VolumeId) -> impl Iterator<Item = (&ExtentId, &Extent)> {
+    pub fn of(&self, volume: VolumeId) -> impl DoubleEndedIterator<Item = (&ExtentId, &Extent)> {
         let id = |number| ExtentId { volume, number: ExtentNumber(number) };
         self.all.range(id(0)..=id(u64::MAX))
     }

@@ -13,6 +13,9 @@ use crate::extents::Extents;
 
 /// Each takes 2 to 10 µs.
 const MAX_PER_TICK: usize = 16_384;
+/// So few are looked at even in a tick that is full. If each bad piece had its whole node visited, a stream of them would
+/// keep every tick full.
+const FEW: usize = 256;
 
 #[derive(Default)]
 pub(super) struct Rechecks {
@@ -44,7 +47,7 @@ impl Repairs {
 
     /// Has these extents looked at, because of a change in their pieces on the node.
     pub fn recheck_on(&mut self, env: &mut Resources, node: NodeId, ids: Vec<ExtentId>) {
-        if ids.len() > MAX_PER_TICK - self.rechecks.done_in_this_tick {
+        if ids.len() > MAX_PER_TICK.saturating_sub(self.rechecks.done_in_this_tick).max(FEW) {
             return self.recheck_node(env, node);
         }
         self.rechecks.done_in_this_tick += ids.len();

@@ -3,8 +3,8 @@
 //! Such a volume has lost its name, its attachments and its clients. It is still repaired and cleaned, so a gateway may
 //! be asked to own it.
 //!
-//! Only so much is deleted in one tick, since a leader that is silent for over a second is replaced. The extents of a
-//! version that is too large for that pass to its *remains*: a deleted volume with a new identifier, whose time has
+//! Only so much is deleted in one tick, since a leader that is silent for over a second is replaced. The sealed extents
+//! of a version that is too large for that pass to its *remains*: a deleted volume with a new identifier, whose time has
 //! run out from the start. Nobody can own, list or undelete it, and it goes when its last extent has gone.
 
 use std::collections::{BTreeMap, BTreeSet};

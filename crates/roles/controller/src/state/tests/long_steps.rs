@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use weir_core::{NodeId, slot};
+use weir_wire::control::Purpose;
 use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
 
@@ -64,6 +65,20 @@ fn one_large_volume_or_snapshot_is_deleted_in_slices_that_a_failover_does_not_en
     }
 }
 
+#[test]
+fn a_large_volume_is_deleted_while_the_controller_is_sealing_its_log() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    let (gateway, owned) = rig.attach(copies(2));
+    rig.write(owned, 60_000);
+    let (open, _) = rig.open(owned, Purpose::Writes).unwrap();
+    rig.gateways.remove(&gateway);
+    rig.kill(open.layout.pieces()[0].node.0 as usize);
+    rig.run(30.0);
+    rig.delete_named("v");
+    rig.run(5.0);
+    assert!(rig.cell.extents.is_empty());
+}
+
 /// Runs until the number of pending repairs is `expected`, and checks that no tick changes it by much.
 fn settle_in_slices(rig: &mut Rig, mut before: usize, expected: usize) {
     for _ in 0..100 {
@@ -98,6 +113,22 @@ fn the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices() {
     rig.hold_builds = false;
     rig.run(20.0);
     rig.assert_at_rest();
+}
+
+#[test]
+fn bad_pieces_that_are_found_one_by_one_do_not_have_all_of_a_large_node_visited_again_and_again() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 60_000);
+    rig.run(1.0);
+    // This has all of its pieces visited, which takes a few ticks.
+    rig.restart(0);
+    for piece in Vec::from_iter(rig.nodes[0].pieces.keys().copied().take(100)) {
+        rig.nodes[0].beat.damaged = vec![piece];
+        rig.run(0.1);
+    }
+    assert!(!rig.cell.repairs.has_rechecks_left(), "all of its pieces are still being visited");
+    assert!(rig.cell.status().counters.pieces_rebuilt >= 99);
 }
 
 #[test]
