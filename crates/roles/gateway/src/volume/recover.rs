@@ -201,7 +201,15 @@ async fn re_replicate(
             }
         }
     }
-    volume.log.append(slots.freeze(), Vec::new(), Need::Gc, Some(attempt)).await?;
+    let slots = slots.freeze();
+    // The log refuses whatever has a caller once it can get no extent, but the recovery must outlast that.
+    while let Err(error) = volume.log.append(slots.clone(), Vec::new(), Need::Gc, Some(attempt.clone())).await
+    {
+        if error.cause != IoError::NoSpace {
+            return Err(error.into());
+        }
+        volume.ownership.host.sleep(REPORT_EVERY).await;
+    }
     // It is a task of its own, since a checkpoint must not be dropped halfway unless the volume closes.
     let (checkpointer, (done, saved)) = (volume.checkpointer.clone(), oneshot::channel());
     volume.ownership.spawn(async move { checkpointer.checkpoint().await.map(|()| _ = done.send(true)) });

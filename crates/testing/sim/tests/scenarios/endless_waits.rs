@@ -8,6 +8,7 @@ use futures::future::join;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_sim::Machine::{self, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::admin::MaintainNode;
 use weir_wire::disk::DiskAction;
 use weir_wire::loss::AcceptLoss;
 use weir_world::Latency;
@@ -43,6 +44,25 @@ fn a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_
     // The gateway runs on the machine of one of the nodes.
     kill(&cluster, &[Gateway(0), Node(homes[0]), Node(homes[1])]);
     assert_eq!(answer(&cluster, "a read", cluster.attach(&volume, 1).begin_read(0..8)), Outcome::Done);
+}
+
+/// A node in maintenance is not lost, so the controller gives up on the new owner's extent long before the wait ends.
+#[test]
+fn a_volume_is_read_after_its_gateway_has_died_while_a_node_that_it_needs_is_in_maintenance() {
+    for is_writing in [false, true] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 120 * SECOND, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 3, 8);
+        cluster.attach(&volume, 0).write(0..8);
+        let homes = cluster.first_extent_nodes();
+        cluster.ask(&MaintainNode { name: Node(homes[0]).to_string(), period: 86_400 * SECOND }).unwrap();
+        kill(&cluster, &[Gateway(0), Node(homes[0]), Node(homes[1])]);
+        cluster.world.run_for(3 * SECOND);
+        cluster.forget(homes[1]);
+        let guest = cluster.attach(&volume, 1);
+        let write = is_writing.then(|| guest.begin_write(0..1));
+        assert_eq!(answer(&cluster, "a read", guest.begin_read(0..8)), Outcome::Done);
+        assert!(write.is_none_or(|write| answer(&cluster, "a write", write) == Outcome::NoSpace));
+    }
 }
 
 /// The end of the log has been served with one copy, and gets the others back when their nodes return.
