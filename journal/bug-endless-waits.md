@@ -32,3 +32,13 @@ expects it to be degraded or repaired at every second, and repaired in the end. 
 ## What was rejected
 
 Sealing first and repairing afterwards is simpler. But the longest copy may have slots that no other has, and its loss in between would call for an operator.
+
+## An independent review
+
+It let claims, failovers, restarts and a frozen owner fall between the controller's steps in 160 seeds, and found no loss. It saw this entry's tests fail with the fixes taken out. It found three faults, which are mended.
+
+| Fault | Mended by | Test |
+|---|---|---|
+| The controller panicked if a large volume was deleted while it was ending that volume's extent | It leaves alone an extent that has outlasted its volume's record | `a_large_volume_is_deleted_while_its_open_extent_is_being_ended` |
+| With a node in maintenance, the log refused the recovery's own append as if it were a client's. The volume was recovered afresh each time, so no read was ever answered | The recovery appends again | `a_volume_is_read_after_its_gateway_has_died_while_a_node_that_it_needs_is_in_maintenance` |
+| One lying node could have the controller delete an open extent, with whatever a checkpoint had in it | [Its word is held against the others'](bug-rogue-node.md#one-node-was-believed-about-the-end-of-a-log) | `one_node_s_word_does_not_cut_off_what_others_know_to_be_acknowledged` |

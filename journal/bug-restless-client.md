@@ -14,3 +14,5 @@ controller, and say so in each answer to a fence. Only their own restart begins 
 like any other, is served only after `rebuild_after`. Counting the wait as progress was rejected, since an owner that cannot reach a node would then keep the volume for ten minutes from one that can.
 
 An independent review tried twelve ways for the third node to be half dead. One that no gateway could reach was waited for for ever, which is [mended](bug-guessed-log-end.md).
+
+A second review ran the first case with real processes and a `rebuild_after` of 30 s. The client was served after 33 s.

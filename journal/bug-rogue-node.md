@@ -40,3 +40,11 @@ An extent whose old pieces disagree is not rewritten, and status says so. A repa
 
 **Still open.** A node can serve false bytes from its own pieces. Gateways believe them, and a repair or a move copies them to another node. Comparing k + 1 pieces would not mend that:
 a repair of two copies or of 4+1 has no piece to spare, and a gateway that cleans would still copy them. It needs a checksum in each slot that nodes cannot compute, which is a new format of all stored data, and was not tried.
+
+## One node was believed about the end of a log
+
+A node that called its copy authoritative and empty had the other copies deleted, by a new owner or by [the controller](bug-endless-waits.md). Now no end is found
+if another copy knows that more was acknowledged. Every piece is then kept, and the volume waits for `weir volume accept-loss`, which goes on with the longest copy.
+
+**Still open.** A node hears that an append was acknowledged only with the next, and forgets that when it restarts, so a liar can still cut off what the others do not know of.
+Taking the longest copy instead was rejected: a liar would claim more than the others have, and their pieces would be replaced with its own.

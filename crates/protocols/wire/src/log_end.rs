@@ -55,7 +55,11 @@ pub fn find_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
     // What the shortest authoritative copy lacks was never acknowledged, and now that it is fenced never will be.
     let shortest_authoritative = copies().filter(|copy| copy.is_authoritative).map(|copy| copy.slots).min();
-    shortest_authoritative.or_else(|| longest_left(answers).filter(|_| copies().any(|copy| copy.intact)))
+    match shortest_authoritative {
+        // If another copy knows that more was acknowledged, one of the two lies, and nothing shows which.
+        Some(end) => copies().all(|copy| copy.acknowledged_slots <= end).then_some(end),
+        None => longest_left(answers).filter(|_| copies().any(|copy| copy.intact)),
+    }
 }
 
 /// Returns how much of the extent is left, once no copy is silent. Without an intact copy that may be less than was
@@ -146,6 +150,14 @@ mod tests {
     #[test]
     fn one_authoritative_copy_is_enough() {
         assert_eq!(find_end(&[Answer::Silent, copy(2, false), copy(9, true)]), Some(9));
+    }
+
+    // S2: what is left of it. A node hears that an append was acknowledged only with the next.
+    #[test]
+    #[should_panic(expected = "one node has cut off the last append")]
+    fn one_node_s_word_does_not_cut_off_the_last_append() {
+        let end = find_end(&[copy(0, true), copy(9, true), copy(9, true)]);
+        assert!(end.is_none_or(|end| end == 9), "one node has cut off the last append");
     }
 
     #[test]

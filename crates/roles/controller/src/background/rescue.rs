@@ -94,6 +94,8 @@ impl Repairs {
         for (&id, _) in self.open.iter().filter(|&(_, &since)| now - since >= OVERDUE_AFTER) {
             let extent = &env.extents[&id];
             let ExtentState::Open { incarnations, .. } = &extent.state else { continue };
+            // The extents of a large volume outlast its record, since they are deleted in slices.
+            let Some(volume) = env.volumes.get(id.volume) else { continue };
             let has_owner = env.volumes.live_owner_of(now, env.sessions, id.volume).is_some();
             if has_owner && (extent.origin != Origin::Log || self.pending[&id].degraded_bytes == 0) {
                 self.rescues.forget(id);
@@ -105,7 +107,7 @@ impl Repairs {
             }
             self.rescues.rounds += 1;
             rescue.round = self.rescues.rounds;
-            rescue.ownerless_in = (!has_owner).then_some(env.volumes[id.volume].record.epoch);
+            rescue.ownerless_in = (!has_owner).then_some(volume.record.epoch);
             let ask = |(piece, &incarnation): (&Piece, _)| {
                 let node = &env.nodes[piece.node];
                 if !node.answers(now) {
@@ -138,7 +140,8 @@ impl Repairs {
         let Some(rescue) = self.rescues.all.get_mut(&id).filter(|rescue| rescue.round == round) else {
             return Verdict::Nothing;
         };
-        let (now, extent, record) = (env.cx.now, &env.extents[&id], &env.volumes[id.volume].record);
+        let Some(volume) = env.volumes.get(id.volume) else { return Verdict::Nothing };
+        let (now, extent, record) = (env.cx.now, &env.extents[&id], &volume.record);
         let pieces = extent.layout.pieces();
         let mut answer = match outcome {
             Some(Ok(fenced)) if fenced.slots <= slots(extent) => Answer::Fenced(fenced),

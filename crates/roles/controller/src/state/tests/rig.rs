@@ -12,7 +12,7 @@ use weir_core::*;
 use weir_host::Instant;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::*;
-use weir_wire::node::{Build, Digest, Holding, JobError, NodeError, PieceList, Scrubbed};
+use weir_wire::node::{Build, Digest, Fenced, Holding, JobError, NodeError, PieceList, Scrubbed};
 use weir_wire::status::{Counters, NodeLoad};
 use weir_wire::writers::ConnectionId;
 
@@ -36,6 +36,8 @@ pub struct FakeNode {
     /// These have false bytes with the right checksums.
     pub forged: BTreeSet<PieceId>,
     pub misdeed: Option<Misdeed>,
+    /// What it answers to every fence, if anything.
+    pub fenced: Option<Fenced>,
 }
 
 /// What a node does whose key has been stolen.
@@ -152,7 +154,15 @@ impl Rig {
             disks: Default::default(),
         };
         let (pieces, rotten, forged) = Default::default();
-        self.nodes.push(FakeNode { beat, is_alive: true, pieces, rotten, forged, misdeed: None });
+        self.nodes.push(FakeNode {
+            beat,
+            is_alive: true,
+            pieces,
+            rotten,
+            forged,
+            misdeed: None,
+            fenced: None,
+        });
     }
 
     pub fn kill(&mut self, node: usize) {
@@ -288,7 +298,10 @@ impl Rig {
                 batch.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
                 self.cell.batch_finished(id, batch, Some(faulty));
             }
-            NodeCommand::Fence { extent, round, call } => self.cell.fenced(extent, round, call.piece, None),
+            NodeCommand::Fence { extent, round, call } => {
+                let outcome = node.fenced.filter(|_| is_alive).map(Ok);
+                self.cell.fenced(extent, round, call.piece, outcome)
+            }
             NodeCommand::Build(job, build) => self.builds.push((id, job, build)),
             NodeCommand::DryRun(job, call) => {
                 let digest = Digest([u8::from(node.misdeed == Some(Misdeed::ExpectsFalsePieces)); 32]);

@@ -1,0 +1,70 @@
+//! The controller ends open extents itself when their volumes have no owner.
+
+use weir_wire::control::Purpose;
+use weir_wire::node::Fenced;
+
+use super::rig::*;
+use crate::extents::is_open;
+
+fn authoritative(slots: u32, acknowledged_slots: u32) -> Option<Fenced> {
+    Some(Fenced {
+        slots,
+        acknowledged_slots,
+        is_authoritative: true,
+        intact: true,
+        recalls_deletion: Default::default(),
+        asked_for: Default::default(),
+    })
+}
+
+/// Opens an extent, and has its gateway die. Returns the extent's nodes.
+fn leave_open(rig: &mut Rig, owned: Owned) -> Vec<usize> {
+    let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+    rig.gateways.clear();
+    extent.layout.nodes().map(|node| node.0 as usize).collect()
+}
+
+/// The volume's record goes at once, and its extents a slice at a time.
+#[test]
+fn a_large_volume_is_deleted_while_its_open_extent_is_being_ended() {
+    for ticks in 0..=10 {
+        let is_building = ticks == 10;
+        let mut rig = Rig::new(&[32 << 10; 4]);
+        let (_, owned) = rig.attach(copies(2));
+        let written = rig.write(owned, 15_000);
+        let homes = leave_open(&mut rig, owned);
+        let piece = *rig.cell.extents.values().last().unwrap().layout.pieces().first().unwrap();
+        rig.nodes[homes[0]].pieces.get_mut(&piece.id).unwrap().damaged = true;
+        rig.restart(homes[0]);
+        if is_building {
+            rig.nodes[homes[0]].fenced =
+                authoritative(0, 0).map(|it| Fenced { is_authoritative: false, ..it });
+            rig.nodes[homes[1]].fenced = authoritative(8, 4);
+        }
+        rig.hold_builds = true;
+        rig.run(30.0);
+        assert_eq!((rig.cell.extents.len(), rig.builds.len()), (written.len() + 1, is_building.into()));
+        rig.run(f64::from(ticks) / 10.0);
+        rig.delete_named("v");
+        rig.hold_builds = false;
+        rig.flush();
+        rig.run(10.0);
+        assert!(rig.cell.extents.is_empty());
+    }
+}
+
+/// A node can make its own copy count as degraded whenever it likes.
+#[test]
+fn one_node_s_word_does_not_cut_off_what_others_know_to_be_acknowledged() {
+    for claimed_slots in [0, 3] {
+        let mut rig = Rig::new(&[64; 5]);
+        let (_, owned) = rig.attach(copies(3));
+        let homes = leave_open(&mut rig, owned);
+        rig.restart(homes[0]);
+        rig.nodes[homes[0]].fenced = authoritative(claimed_slots, 0);
+        homes[1..].iter().for_each(|&node| rig.nodes[node].fenced = authoritative(8, 4));
+        rig.run(60.0);
+        let left = Vec::from_iter(rig.cell.extents.values().map(is_open));
+        assert_eq!(left, [true], "the log was cut at {claimed_slots}");
+    }
+}
