@@ -13,3 +13,6 @@ The evidence is the log itself, which the new owner replays anyway, so it does n
 
 **What cannot be kept.** If the bytes have been changed since, the write was either applied and replaced, or never applied. The first forbids applying it, and the second may forbid confirming it, so the connection is closed.
 Telling them apart would take the writer's identity in each slot's tag, which has no room for it, and in each checkpoint.
+
+**An independent review** tried unaligned writes and trims, with two owners dying in a row and another client writing before, between or after, and found no wrong answer in 150 seeds.
+It marked three cases as expected failures, since they still break the promise: changed bytes, the plain URI, and a link that breaks while the owner lives.

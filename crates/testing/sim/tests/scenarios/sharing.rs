@@ -433,3 +433,41 @@ fn a_write_whose_owner_has_died_under_it_is_repeated_only_if_that_undoes_nothing
     }
     assert!(outcomes.contains(&Outcome::Disconnected), "no repeat had to be refused");
 }
+
+// P15: what is left of it. A new owner cannot tell what others have written since a connection to the plain URI was made.
+#[test]
+#[should_panic(expected = "a client of the plain URI was disconnected")]
+fn a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write() {
+    let (cluster, volume) = shared_volume(1);
+    let guest = cluster.attach(&volume, 1);
+    guest.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    assert_eq!(guest.try_write(0..4), Outcome::Done, "a client of the plain URI was disconnected");
+}
+
+// P15: what is left of it. The write never arrived, but the log cannot show that.
+#[test]
+#[should_panic(expected = "an attachment was disconnected")]
+fn an_attachment_keeps_its_connection_when_the_owner_dies_under_a_write_of_bytes_that_another_has_changed() {
+    let (cluster, volume) = shared_volume(1);
+    let (first, second) = (cluster.share(&volume, 1), cluster.share(&volume, 2));
+    second.write(0..8);
+    first.write(0..8);
+    second.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    assert_eq!(first.try_write(0..4), Outcome::Done, "an attachment was disconnected");
+}
+
+// P15: what is left of it. The first attempt may still be on its way to the same owner.
+#[test]
+#[should_panic(expected = "an attachment was disconnected")]
+fn an_attachment_keeps_its_connection_when_the_link_to_the_owner_breaks_under_its_write() {
+    let (cluster, volume) = shared_volume(1);
+    let (guest, _neighbour) = (cluster.share(&volume, 1), cluster.share(&volume, 0));
+    guest.write(0..8);
+    cluster.partition(Gateway(0), Gateway(1));
+    let write = guest.begin_write(0..4);
+    cluster.world.run_for(30 * SECOND);
+    cluster.heal();
+    assert_eq!(cluster.wait("the write", write), Outcome::Done, "an attachment was disconnected");
+}
