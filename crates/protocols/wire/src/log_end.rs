@@ -74,7 +74,10 @@ pub fn longest_left(answers: &[Answer]) -> Option<u32> {
 /// copies promise to survive. A node that is only slow to boot is no fault, so it must not be passed over.
 pub fn presume_end(answers: &[Answer]) -> Option<u32> {
     let copies = || answers.iter().filter_map(Answer::fenced);
-    copies().map(|copy| copy.slots).max().filter(|_| copies().filter(|copy| copy.intact).count() >= 2)
+    // An authoritative copy has decided the end already, unless it is disputed, and no wait settles that.
+    let is_enough =
+        copies().filter(|copy| copy.intact).count() >= 2 && !copies().any(|copy| copy.is_authoritative);
+    copies().map(|copy| copy.slots).max().filter(|_| is_enough)
 }
 
 /// Returns for how long all the intact copies have been asked for their ends, by whomever. Their nodes count that, so

@@ -53,18 +53,18 @@ fn a_large_volume_is_deleted_while_its_open_extent_is_being_ended() {
     }
 }
 
-/// A node can make its own copy count as degraded whenever it likes.
+/// A node can make its own copy count as degraded whenever it likes. Nor may it have the others replaced by claiming more.
 #[test]
 fn one_node_s_word_does_not_cut_off_what_others_know_to_be_acknowledged() {
-    for claimed_slots in [0, 3] {
+    for claimed_slots in [0, 3, 12] {
         let mut rig = Rig::new(&[64; 5]);
         let (_, owned) = rig.attach(copies(3));
         let homes = leave_open(&mut rig, owned);
         rig.restart(homes[0]);
-        rig.nodes[homes[0]].fenced = authoritative(claimed_slots, 0);
+        rig.nodes[homes[0]].fenced = authoritative(claimed_slots, claimed_slots);
         homes[1..].iter().for_each(|&node| rig.nodes[node].fenced = authoritative(8, 4));
         rig.run(60.0);
         let left = Vec::from_iter(rig.cell.extents.values().map(is_open));
-        assert_eq!(left, [true], "the log was cut at {claimed_slots}");
+        assert_eq!(left, [true], "the log was ended at {claimed_slots}");
     }
 }
