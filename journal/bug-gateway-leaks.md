@@ -16,3 +16,5 @@ The second, as first written, did not show the bug. Its one gateway became each 
 store. It now has two gateways, and measures only them.
 
 **Cost.** A signal takes 32 bytes more.
+
+**An independent review** saw the second test fail when no route is dropped. It read every place that polls a signal by hand, and found none that needs a stale waker.

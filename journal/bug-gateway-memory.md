@@ -16,7 +16,10 @@
 | What was read from a closed socket [in search of a goodbye](bug-goodbye-drops-writes.md) was not counted | It has an allowance of its own. Without room the reader looks again later, and drops nothing |
 | An owner held whatever all other gateways together forwarded | It turns requests away beyond a bound, with an answer that every release takes for "nothing was done" |
 
-**Tests.** The first seven of `scenarios/memory.rs`. The refused write, the half-read write and the outbox's buffers were found by reading, and have no test.
+**Tests.** The first ten of `scenarios/memory.rs`.
 
 **Cost.** One more copy of each write of up to 64 KiB, which was not measured. A tenant has about 8,000 requests in flight at a gateway, and no longer 131,000.
 A request that an owner turns away is sent again whole, after a question to the controller.
+
+**An independent review** added the tests of the refused write, the half-read write and the outbox's buffers, and saw each fail without its fix.
+It had four gateways forward 512 MiB to a capped owner at once, and every write was answered and read back.

@@ -21,3 +21,5 @@ compared with all earlier ones whenever any of them ended.
 **Cost.** A client needs a request for block status for each 256 MiB of data, and a cap slows it. A volume has at most 512 writes under way.
 
 **Left as it is.** Flushes, `NBD_CMD_CACHE` and refused requests are answered without the volume, in constant time. To count flushes would halve the cap of a guest that flushes after each write.
+
+**An independent review** read the locks and block status, and found no wrong answer. No request waits for one lock of a queue while it holds another, so a full front always drains.

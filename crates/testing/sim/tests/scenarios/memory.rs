@@ -3,10 +3,12 @@
 use std::num::NonZeroU64;
 use std::rc::Rc;
 
+use bytes::Bytes;
 use futures::future::{join_all, select};
 use weir_core::size::MIB;
+use weir_gateway::Threads;
 use weir_host::net::Stream;
-use weir_host::{Inbox, Outbox};
+use weir_host::{Inbox, Outbox, Task};
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
@@ -75,6 +77,72 @@ fn an_idle_connection_does_not_keep_the_buffer_of_its_last_write() {
         cluster.world.run_for(60 * SECOND);
     });
     assert!(kib < 4096, "the gateway keeps {kib} KiB for an idle connection");
+}
+
+#[test]
+fn an_idle_connection_does_not_keep_the_buffers_of_its_last_replies() {
+    let cluster = cluster();
+    let (host, outbox) = (cluster.world.host(), Outbox::default());
+    let listener = host.listen("127.0.0.1:7").unwrap();
+    let near = cluster.wait("a connection", host.connect("127.0.0.1:7")).unwrap();
+    let far = cluster.wait("its other end", listener.accept()).unwrap();
+    let kib = kib_kept_by(|| {
+        (0..20_000).for_each(|_| outbox.push(Bytes::from_static(&[1])));
+        (0..1000).for_each(|_| outbox.put(|out| out.extend_from_slice(&[1; 1000])));
+        let read = Box::pin(async { Inbox::new(far.clone()).take(1_020_000).await.unwrap() });
+        cluster.wait("the replies", select(Box::pin(outbox.pump(&*near)), read));
+    });
+    assert!(kib < 512, "an empty outbox keeps {kib} KiB");
+}
+
+/// Begins a write of 32 MiB. It sends `data` as fast as the gateway reads, and no more.
+fn begin_write(cluster: &Cluster, stream: Rc<dyn Stream>, data: &Bytes) -> Task {
+    let outbox = Outbox::default();
+    outbox.push(header(WRITE, 0, 32 << 20).into());
+    outbox.push(data.clone());
+    cluster.world.host().spawn_scoped(async move { drop(outbox.pump(&*stream).await) })
+}
+
+#[test]
+fn a_refused_write_does_not_keep_its_data_while_it_waits_to_be_answered() {
+    const BYTES: usize = 16 << 20;
+    let cluster = cluster();
+    cluster.world.adjust(|conditions| conditions.short_io_rate = 0.0);
+    replicated(&cluster, 2, 256);
+    let owner = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", owner.write(0, vec![1; 4096].into())).unwrap();
+    let stream = connect_rudely(&cluster);
+    (0..4).for_each(|node| cluster.process(Node(node)).pause());
+    // The small writes use up what the connection is assured of, and the large ones its volume's share.
+    let small = [header(WRITE, 0, 4096), vec![1; 4096]].concat();
+    send(&cluster, &*stream, [small.repeat(5), header(WRITE, 0, BYTES as u32)].concat());
+    cluster.world.run_for(SECOND / 10);
+    let _others = [(); 4].map(|()| begin_write(&cluster, connect_rudely(&cluster), &Bytes::new()));
+    cluster.world.run_for(SECOND / 10);
+    let before = held_in_large_blocks();
+    send(&cluster, &*stream, vec![1; BYTES]);
+    cluster.world.run_for(SECOND / 10);
+    let mib = (held_in_large_blocks() - before) >> 20;
+    assert!(mib < 8, "the gateway keeps {mib} MiB for a write that it has refused");
+}
+
+#[test]
+fn half_read_writes_keep_their_room_while_their_volume_tries_to_change_threads() {
+    let gateway_threads = Threads::between(1, 3).unwrap();
+    let cluster = Cluster::new(1, Shape { gateways: 1, gateway_threads, throttle: false, ..Shape::roomy(4) });
+    replicated(&cluster, 2, 256);
+    let data = Bytes::from(vec![1; 31 << 20]);
+    let before = held_in_large_blocks();
+    // The oldest connections are the first to ask for room after a move, so the newest get it before.
+    let streams = [(); 8].map(|()| connect_rudely(&cluster));
+    let _writes = Vec::from_iter(streams.into_iter().rev().map(|stream| {
+        cluster.world.run_for(SECOND / 10);
+        begin_write(&cluster, stream, &data)
+    }));
+    cluster.world.adjust(|conditions| conditions.buggify_rate = 0.5);
+    cluster.world.run_for(12 * SECOND);
+    let mib = (held_in_large_blocks() - before) >> 20;
+    assert!(mib < 170, "the gateway keeps {mib} MiB for a share of 128");
 }
 
 #[test]
