@@ -63,12 +63,16 @@ struct Kind {
     /// A cell that is full, with snapshots and perhaps a node in maintenance, and with no other fault.
     #[arg(long, conflicts_with_all = ["cells", "snapshots"])]
     full: bool,
+    /// The controllers check the work of jobs, as they do with credentials.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full"])]
+    checked: bool,
 }
 
 impl Kind {
     fn run(self, seed: u64) {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
+            _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
             (true, false) => weir_sim::run_cells(seed),
@@ -77,7 +81,12 @@ impl Kind {
     }
 
     fn flags(self) -> impl Iterator<Item = &'static str> {
-        let flags = [(self.cells, "--cells"), (self.snapshots, "--snapshots"), (self.full, "--full")];
+        let flags = [
+            (self.cells, "--cells"),
+            (self.snapshots, "--snapshots"),
+            (self.full, "--full"),
+            (self.checked, "--checked"),
+        ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }
 }

@@ -40,18 +40,23 @@ pub fn replay_command(seed: u64) -> String {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run(seed: u64) -> Report {
-    run_seed(seed, false)
+    run_seed(seed, false, false)
 }
 
 /// Runs the same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
 pub fn run_with_snapshots(seed: u64) -> Report {
-    run_seed(seed, true)
+    run_seed(seed, true, false)
 }
 
-fn run_seed(seed: u64, has_snapshots: bool) -> Report {
+/// Runs a cluster whose controllers check the work of jobs, as they do with credentials. Odd seeds use snapshots.
+pub fn run_with_checked_jobs(seed: u64) -> Report {
+    run_seed(seed, seed % 2 == 1, true)
+}
+
+fn run_seed(seed: u64, has_snapshots: bool, checks_jobs: bool) -> Report {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let tight = rng.random_bool(0.3);
-    let mut shape = Shape::random(rng, tight);
+    let mut shape = Shape { checks_jobs, ..Shape::random(rng, tight) };
     if has_snapshots {
         shape.keep_deleted = rng.one_of(Shape::TIMES_TO_KEEP_DELETED);
     }

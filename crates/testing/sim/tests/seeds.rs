@@ -2,7 +2,10 @@
 
 use std::ops::Range;
 
-use weir_sim::{replay_command, run, run_cells, run_cells_with_snapshots, run_full, run_with_snapshots};
+use weir_sim::{
+    replay_command, run, run_cells, run_cells_with_snapshots, run_full, run_with_checked_jobs,
+    run_with_snapshots,
+};
 
 /// `make test DRAW=new` moves every range.
 fn drawn(seeds: Range<u64>) -> Range<u64> {
@@ -91,6 +94,14 @@ fn full_cells_end_every_request_and_take_overwrites() {
             "replay with: {} --full",
             replay_command(seed)
         );
+    }
+}
+
+#[test]
+fn clusters_that_check_their_jobs_keep_every_promise() {
+    for seed in drawn(0..20) {
+        let outcome = std::panic::catch_unwind(|| run_with_checked_jobs(seed));
+        assert!(outcome.is_ok(), "replay with: {} --checked", replay_command(seed));
     }
 }
 
