@@ -48,3 +48,11 @@ if another copy knows that more was acknowledged. Every piece is then kept, and 
 
 **Still open.** A node hears that an append was acknowledged only with the next, and forgets that when it restarts, so a liar can still cut off what the others do not know of.
 Taking the longest copy instead was rejected: a liar would claim more than the others have, and their pieces would be replaced with its own.
+
+## What a second review found
+
+An independent review ran 336 random seeds with checks (`weir-sim sweep --checked`) and 105 of full cells, and all were clean. With two nodes lost under load, a checked repair
+of 1.25 GiB took 36 s of a bound of 59 s with three copies, and 15 s of 29 s with 4+2. Absurd figures in a heartbeat or an inventory stopped neither the controller nor a repair.
+
+**Still open.** A node can fill other nodes. A put of one slot reserves a whole piece, and a node does not know which pieces have been asked for.
+A fix needs the controller to announce them, or to sign them, and has not been tried.

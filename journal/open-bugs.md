@@ -13,6 +13,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. One node is also believed about the last append of a log. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs), [`one_node_s_word_does_not_cut_off_the_last_append`](../crates/protocols/wire/src/log_end.rs) |
+| S2 | What is left of it: a node cannot tell whether a job has asked for a piece that another node writes to it. See [the rest](bug-rogue-node.md#what-a-second-review-found). | [`a_node_cannot_use_up_the_room_of_another`](../crates/weir/tests/real/security/rogue_node.rs) |
+| S7 | What is left of it: etcd, and a role that starts, have only the file to go by. See [the rest](bug-revocation-lists.md). | [`an_older_list_lets_no_revoked_key_back_in_after_a_restart`](../crates/weir/tests/real/security/revocation.rs) |
+| S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 2 more there |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |

@@ -132,6 +132,19 @@ fn an_older_list_lets_no_revoked_key_back_in() {
     assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
 }
 
+// S7: a role that starts has only the file to go by.
+#[test]
+#[should_panic(expected = "the revoked key gets in after a restart")]
+fn an_older_list_lets_no_revoked_key_back_in_after_a_restart() {
+    let cluster = secured("");
+    let (red, older) = (cluster.issue("tenant", "red"), list_of(&cluster, "g0"));
+    succeed(&mut revoke(&cluster, "tenant red --yes"));
+    offer_to_gateway(&cluster, &list_of(&cluster, "ca"));
+    offer_to_gateway(&cluster, &older);
+    cluster.run("restart g0");
+    assert!(!opens(&cluster, &red, "red"), "the revoked key gets in after a restart");
+}
+
 #[test]
 fn credentials_that_are_saved_over_a_newer_list_leave_it_in_place() {
     let cluster = secured("");

@@ -232,3 +232,19 @@ fn a_change_of_tenant_outlives_its_command_and_its_controller_and_the_old_tenant
         assert!(spy.read(0, 512).await.is_err());
     });
 }
+
+// S9: the directory finds a name before any cell has checked the tenant.
+#[test]
+#[should_panic(expected = "the name of another tenant's volume is not refused")]
+fn another_tenants_volume_looks_like_none_while_its_cell_is_down() {
+    let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[128; 8]));
+    cluster.run("volume create blue --size 4MiB --cell 0 --tenant blue");
+    let (red, gateway) = (cluster.issue("tenant", "red"), cluster.at("g0", "nbd"));
+    cluster.kill(&["c0"]);
+    on_host(async |host| {
+        let red = holding(host, &red);
+        assert!(weir_nbd::Client::connect(&red, &gateway, "none").await.is_err());
+        let opened = host.timeout(Duration::from_secs(10), weir_nbd::Client::connect(&red, &gateway, "blue"));
+        assert!(matches!(opened.await, Ok(Err(_))), "the name of another tenant's volume is not refused");
+    });
+}
