@@ -12,3 +12,6 @@ and adds the quotas of a cell that stood alone, for the tenants that have none.
 
 **Cost.** If the directory fails over while a cell is down, quotas can be neither listed nor set until that is back, and no tenant's volume grows or is given to a tenant. Version 9 adds a field to the cell's record, to the
 volume list and to the directory's changes. Until `weir upgrade finish`, only the directory's store has the quotas, and those of a cell that stood alone are not checked.
+
+**An independent review** had two directories take turns. A quota was confirmed and then lost, since a cell had the other's copy under the same revision. The copy must now have the quota itself:
+`a_quota_that_another_directory_has_overtaken_is_not_confirmed`.

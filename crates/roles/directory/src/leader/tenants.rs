@@ -41,7 +41,9 @@ impl Leader {
             Err(refusal) => return Ok(Err(refusal)),
         };
         self.reconcilers.iter().for_each(Reconciler::wake);
-        let is_kept = self.changed.until(|| self.look(|index| index.is_quota_kept(revision)));
+        let is_kept = self
+            .changed
+            .until(|| self.look(|index| index.is_quota_kept(revision, &call.tenant, call.limits())));
         let kept = self.host.timeout(CELL_TIMEOUT, is_kept).await;
         self.confirmed(
             kept.map_err(|_| "the quota may not last, since no cell has taken a copy: repeat this".into()),

@@ -30,9 +30,12 @@ impl VolumeIndex {
         };
     }
 
-    /// Whether a revision would outlive the store, or no cell can help that.
-    pub fn is_quota_kept(&self, revision: u64) -> bool {
-        self.quota_copies.is_empty() || self.quota_copies.values().any(|copy| copy.revision >= revision)
+    /// Whether a quota would outlive the store, or no cell can help that. Its revision alone does not show that, since
+    /// another directory may have given the same one.
+    pub fn is_quota_kept(&self, revision: u64, tenant: &str, quota: Option<TenantQuota>) -> bool {
+        let has_it =
+            |copy: &QuotaCopy| copy.revision >= revision && copy.quotas.get(tenant) == quota.as_ref();
+        self.quota_copies.is_empty() || self.quota_copies.values().any(has_it)
     }
 
     /// Adds to the changes that [`Self::reconcile`] has just returned. The cluster has so many `cells`.

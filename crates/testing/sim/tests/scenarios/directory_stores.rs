@@ -583,3 +583,23 @@ fn a_restored_cell_serves_while_another_is_down_and_the_directory_has_failed_ove
     cluster.world.run_for(60 * SECOND);
     assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
 }
+
+#[test]
+fn a_quota_that_another_directory_has_overtaken_is_not_confirmed() {
+    let cluster = two_cells();
+    cluster.ask_front(&quota_of(5)).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    (0..2).for_each(|cell| cluster.partition(Directory(0), Controller(cell)));
+    let second = start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
+    cluster.world.run_for(20 * SECOND);
+    cluster.wait("the quota", client_of(&cluster, Directory(1)).call(&quota_of(10))).unwrap();
+    second.crash();
+    cluster.world.run_for(10 * SECOND);
+
+    let (directory, call) = (client_of(&cluster, Directory(0)), quota_of(1));
+    let mut answer = pin!(directory.try_once(&call, 15 * SECOND));
+    assert!(cluster.world.try_block_on(SECOND / 10, &mut answer).is_none());
+    cluster.heal();
+    cluster.wait("an answer", answer).unwrap().or_else(|_| cluster.ask_front(&call)).unwrap();
+    assert_eq!(cluster.ask_front(&ListQuotas)["blue"], call.quota, "the quota that was confirmed");
+}
