@@ -17,3 +17,5 @@ running when a cell was added could not find that cell without the directory. A 
 
 **Cost.** Each gateway keeps a connection to the directory. A deletion in several cells may stay half done if the directory is down for two minutes. Marks lapse only at version 9, since a
 directory of 0.1.0 would delete the volume all the same.
+
+**An independent review** read the fix for a change of addresses during a renewal or a lookup, and for a mark that lapses before or after its deletion is recorded, and found nothing.

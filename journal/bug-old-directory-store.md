@@ -40,3 +40,5 @@ rises whenever anybody lists the cell.
 
 The tests are those that end in `at_version_8`. Until `weir upgrade finish`, no name is given while any cell is down, and a failover of the directory may leave a command for several
 cells half done, which the command reports. A directory process of 0.1.0 has neither check.
+
+A second independent review created, renamed, deleted and opened volumes at once with real processes, in four mixes of 0.1.0 and this release, and found nothing.

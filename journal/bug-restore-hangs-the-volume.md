@@ -20,3 +20,6 @@ The stripe that replaced the extent would tell, but no piece says which extent i
 log's tail. Extents that were cleaned before the backup have left only the cleaner's copies, and their tags do not say whether they are older or newer than a block in the log.
 
 An independent review of the fix found that an acceptance could outlive its occasion, which is [mended](bug-guessed-log-end.md). It read the replay for slots left out unasked, and found none.
+
+Another found the argument about tags sound, but it covers only what is stored today. Two ways remain untried, and neither helps with pieces that are already gone or written: stripes that record
+their extent, which would cover encoding but not cleaning, and keeping the pieces that the last backup names until the next, which would cover both and cost their room.
