@@ -30,3 +30,6 @@ The tests are `neither_of_two_volumes_that_share_a_name_is_served_once_one_cell_
 Until `weir upgrade finish`, each connection costs a call to every cell, and waits if another cell is down and the directory is down too or has restarted since. A client that
 waits for a shared name then shows only in the gateway's log. Without the directory, a cell that hangs delays the first connection to a name by a second for each of its controllers.
 The directory lists no names until it has heard every cell, since after the loss of its store that list was short.
+
+A second independent review started a directory on an empty store and left a cell out. It cleared a restored cell, which then served the older of two volumes of one name. A cell now records among how many cells its
+names were compared, and a directory with fewer does not use it: `a_directory_that_is_told_of_too_few_cells_gives_no_name_and_clears_no_restored_cell`. So emptying the directory's store no longer takes a cell out of a cluster.

@@ -1,7 +1,7 @@
 //! The calls that the directory of a cluster of several cells answers, and those that it makes to each cell's
 //! controller.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
@@ -19,6 +19,7 @@ use crate::upgrade::{GetSoftware, SwitchOn};
 crate::service! {
     DirectoryCall at Controller {
         500: FindCell by Gateway | Operator => Answer<Option<CellId>>,
+        621: ListCellStores by Gateway | Operator => Answer<BTreeMap<CellId, StoreId>>,
     }
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
@@ -35,6 +36,7 @@ crate::service! {
         514: CheckClone by Controller => Outcome<VolumeInfo>,
         515: CheckDeletion by Controller => Outcome<()>,
         594: WatchCell by Controller => Answer<bool>,
+        620: IdentifyCell by Controller => Outcome<CellIdentity>,
     }
 }
 
@@ -45,6 +47,12 @@ pub const WATCH_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindCell {
     pub name: String,
+}
+
+/// Lists the store of each cell that the directory has met, by which a caller can tell it from another cluster's.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct ListCellStores {
+    pub gate: Gate<9>,
 }
 
 /// Asks how much room a cell has. The call is refused if the cell could not take a volume with that many copies.
@@ -86,6 +94,28 @@ pub struct WatchCell {
     pub store: StoreId,
 }
 
+/// Asks whoever answers at a cell's addresses which cell it is. This changes nothing there.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct IdentifyCell {
+    pub gate: Gate<9>,
+    pub cell: CellId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct CellIdentity {
+    pub store: StoreId,
+    /// The store of the directory that it has obeyed last.
+    pub directory: Option<StoreId>,
+    pub has_volumes: bool,
+}
+
+impl CellIdentity {
+    /// Whether it may take the place of a cell with another store: it is new, or has been in that place before.
+    pub fn may_join(&self, directory: StoreId) -> bool {
+        self.directory.map_or(!self.has_volumes, |obeyed| obeyed == directory)
+    }
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct VolumeList {
     pub cluster_version: ClusterVersion,
@@ -117,8 +147,9 @@ pub struct Unsettled {
     pub is_restored: bool,
     /// Another cell has these too.
     pub shared: BTreeSet<String>,
-    /// A directory that had heard every cell has made this record, so no other name is shared.
-    pub is_complete: bool,
+    /// A directory has compared the names of so many cells, which were all that it had, so no other name is shared. This
+    /// is zero if none has.
+    pub cells_compared: u16,
 }
 
 /// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.

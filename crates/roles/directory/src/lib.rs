@@ -130,6 +130,9 @@ impl Dispatcher {
             DirectoryCall::FindCell(call, to) => {
                 self.answer(to, async move |leader| leader.find_cell(volume_name_of(&call.name)).await);
             }
+            DirectoryCall::ListCellStores(_, to) => {
+                self.answer(to, async |leader| leader.read(|volume_index| volume_index.stores()).await);
+            }
             DirectoryCall::ListNames(_, to) => {
                 self.answer(to, async |leader| leader.names().await);
             }

@@ -11,19 +11,21 @@ use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList, MarkForDeletion,
-    Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
+    ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList, IdentifyCell,
+    MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
 use weir_wire::rpc::Call;
 
 use crate::leader::Leader;
-use crate::volume_index::VolumeIndex;
+use crate::volume_index::{CellStore, VolumeIndex};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// A cell's volumes are listed this often even if nothing has changed, to find out whether a cell of version 8 has been
 /// restored from a backup.
 const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
+const STRANGER: &str = "; a controller at its addresses has another store, and belongs to another cluster. \
+    If that is the cell that is meant, empty the directory's store";
 
 pub enum NoRoom {
     Refused(String),
@@ -32,7 +34,14 @@ pub enum NoRoom {
 
 pub struct Reconciler {
     pub cell: CellId,
+    /// These keep to the cell's store, once that is known.
     controllers: Controllers,
+    /// These are the same addresses, at which any store may answer.
+    anybody: Controllers,
+    /// Whether the cell has failed to answer the last [`WatchCell`].
+    is_silent: Cell<bool>,
+    /// Whether the last search for the cell has found another cluster's.
+    has_met_stranger: Cell<bool>,
     /// Each volume list comes with a permit for one change, and voids the permit before it. So this lock is held from
     /// asking for a list until its permit has been used.
     permit_in_use: Mutex<()>,
@@ -48,10 +57,15 @@ pub struct Reconciler {
 }
 
 impl Reconciler {
-    pub fn new(host: &Host, cell: CellId, controllers: &[String]) -> Self {
+    pub fn new(host: &Host, cell: CellId, addresses: &[String], known: Option<CellStore>) -> Self {
+        let controllers = Controllers::new(host, addresses);
+        known.iter().for_each(|known| controllers.keep_to_cell_of(known.store));
         Self {
             cell,
-            controllers: Controllers::new(host, controllers),
+            controllers,
+            anybody: Controllers::new(host, addresses),
+            is_silent: Cell::default(),
+            has_met_stranger: Cell::default(),
             permit_in_use: Mutex::default(),
             gate: Cell::default(),
             recorded: Cell::default(),
@@ -67,7 +81,12 @@ impl Reconciler {
     }
 
     pub fn describe_error(&self) -> String {
-        format!("cell {}: {}", self.cell, self.last_error.borrow().as_deref().unwrap_or("no answer yet"))
+        let stranger = if self.has_met_stranger.get() { STRANGER } else { "" };
+        format!(
+            "cell {}: {}{stranger}",
+            self.cell,
+            self.last_error.borrow().as_deref().unwrap_or("no answer yet")
+        )
     }
 
     pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
@@ -160,7 +179,9 @@ impl Reconciler {
             leader.host.sleep(WATCH_EVERY).await;
             let Some(gate) = self.gate.get() else { continue };
             let call = WatchCell { gate, store: leader.metadata_version().store };
-            let is_wanted = matches!(self.controllers.try_each(&call, WATCH_EVERY).await, Ok(true));
+            let answer = self.controllers.try_each(&call, WATCH_EVERY).await;
+            self.is_silent.set(answer.is_err());
+            let is_wanted = matches!(answer, Ok(true));
             // Another cell's list may have shown that this one shares a name, no longer does, or has old quotas.
             let is_behind = |index: &VolumeIndex| {
                 index.unsettled_due(self.cell, leader.cells()).is_some()
@@ -172,6 +193,39 @@ impl Reconciler {
         }
     }
 
+    /// While the cell fails, finds out whether it has been started on another store.
+    pub async fn look_for_successor(&self, leader: &Leader) {
+        loop {
+            leader.host.sleep(WATCH_EVERY).await;
+            let is_failing = self.is_silent.get() || self.last_error.borrow().is_some();
+            let Some(known) = leader.look(|index| index.store_of(self.cell)).filter(|_| is_failing) else {
+                self.has_met_stranger.set(false);
+                continue;
+            };
+            let answer =
+                self.anybody.try_each(&IdentifyCell { gate: known.gate, cell: self.cell }, WATCH_EVERY).await;
+            self.anybody.pass_over_last();
+            let Some(found) = answer.ok().and_then(Result::ok).filter(|found| found.store != known.store)
+            else {
+                continue;
+            };
+            if found.may_join(leader.metadata_version().store) {
+                tracing::warn!(cell = %self.cell, store = %found.store, "the cell has another metadata store now");
+                let _permit_in_use = self.permit_in_use.lock().await;
+                let _unless_deposed = self.keep_to(leader, CellStore { store: found.store, ..known }).await;
+                self.wake();
+            } else if !self.has_met_stranger.replace(true) {
+                tracing::error!("{}", self.describe_error());
+            }
+        }
+    }
+
+    async fn keep_to(&self, leader: &Leader, found: CellStore) -> Result<(), String> {
+        self.controllers.keep_to_cell_of(found.store);
+        self.has_met_stranger.set(false);
+        leader.change(|index| index.set_store(self.cell, found)).await.map_err(|deposed| deposed.to_string())
+    }
+
     /// Returns a list with which the cell has recorded the store's version, if the cell can.
     async fn list(&self, leader: &Leader) -> Result<VolumeList, String> {
         loop {
@@ -179,11 +233,25 @@ impl Reconciler {
             let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
             let directory = self.gate.get().map(|gate| Added::new(gate, version)).unwrap_or_default();
             let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
+            let compared = volume_list.unsettled.get().map_or(0, |it| it.cells_compared.into());
+            if compared > leader.cells() {
+                return Err(format!(
+                    "its cluster has {compared} cells, and this directory was told of {}",
+                    leader.cells()
+                ));
+            }
             leader
                 .drop_stale_requests(self.cell, &volume_list)
                 .await
                 .map_err(|deposed| deposed.to_string())?;
             self.gate.set(Gate::open(volume_list.cluster_version).ok());
+            if let Some(gate) = self.gate.get()
+                && leader.look(|index| index.store_of(self.cell)).is_none()
+            {
+                let found = self.ask(&IdentifyCell { gate, cell: self.cell }, CALL_TIMEOUT).await?;
+                self.keep_to(leader, CellStore { gate, store: found.store }).await?;
+                continue;
+            }
             match volume_list.directory.get().copied() {
                 Some(seen) if directory.get().is_none() || seen != version.replaces => {
                     leader.check_store(self.cell, seen).await.map_err(|deposed| deposed.to_string())?;
@@ -219,6 +287,7 @@ impl Reconciler {
                 let mut changes = changes.unwrap_or_else(|| ChangeVolumes::empty(volume_list.permit));
                 volume_index.settle_names(self.cell, leader.cells(), &volume_list, &mut changes);
                 volume_index.share_quotas(self.cell, leader.cells(), &volume_list, &mut changes);
+                volume_index.save_stores(leader.cells());
                 (changes, volume_index.must_compare_names_for(self.cell))
             };
             let (mut change_volumes, must_compare) =

@@ -15,6 +15,7 @@
 //! Its store may also be an old one, so each term hears from every cell before it gives out a name.
 //! `docs/formats/metadata.md` has the layout.
 
+mod cell_stores;
 mod overdue;
 mod quotas;
 mod shared_names;
@@ -32,6 +33,8 @@ use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas};
+
+pub use self::cell_stores::CellStore;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -90,6 +93,8 @@ pub struct VolumeIndex {
     entries: BTreeMap<String, Entry>,
     /// The cells that have ever been listed, each with its version as of its last volume list.
     listed_cells: BTreeMap<CellId, ClusterVersion>,
+    cell_stores: BTreeMap<CellId, CellStore>,
+    unsaved_stores: BTreeSet<CellId>,
     /// The cells whose names are all known. A new term has none, since its store may have gone back in time.
     heard: BTreeSet<CellId>,
     /// How often this term has found its store behind. A list that was asked for before then proves nothing.
@@ -511,6 +516,10 @@ impl VolumeIndex {
                 let cell = CellId(cell.parse().map_err(|_| foreign())?);
                 self.listed_cells.insert(cell, compat::decode(value).map_err(unreadable)?);
             }
+            (("s", cell), Some(value)) => {
+                let cell = CellId(cell.parse().map_err(|_| foreign())?);
+                self.cell_stores.insert(cell, compat::decode(value).map_err(unreadable)?);
+            }
             (("n", name), Some(value)) => {
                 self.entries.insert(name.into(), compat::decode(value).map_err(unreadable)?);
             }
@@ -615,6 +624,7 @@ mod tests {
             samples.of::<ClusterVersion>("c/CELL");
             samples.of::<Entry>("n/NAME");
             samples.of::<TenantQuota>("q/TENANT");
+            samples.of::<CellStore>("s/CELL");
         });
     }
 

@@ -1,19 +1,24 @@
 //! Reaches the cells of a cluster. In a cluster of one cell, the client of that cell is the cluster's client itself.
 
+use std::time::Duration;
+
 use anyhow::{Context, Result, bail};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
 use weir_wire::admin::{GetStatus, ListCells};
 use weir_wire::control::Answer;
-use weir_wire::directory::{FindCell, GetRoom};
+use weir_wire::directory::{FindCell, GetRoom, ListCellStores};
 use weir_wire::rpc::Call;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
 
+use super::sighting::gate_of;
 use super::{Client, Peer};
 
 const LOOKUPS_AT_ONCE: usize = 64;
+/// A command that needs no directory goes on without one after this long.
+const STORES_LISTED_WITHIN: Duration = Duration::from_secs(3);
 
 impl Client {
     /// Returns a client for each cell, in the order of their numbers. A local cluster's cells are known even while its
@@ -58,8 +63,31 @@ impl Client {
         Some(format!("The directory cannot use cell {cell}: {why}."))
     }
 
-    pub async fn cell_of_node(&self, name: &str) -> Result<&Client> {
+    /// Returns the cells for a command that changes them. Unless the directory is down, they keep to their own stores.
+    pub async fn own_cells(&self) -> Result<Vec<&Client>> {
         let cells = self.cells().await?;
+        if cells.len() > 1 {
+            let _unless_it_is_down = self.host.timeout(STORES_LISTED_WITHIN, self.keep_to_own_cells()).await;
+        }
+        Ok(cells)
+    }
+
+    /// Has a controller of another cluster at a cell's address refuse all further calls.
+    async fn keep_to_own_cells(&self) -> Result<()> {
+        let learn = async || {
+            let Some(gate) = gate_of(self).await? else { return Ok(()) };
+            let stores = self.ask(&ListCellStores { gate }).await?;
+            for (cell, id) in self.cells().await?.into_iter().zip(0..=u16::MAX) {
+                let Some(&store) = stores.get(&CellId(id)) else { continue };
+                cell.controllers.iter().for_each(|link| link.keep_to_cell_of(store));
+            }
+            anyhow::Ok(())
+        };
+        self.keeps_to_stores.get_or_try_init(learn).await.copied()
+    }
+
+    pub async fn cell_of_node(&self, name: &str) -> Result<&Client> {
+        let cells = self.own_cells().await?;
         if let [only] = cells[..] {
             return Ok(only);
         }
@@ -88,6 +116,7 @@ impl Client {
             return Ok(only);
         }
         let cell = self.ask(&FindCell { name: name.into() }).await?;
+        self.keep_to_own_cells().await?;
         let found = cell.and_then(|cell| cells.get(usize::from(cell.0)).copied());
         found.with_context(|| format!("there is no volume '{}'", volume_name_of(name)))
     }

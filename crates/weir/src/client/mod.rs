@@ -76,6 +76,8 @@ pub struct Client {
     local: Option<Rc<Manifest>>,
     /// This is empty unless the peer is a directory.
     cells: OnceCell<Vec<Client>>,
+    /// This is set once those keep to the stores that the directory knows for them.
+    keeps_to_stores: OnceCell<()>,
 }
 
 impl Client {
@@ -93,7 +95,14 @@ impl Client {
 
     fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<Manifest>>) -> Self {
         let controllers = addresses.iter().map(|address| Link::new(host, address)).collect();
-        Self { host: host.clone(), peer, controllers, local, cells: OnceCell::new() }
+        Self {
+            host: host.clone(),
+            peer,
+            controllers,
+            local,
+            cells: OnceCell::new(),
+            keeps_to_stores: OnceCell::new(),
+        }
     }
 
     pub fn host(&self) -> &Host {

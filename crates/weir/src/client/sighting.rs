@@ -167,7 +167,7 @@ async fn identify(cell: &Client, names: &[String]) -> Result<Identifiers> {
 }
 
 /// No cell switches a version on before every process of the cluster has it, so the first answer will do.
-async fn gate_of(client: &Client) -> Result<Option<Gate<9>>> {
+pub(super) async fn gate_of(client: &Client) -> Result<Option<Gate<9>>> {
     let asked = client.cells().await?.into_iter().map(|cell| Box::pin(cell.ask(&GetStatus)));
     Ok(Gate::open(select_ok(asked).await?.0.upgrade.cluster_version).ok())
 }

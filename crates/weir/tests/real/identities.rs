@@ -1,13 +1,14 @@
 //! A process at a familiar address may be somebody else's.
 
-use std::net::TcpListener;
+use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Stdio};
 use std::time::Duration;
+use std::{io, thread};
 
 use weir_host::Host;
 use weir_nbd::Client;
 
-use crate::support::{Cluster, TEST_TIMEOUT, pattern, spec};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec};
 
 struct KilledOnDrop(Child);
 
@@ -51,4 +52,50 @@ fn a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_ow
         assert!(their_client.read(0, 4096).await.unwrap() == their_secret);
     };
     weir_linux::run(async |host| host.timeout(TEST_TIMEOUT, story(&host)).await).unwrap().expect("it ends");
+}
+
+/// Kills our controller of that name, and has theirs answer at its address.
+fn give_address_away(controller: &str, ours: &Cluster, theirs: &Cluster) {
+    let [vacated, stranger] =
+        [ours, theirs].map(|it| it.process(controller)["address"].as_str().unwrap().to_owned());
+    ours.kill(&[controller]);
+    let mut bound = None;
+    eventually("the address is free", || {
+        bound = TcpListener::bind(&vacated).ok();
+        bound.is_some()
+    });
+    let pass_on = |from: &TcpStream, to: &TcpStream| {
+        let (mut from, mut to) = (from.try_clone().unwrap(), to.try_clone().unwrap());
+        thread::spawn(move || (io::copy(&mut from, &mut to), to.shutdown(Shutdown::Both)));
+    };
+    thread::spawn(move || {
+        for caller in bound.unwrap().incoming().flatten() {
+            let Ok(server) = TcpStream::connect(&stranger) else { return };
+            pass_on(&caller, &server);
+            pass_on(&server, &caller);
+        }
+    });
+}
+
+#[test]
+fn a_command_changes_nothing_in_another_cluster_at_the_address_of_one_of_its_cells() {
+    let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("cells = 2", &[64; 8])));
+    for cluster in [&ours, &theirs] {
+        cluster.run("volume create db --size 1MiB --copies 2 --cell 1");
+    }
+    theirs.run("snapshot create db@kept");
+    give_address_away("c1", &ours, &theirs);
+    refuse(&mut ours.command("snapshot delete db@kept --yes"));
+    assert_eq!(items(&theirs.json("snapshot list")).len(), 1, "their snapshots");
+}
+
+// L8: a command begins with nothing but addresses, so without TLS it cannot tell whose they are.
+#[test]
+#[should_panic(expected = "their volumes")]
+fn a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given() {
+    let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("", &[64; 4])));
+    theirs.run("volume create db --size 1MiB --copies 2");
+    give_address_away("c0", &ours, &theirs);
+    ours.command("volume delete db --yes").output().unwrap();
+    assert_eq!(items(&theirs.json("volume list")).len(), 1, "their volumes");
 }

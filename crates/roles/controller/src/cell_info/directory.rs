@@ -43,9 +43,13 @@ impl CellInfo {
         Ok(recorded)
     }
 
+    pub fn directory_store(&self) -> Option<StoreId> {
+        self.record.directory.get().map(|recorded| recorded.store)
+    }
+
     /// Notes that a directory is there, and returns whether it should list the cell.
     pub fn note_directory(&mut self, now: Instant, store: StoreId) -> bool {
-        let is_obeyed = self.record.directory.get().is_some_and(|recorded| recorded.store == store);
+        let is_obeyed = self.directory_store() == Some(store);
         if is_obeyed {
             self.directory_called_at = now;
         }
@@ -80,15 +84,18 @@ impl CellInfo {
     }
 
     pub fn are_names_checked(&self, cx: &Context) -> Added<9, bool> {
-        Added::if_switched_on(self.cluster_version(), self.unsettled(cx).is_some_and(|it| it.is_complete))
+        Added::if_switched_on(
+            self.cluster_version(),
+            self.unsettled(cx).is_some_and(|it| it.cells_compared > 0),
+        )
     }
 
     /// A term without a directory gives out names that nobody compares with those of other cells.
     pub(super) fn forget_check_if_alone(&mut self, cx: &mut Context) {
         if let Some(checked) =
-            self.record.unsettled.get().filter(|it| it.is_complete && !cx.config.has_directory)
+            self.record.unsettled.get().filter(|it| it.cells_compared > 0 && !cx.config.has_directory)
         {
-            self.set_unsettled(cx, Unsettled { is_complete: false, ..checked.clone() });
+            self.set_unsettled(cx, Unsettled { cells_compared: 0, ..checked.clone() });
         }
     }
 

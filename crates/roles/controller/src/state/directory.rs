@@ -3,9 +3,10 @@
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
 use weir_core::compat::Added;
-use weir_core::{Policy, StoreId, VolumeId};
+use weir_core::{CellId, Policy, StoreId, VolumeId};
 use weir_wire::directory::{
-    ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room, VolumeList,
+    CellIdentity, ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room,
+    VolumeList,
 };
 
 use super::ControllerState;
@@ -28,6 +29,15 @@ impl ControllerState {
 
     pub fn note_directory(&mut self, store: StoreId) -> bool {
         self.cell.note_directory(self.cx.now, store)
+    }
+
+    pub fn identify_as(&self, cell: CellId) -> Result<CellIdentity, String> {
+        self.cell.check_answers_as(&self.cx, cell)?;
+        Ok(CellIdentity {
+            store: self.cx.metadata_version.store,
+            directory: self.cell.directory_store(),
+            has_volumes: self.volumes.iter().next().is_some(),
+        })
     }
 
     pub fn get_volume_list(&mut self, call: GetVolumeList) -> Result<VolumeList, String> {

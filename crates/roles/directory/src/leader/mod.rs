@@ -9,7 +9,7 @@ use std::rc::Rc;
 use std::slice;
 use std::time::Duration;
 
-use futures::future::{join, join_all, select};
+use futures::future::{join_all, join3, select};
 use futures::lock::Mutex;
 use weir_core::compat::ClusterVersion;
 use weir_core::{CellId, MetadataVersion};
@@ -52,8 +52,10 @@ impl Leader {
         volume_index: VolumeIndex,
         leadership: Leadership,
     ) -> Rc<Self> {
-        let reconcilers =
-            cells.iter().zip(0..).map(|(cell, id)| Reconciler::new(host, CellId(id), cell)).collect();
+        let reconciler = |(addresses, id): (&Vec<String>, u16)| {
+            Reconciler::new(host, CellId(id), addresses, volume_index.store_of(CellId(id)))
+        };
+        let reconcilers = cells.iter().zip(0..).map(reconciler).collect();
         let (volume_index, changed) = (RefCell::new(volume_index), Signal::default());
         Rc::new(Self {
             host: host.clone(),
@@ -68,7 +70,11 @@ impl Leader {
 
     /// Runs every cell's reconciler until the term ends.
     pub async fn run(&self) {
-        let reconcilers = join_all(self.reconcilers.iter().map(|it| join(it.serve(self), it.watch(self))));
+        let reconcilers = join_all(
+            self.reconcilers
+                .iter()
+                .map(|it| join3(it.serve(self), it.watch(self), it.look_for_successor(self))),
+        );
         select(pin!(self.leadership.deposed()), reconcilers).await;
     }
 

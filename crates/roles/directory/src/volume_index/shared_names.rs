@@ -44,10 +44,14 @@ impl VolumeIndex {
     /// Returns what the cell should have on record, if it has something else.
     pub fn unsettled_due(&self, cell: CellId, cells: usize) -> Option<Unsettled> {
         let recorded = self.unsettled.get(&cell).filter(|_| self.heard.contains(&cell))?;
-        let mut due = Unsettled { is_restored: false, shared: self.names_shared_by(cell), is_complete: true };
+        let mut due = Unsettled {
+            is_restored: false,
+            shared: self.names_shared_by(cell),
+            cells_compared: cells as u16,
+        };
         // A cell that has not been heard may have any name.
         if self.heard.len() < cells {
-            (due.is_restored, due.is_complete) = (recorded.is_restored, recorded.is_complete);
+            (due.is_restored, due.cells_compared) = (recorded.is_restored, recorded.cells_compared);
             due.shared.extend(recorded.shared.iter().cloned());
         }
         (due != *recorded).then_some(due)

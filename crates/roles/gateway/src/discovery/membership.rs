@@ -122,6 +122,11 @@ impl Membership {
         self.lease().map(|lease| lease.session)
     }
 
+    pub(super) fn gate(&self) -> Option<Gate<9>> {
+        let (settings, _) = self.state.borrow().settings_and_space?;
+        Gate::open(settings.cluster_version).ok()
+    }
+
     pub fn has_lease(&self) -> bool {
         self.lease().is_some_and(|lease| lease.holds_at(self.host.now()))
     }
@@ -133,10 +138,8 @@ impl Membership {
     /// Returns what to tell the controller once nothing is served under the present session any more. A session that just
     /// fell silent would hold up deletions until its lease had run out.
     pub fn farewell(&self) -> impl Future<Output = ()> + use<> {
-        let (settings_and_space, controllers) =
-            (self.state.borrow().settings_and_space, self.controllers.clone());
-        let gate = settings_and_space.and_then(|(settings, _)| Gate::open(settings.cluster_version).ok());
-        let call = gate.zip(self.session()).map(|(gate, session)| Leave { gate, session });
+        let controllers = self.controllers.clone();
+        let call = self.gate().zip(self.session()).map(|(gate, session)| Leave { gate, session });
         async move {
             if let Some(call) = call {
                 let _unless_unreachable = controllers.try_each(&call, ANSWER_WITHIN).await;

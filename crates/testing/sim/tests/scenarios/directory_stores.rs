@@ -16,7 +16,7 @@ use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
 use weir_wire::names::RenameVolume;
 use weir_wire::seen::FindBearers;
-use weir_wire::tenants::{ListQuotas, SetQuota, TenantQuota};
+use weir_wire::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
 use weir_wire::upgrade::SwitchOn;
 use weir_world::Process;
 
@@ -582,6 +582,90 @@ fn a_restored_cell_serves_while_another_is_down_and_the_directory_has_failed_ove
     [Controller(0), Directory(0), Gateway(0)].into_iter().for_each(|it| cluster.ensure_running(it));
     cluster.world.run_for(60 * SECOND);
     assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
+}
+
+/// The directory belongs to another cluster, whose cells had these addresses and a volume `db` too.
+fn start_directory_of_another_cluster(cluster: &Cluster, machine: Machine) -> Rc<Controllers> {
+    let (other, store) = (Cluster::new(2, cluster.shape.clone()), MemoryStore::default());
+    assert!(create(&other, "db", 1));
+    store.replace(other.stores[DIRECTORY].image());
+    start_directory(cluster, machine, &store, &[0, 1]);
+    cluster.world.run_for(30 * SECOND);
+    client_of(cluster, machine)
+}
+
+#[test]
+fn a_directory_deletes_renames_and_creates_nothing_in_another_cluster_at_its_cells_addresses() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1) && create(&cluster, "web", 1));
+    cluster.process(Directory(0)).crash();
+    let stranger = start_directory_of_another_cluster(&cluster, Directory(1));
+
+    let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
+    let deleted = cluster.wait("an answer", stranger.try_once(&deletion, 15 * SECOND)).unwrap();
+    let rename = RenameVolume { request: 1, from: "web".into(), to: "b".into(), seen: Default::default() };
+    let _refused = cluster.wait("an answer", stranger.try_once(&rename, 15 * SECOND));
+    create_at(&cluster, Directory(1), "new", 1);
+    assert_eq!(cluster.ask_cell(1, &ListNames), ["db", "web"]);
+    assert!(deleted.unwrap_err().contains("another cluster"));
+}
+
+#[test]
+fn a_directory_gives_away_no_volume_of_another_cluster_that_obeys_its_own_directory() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    let stranger = start_directory_of_another_cluster(&cluster, Directory(1));
+    let call = SetTenant { name: "db".into(), tenant: None, seen: Default::default() };
+    let _refused = cluster.wait("an answer", stranger.try_once(&call, 15 * SECOND));
+    assert_eq!(cluster.volumes()[0].info.tenant.as_deref(), Some("blue"));
+}
+
+#[test]
+fn a_gateway_serves_no_volume_of_another_cluster_at_the_addresses_that_its_directory_gives() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    [Gateway(0), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    start_directory_of_another_cluster(&cluster, Directory(0));
+    cluster.ensure_running(Gateway(0));
+    assert_eq!(opens(&cluster, "db"), None, "whether the other cluster's volume is opened");
+}
+
+#[test]
+fn a_directory_takes_an_empty_store_for_a_cell_that_is_gone_and_then_the_cell_s_own_again() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 1));
+    cluster.stop_gateway(0);
+    let nodes = (1..cluster.shape.nodes()).step_by(2).map(Machine::Node);
+    nodes.chain([Controller(1)]).for_each(|machine| cluster.process(machine).crash());
+    let own = cluster.stores[1].image();
+    cluster.stores[1].replace(Default::default());
+    cluster.ensure_running(Controller(1));
+    cluster.restart(Directory(0));
+    cluster.wait_until("a name to be given", || create(&cluster, "other", 0));
+
+    cluster.process(Controller(1)).crash();
+    cluster.stores[1].replace(own);
+    cluster.heal();
+    cluster.wait_until("the cell's names", || cluster.ask_front(&ListNames) == ["db", "other"]);
+}
+
+#[test]
+fn a_directory_that_is_told_of_too_few_cells_gives_no_name_and_clears_no_restored_cell() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0) && create(&cluster, "taken", 1));
+    cluster.world.run_for(10 * SECOND);
+    let backup = cluster.stores[0].image();
+    begin_deletion(&cluster, &["db"], true);
+    cluster.wait_until("the name to be free", || create(&cluster, "db", 1));
+    cluster.stop_gateway(0);
+    [Controller(0), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    cluster.stores[0].replace(backup);
+    cluster.restore_store_from_itself();
+    start_directory(&cluster, Directory(0), &MemoryStore::default(), &[0]);
+    [Controller(0), Gateway(0)].into_iter().for_each(|machine| cluster.ensure_running(machine));
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(opens(&cluster, "db"), None, "whether the older volume of that name is opened");
+    assert!(!create(&cluster, "taken", 0), "a name is given again");
 }
 
 #[test]

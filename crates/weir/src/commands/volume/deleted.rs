@@ -39,6 +39,7 @@ impl From<DeletedVolume> for Deleted {
 }
 
 async fn list_all(client: &Client) -> Result<Vec<DeletedVolume>> {
+    client.own_cells().await?;
     Ok(client.ask_all(&ListDeleted).await?.concat())
 }
 
@@ -130,7 +131,7 @@ impl Purge {
 
 pub async fn purge(client: &Client, mut volumes: Vec<VolumeId>) -> Result<()> {
     volumes.sort_unstable();
-    let cells = client.cells().await?;
+    let cells = client.own_cells().await?;
     for volumes in volumes.chunk_by(|one, other| one.cell == other.cell) {
         // A client of one cell has that cell alone, whatever its number.
         let place = if cells.len() == 1 { 0 } else { volumes[0].cell.0.into() };
