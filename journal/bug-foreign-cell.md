@@ -6,7 +6,7 @@ deleted, renamed and created volumes there. If not, it still changed a volume's 
 **Cause.** The directory knew a cell only by its addresses and its number, and its links named no store.
 
 **Fix.** The directory records each cell's store when it first meets it, and keeps its links to that. While a cell fails, it asks who answers there instead. It takes another store only
-if that has obeyed it last, or has neither a directory nor volumes, as when a cell that is gone has been started on an empty store. Commands that change a cell, and gateways before they
+if that has obeyed it last, or has neither a directory nor volumes, as when a cell that is gone has been started on an empty store. Until all cells have version 9 it takes any, or one that it had met on an empty store could never get its own back. Commands that change a cell, and gateways before they
 open a volume there, ask the directory for the stores.
 
 **Tests.** Those with `another_cluster` in their names, in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs) and the real

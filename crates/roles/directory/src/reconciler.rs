@@ -209,7 +209,9 @@ impl Reconciler {
             else {
                 continue;
             };
-            if found.may_join(leader.metadata_version().store) {
+            // A cell of version 8 cannot show whom it has obeyed, and the store that was met first may be the wrong one.
+            let is_provisional = !leader.look(|index| index.is_store_saved(self.cell));
+            if is_provisional || found.may_join(leader.metadata_version().store) {
                 tracing::warn!(cell = %self.cell, store = %found.store, "the cell has another metadata store now");
                 let _permit_in_use = self.permit_in_use.lock().await;
                 let _unless_deposed = self.keep_to(leader, CellStore { store: found.store, ..known }).await;
@@ -223,7 +225,10 @@ impl Reconciler {
     async fn keep_to(&self, leader: &Leader, found: CellStore) -> Result<(), String> {
         self.controllers.keep_to_cell_of(found.store);
         self.has_met_stranger.set(false);
-        leader.change(|index| index.set_store(self.cell, found)).await.map_err(|deposed| deposed.to_string())
+        leader
+            .change(|index| index.set_store(self.cell, leader.cells(), found))
+            .await
+            .map_err(|deposed| deposed.to_string())
     }
 
     /// Returns a list with which the cell has recorded the store's version, if the cell can.

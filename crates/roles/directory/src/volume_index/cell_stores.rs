@@ -23,9 +23,14 @@ impl VolumeIndex {
         self.cell_stores.iter().map(|(&cell, known)| (cell, known.store)).collect()
     }
 
-    pub fn set_store(&mut self, cell: CellId, store: CellStore) {
+    pub fn set_store(&mut self, cell: CellId, cells: usize, store: CellStore) {
         self.cell_stores.insert(cell, store);
         self.unsaved_stores.insert(cell);
+        self.save_stores(cells);
+    }
+
+    pub fn is_store_saved(&self, cell: CellId) -> bool {
+        !self.unsaved_stores.contains(&cell)
     }
 
     /// Records the stores once all `cells` have version 9. Until then, a process that cannot read them may be standing by.

@@ -632,7 +632,16 @@ fn a_gateway_serves_no_volume_of_another_cluster_at_the_addresses_that_its_direc
 
 #[test]
 fn a_directory_takes_an_empty_store_for_a_cell_that_is_gone_and_then_the_cell_s_own_again() {
-    let cluster = two_cells();
+    run_cell_1_on_an_empty_store_for_a_while(two_cells(), false);
+}
+
+/// The empty store has version 9, and is the first that this directory meets.
+#[test]
+fn a_directory_takes_a_cell_s_own_store_again_after_an_empty_one_at_version_8() {
+    run_cell_1_on_an_empty_store_for_a_while(two_cells_at_version_8(), true);
+}
+
+fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster, is_directory_new: bool) {
     assert!(create(&cluster, "db", 1));
     cluster.stop_gateway(0);
     let nodes = (1..cluster.shape.nodes()).step_by(2).map(Machine::Node);
@@ -640,7 +649,11 @@ fn a_directory_takes_an_empty_store_for_a_cell_that_is_gone_and_then_the_cell_s_
     let own = cluster.stores[1].image();
     cluster.stores[1].replace(Default::default());
     cluster.ensure_running(Controller(1));
-    cluster.restart(Directory(0));
+    cluster.process(Directory(0)).crash();
+    if is_directory_new {
+        cluster.stores[DIRECTORY].replace(Default::default());
+    }
+    cluster.ensure_running(Directory(0));
     cluster.wait_until("a name to be given", || create(&cluster, "other", 0));
 
     cluster.process(Controller(1)).crash();
