@@ -1,7 +1,8 @@
 //! Slows a volume's requests for work that [outranks](crate::scheduler::Scheduler::outranks_clients) them.
 //!
 //! While other volumes are being recovered, one that has only just been recovered runs a few requests at a time.
-//! Among many volumes that still keeps the network busy.
+//! Among many volumes that still keeps the network busy. A volume's first writes count as a part of its recovery,
+//! since they need a new extent, and each of their round trips would wait behind the others' backlogs.
 //!
 //! While the maps' pages change faster than checkpoints store them, writes wait. A changed page cannot be evicted,
 //! so nothing else would bound their memory. A volume waits only for its own checkpoint to begin, so one that is
@@ -11,6 +12,7 @@
 //!
 //! Requests that go through many leaves of the map take turns, so that the thread's other volumes come in between.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::time::Duration;
 
@@ -40,6 +42,8 @@ pub(super) struct Backpressure {
     behind_checkpoint: WaitQueue,
     behind_flood_limit: WaitQueue,
     behind_long_steps: WaitQueue,
+    /// The volume has been taken over after a failure, and no write has been carried out since.
+    pub awaits_first_write: Cell<bool>,
     leaves_being_trimmed: Semaphore,
 }
 
@@ -51,6 +55,7 @@ impl Default for Backpressure {
             behind_checkpoint: WaitQueue::default(),
             behind_flood_limit: WaitQueue::default(),
             behind_long_steps: WaitQueue::default(),
+            awaits_first_write: Cell::new(false),
             leaves_being_trimmed: Semaphore::new(MAX_LEAVES_BEING_TRIMMED),
         }
     }

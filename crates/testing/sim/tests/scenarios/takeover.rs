@@ -60,6 +60,7 @@ fn volumes_that_are_catching_up_do_not_hold_up_the_recovery_of_the_rest() {
             stall = clients.iter().map(MultipathClient::stalled_for).fold(stall, Duration::max);
         }
         assert!(stall < 2 * CLIENT_TIMEOUT, "seed {seed}: {stall:?}");
+        assert!(stall < 9 * SECOND, "seed {seed}: a first write has waited behind the others for {stall:?}");
     }
 }
 
