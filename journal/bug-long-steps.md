@@ -8,7 +8,7 @@ committed, and the new leader began the same one. Each failover also forgot how 
 
 **The fix.**
 
-- A change of a node only queues it, and each tick looks at 16,384 extents (`controller/background/rechecks`). So do a new term and an inventory that finds much missing.
+- A change of a node only queues it, and each tick looks at 8,192 extents (`controller/background/rechecks`). So do a new term and an inventory that finds much missing.
   A repair that was last looked at before one of its nodes changed is neither planned nor started. Meanwhile status counts what is degraded from the nodes' states.
 - Status visited every extent until a new leader had checked its nodes, so whoever kept asking for it kept deposing leaders. In a cell of over 16,384 extents it now takes a sample of each node's pieces,
   so `degraded_bytes` is an estimate for those seconds. It is never zero while a piece is in doubt.
@@ -21,7 +21,7 @@ committed, and the new leader began the same one. Each failover also forgot how 
 
 **The tests.** Those in `crates/roles/controller/src/state/tests/long_steps.rs` count the work in one step. `true_size long-steps` has the cases at true size.
 
-**What it cost.** In a full cell the last extent of a lost rack is queued for repair some ten seconds after the first. There is one write to the store a second for each suspect node, and
+**What it cost.** In a full cell the last extent of a lost rack is queued for repair some twenty seconds after the first. There is one write to the store a second for each suspect node, and
 the limit on snapshots. A cell that had more before the upgrade keeps them, and is as slow as it was until some are deleted.
 
 **What still grows.** These take one step for one node or one volume, and not for the cell: the inventory of a node that has lost everything, the checks before `maintain`, `drain` and `forget`, a grant, and a change of policy.
@@ -29,8 +29,8 @@ The start of a term still visits every extent, and has 5 s for it.
 
 **At true size**, on 32 cores with a load of 65 to 110, in single runs. The purge ended in 51 s with no failover, and 99,000 snapshots cost none, with the controllers at a raised priority. At the usual
 priority those snapshots cost four. Before inventories were sifted, and at the usual priority, the rack was declared lost after 147 s and two failovers beyond the one that was ordered.
-Draining a 48 TB node among 1.9 million extents still cost one or two failovers in both runs, and calling that off cost one in one of them. Neither looped. The cause was not traced: planning
-32,768 extents in one step, and the drain's dry run, are the likely ones.
+Draining a 48 TB node among 1.9 million extents still cost one or two failovers in both runs, and calling that off cost one in one of them. Neither looped. Timing its steps showed that planning
+32,768 extents took 0.43 s of a core, and looking at 16,384 took 0.25 s, often in one tick. Both slices are now 8,192, and a plan no longer sorts all that wait.
 
 **An independent review** found two faults, which are mended and have tests in the same file. Remains kept a volume's open extents, and the controller panicked when it came to seal one whose
 creator was gone. Those are now deleted at once. And one bad piece in a tick that was full had its whole node visited again, so a stream of them kept every tick full. A few are now always looked at directly.

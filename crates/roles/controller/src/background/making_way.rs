@@ -40,7 +40,7 @@ impl Repairs {
         let id = *self.unplaceable.iter().nth(chosen).expect("it is within the set");
         // A piece that is good already moves only if no plan can be changed instead, since that costs a copy.
         if self.relieve_nodes_for(env, id, false) {
-            self.unplanned.extend(&self.unplaceable);
+            self.retry_unplaceable();
             self.next_plan = env.cx.now + TICK;
             return;
         }

@@ -14,6 +14,7 @@ use weir_placement::Nodes;
 
 use super::obstacle::Deadline;
 use super::pace::Pace;
+use super::planning::Unplanned;
 use super::progress::Progress;
 use super::rechecks::Rechecks;
 use super::rescue::Rescues;
@@ -99,7 +100,7 @@ pub struct Repairs {
     crowded: BTreeSet<ExtentId>,
     /// The extents for which the last plan found too few targets.
     pub(super) unplaceable: BTreeSet<ExtentId>,
-    pub(super) unplanned: BTreeSet<ExtentId>,
+    pub(super) unplanned: Unplanned,
     /// Each target's queue, with the most endangered first. Entries may be out of date, and are checked when they come up.
     pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
@@ -298,7 +299,7 @@ impl Repairs {
             self.abandon_for_repair(env, id);
         }
         if self.pending[&id].moves.len() < moving {
-            self.unplanned.insert(id);
+            self.unplanned.insert(id, self.pending[&id].rank());
         } else {
             self.unplaceable.remove(&id);
         }
@@ -314,9 +315,10 @@ impl Repairs {
         let degraded_bytes = self.pending.remove(&id).map_or(0, |repair| repair.degraded_bytes);
         self.degraded_bytes -= degraded_bytes;
         self.degraded_count -= usize::from(degraded_bytes > 0);
-        for set in [&mut self.critical, &mut self.crowded, &mut self.unplaceable, &mut self.unplanned] {
+        for set in [&mut self.critical, &mut self.crowded, &mut self.unplaceable] {
             set.remove(&id);
         }
+        self.unplanned.remove(id);
         self.open.remove(&id);
         self.rescues.forget(id);
         self.failing.remove(&id);

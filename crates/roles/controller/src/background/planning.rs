@@ -1,6 +1,7 @@
 //! Chooses the nodes that will get the new pieces of the extents that await repair.
 
 use std::cell::LazyCell;
+use std::collections::{BTreeMap, BTreeSet};
 use std::mem::take;
 use std::time::Duration;
 
@@ -8,30 +9,55 @@ use weir_core::size::GIB;
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_placement::{Damage, Nodes};
 
-use super::pending::Moves;
+use super::pending::{Moves, Rank};
 use super::{Move, Repairs, Resources, planned_node};
 use crate::extents::{Extents, piece_bytes};
 use crate::membership::{Membership, PieceFault};
 use crate::space::SpaceAccounts;
 
 /// Planning all of a 48 TB node in one step would keep the controller silent for so long that it would be replaced.
-const MAX_PLANNED_AT_ONCE: usize = 32_768;
-const BETWEEN_PLANS: Duration = Duration::from_millis(500);
+/// Each extent takes up to 13 µs.
+const MAX_PLANNED_AT_ONCE: usize = 8192;
+const BETWEEN_PLANS: Duration = Duration::from_millis(200);
 /// One spindle writes this much in about half a minute while clients keep it busy.
 const MAX_REBUILT_IN_PLACE_BYTES: u64 = GIB;
 
+/// The extents that await a plan, by their ranks, so that a slice is found without looking at the rest.
+#[derive(Default)]
+pub(super) struct Unplanned(BTreeMap<Rank, BTreeSet<ExtentId>>);
+
+impl Unplanned {
+    pub fn insert(&mut self, id: ExtentId, rank: Rank) {
+        self.remove(id);
+        self.0.entry(rank).or_default().insert(id);
+    }
+
+    pub fn remove(&mut self, id: ExtentId) {
+        self.0.values_mut().for_each(|ids| _ = ids.remove(&id));
+    }
+
+    fn is_empty(&self) -> bool {
+        self.0.values().all(BTreeSet::is_empty)
+    }
+
+    fn take_most_urgent(&mut self, most: usize) -> Vec<ExtentId> {
+        self.0.values_mut().flat_map(|ids| std::iter::from_fn(|| ids.pop_first())).take(most).collect()
+    }
+}
+
 impl Repairs {
+    /// Has the extents that found too few targets planned again.
+    pub(super) fn retry_unplaceable(&mut self) {
+        self.unplaceable.iter().for_each(|&id| self.unplanned.insert(id, self.pending[&id].rank()));
+    }
+
     /// Finds targets for all pieces that lack one, together: one at a time could leave some without on a full cluster.
     pub fn plan_repairs(&mut self, env: &mut Resources) {
         if self.unplanned.is_empty() || env.cx.now < self.next_plan {
             return;
         }
-        let mut ids: Vec<ExtentId> = take(&mut self.unplanned).into_iter().collect();
-        ids.sort_by_cached_key(|id| self.pending[id].rank());
-        if ids.len() > MAX_PLANNED_AT_ONCE {
-            self.unplanned.extend(ids.drain(MAX_PLANNED_AT_ONCE..));
-            self.next_plan = env.cx.now + BETWEEN_PLANS;
-        } else if self.has_rechecks_left() {
+        let mut ids = self.unplanned.take_most_urgent(MAX_PLANNED_AT_ONCE);
+        if !self.unplanned.is_empty() || self.has_rechecks_left() {
             self.next_plan = env.cx.now + BETWEEN_PLANS;
         }
         ids.retain(|&id| !self.awaits_recheck(env.extents, id));

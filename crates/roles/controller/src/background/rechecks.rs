@@ -11,8 +11,8 @@ use weir_core::{ExtentId, NodeId};
 use super::{Repairs, Resources};
 use crate::extents::Extents;
 
-/// Each takes 2 to 10 µs.
-const MAX_PER_TICK: usize = 16_384;
+/// Each takes 2 to 15 µs.
+const MAX_PER_TICK: usize = 8192;
 /// So few are looked at even in a tick that is full. If each bad piece had its whole node visited, a stream of them would
 /// keep every tick full.
 const FEW: usize = 256;

@@ -132,6 +132,23 @@ fn bad_pieces_that_are_found_one_by_one_do_not_have_all_of_a_large_node_visited_
 }
 
 #[test]
+fn the_drain_of_a_large_node_is_planned_in_slices() {
+    let mut rig = Rig::new(&[96 << 10; 6]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 70_000);
+    rig.cell.drain_node("n0").unwrap();
+    let mut before = 0;
+    for _ in 0..50 {
+        let planned = (1..6).map(|node| rig.cell.repairs.planned_for(NodeId(node)).count()).sum::<usize>();
+        let in_one_step = planned - std::mem::replace(&mut before, planned);
+        assert!(in_one_step <= 10_000, "{in_one_step} extents are planned in one step");
+        rig.run(0.1);
+    }
+    assert_eq!(before, rig.nodes[0].pieces.len());
+}
+
+#[test]
 fn a_large_inventory_is_sifted_in_slices_and_what_differs_is_still_found() {
     let mut rig = Rig::new(&[96 << 10; 4]);
     let (_, owned) = rig.attach(copies(3));
