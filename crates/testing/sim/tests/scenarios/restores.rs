@@ -113,6 +113,16 @@ fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
     }
 }
 
+// P49: a node that has restarted cannot say whether it has deleted a piece or never had it.
+#[test]
+#[should_panic(expected = "nothing has changed since the backup")]
+fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
+    let cluster = settled_volume(1);
+    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
+    restore_after(&cluster, Duration::ZERO, true);
+    assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
+}
+
 /// The old blocks stay where they were.
 fn restored_without_its_checkpoint() -> Cluster {
     restored_without_the_extent_of(64..120)

@@ -4,6 +4,7 @@
 use std::time::Duration;
 
 use weir_core::{NodeId, slot};
+use weir_wire::admin::ChangePolicy;
 use weir_wire::control::Purpose;
 use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
@@ -146,6 +147,20 @@ fn the_drain_of_a_large_node_is_planned_in_slices() {
         rig.run(0.1);
     }
     assert_eq!(before, rig.nodes[0].pieces.len());
+}
+
+// H1: some commands still visit all the extents of one volume or one node in one step.
+#[test]
+#[should_panic(expected = "extents are given a new policy in one step")]
+fn a_large_volume_is_given_a_new_policy_in_slices() {
+    let mut rig = Rig::new(&[96 << 10; 6]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(2));
+    rig.write(owned, 30_000);
+    let call = ChangePolicy { name: "v".into(), policy: copies(3), seen: Default::default() };
+    rig.cell.change_policy(call).unwrap();
+    let queued = rig.cell.rewrites.conversions().data_bytes() / slot::bytes_of(SLOTS);
+    assert!(queued <= 10_000, "{queued} extents are given a new policy in one step");
 }
 
 #[test]
