@@ -13,3 +13,6 @@ Reported free space is only what can be placed while the nodes that take no new 
 **The cost.** Free space dips while a node is away. A node in maintenance can be given repairs, which are planned again when it stops.
 
 **What remains as it was.** The room of a node that is away still counts as headroom, since it either returns or is lost, and is then the one loss that the headroom is for.
+
+**An independent review** found that a drain used the last resort too, so that all copies of an extent could end up on nodes that had been told that they may stop. A good piece now waits for the
+maintenance to end (`a_drain_puts_no_last_copies_on_nodes_that_have_been_told_that_they_may_stop`).

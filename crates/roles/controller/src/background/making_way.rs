@@ -136,6 +136,7 @@ impl Repairs {
             let is_wanted =
                 repair.map_or(env.nodes[*to].takes_pieces(), |repair| !repair.avoided.contains(to));
             is_wanted
+                && !Move { piece, to: *to }.is_rash(env.nodes)
                 && env.space.map().has_room(*to, bytes.max(round.largest_bytes))
                 && self.is_apart(env, id, piece, *to)
         };

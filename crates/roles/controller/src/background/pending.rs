@@ -20,12 +20,20 @@ use super::rechecks::Rechecks;
 use super::rescue::Rescues;
 use super::{Job, Resources};
 use crate::extents::{is_open, slots};
+use crate::membership::Membership;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
     pub piece: Piece,
     /// This is the piece's own node if only the piece is bad.
     pub to: NodeId,
+}
+
+impl Move {
+    /// Whether it would take a good piece to a node in maintenance, which has been told that it may stop.
+    pub(super) fn is_rash(&self, nodes: &Membership) -> bool {
+        self.to != self.piece.node && nodes.is_good(self.piece) && nodes[self.to].record.maintenance.is_some()
+    }
 }
 
 pub type Moves = SmallVec<[Move; 2]>;

@@ -101,6 +101,8 @@ impl Repairs {
             }
             self.fall_back_on_own_nodes(env.nodes, env.extents, env.space, id, &mut moves, &mut unplaced);
             give_targets_to_lost_pieces(env.nodes, &mut moves, &mut unplaced);
+            unplaced.extend(moves.iter().filter(|planned| planned.is_rash(env.nodes)).map(|it| it.piece));
+            moves.retain(|planned| !planned.is_rash(env.nodes));
             let repair = self.pending.get_mut(&id).expect("only a pending repair is planned");
             repair.checked_after = self.rechecks.changes;
             if unplaced.is_empty() {

@@ -110,6 +110,26 @@ fn maintenance_is_not_renewed_for_a_node_that_has_come_to_have_the_last_copy() {
 }
 
 #[test]
+fn a_drain_puts_no_last_copies_on_nodes_that_have_been_told_that_they_may_stop() {
+    let mut rig = Rig::new(&[64, 64, 64, 64, 64, 512, 512, 512]);
+    let (_, owned) = rig.attach(copies(2));
+    let large = ["n5", "n6", "n7"];
+    for name in large {
+        rig.cell.maintain_node(MaintainNode { name: name.into(), period: Duration::from_secs(600) }).unwrap();
+    }
+    rig.write(owned, 130);
+    ["n0", "n1"].into_iter().for_each(|name| rig.cell.drain_node(name).unwrap());
+    rig.run(30.0);
+    let at_risk = rig.cell.extents.values().filter(|extent| extent.layout.nodes().all(|node| node.0 >= 5));
+    assert_eq!(at_risk.count(), 0, "extents that are only on nodes in maintenance");
+
+    large.into_iter().for_each(|name| rig.cell.resume_node(name).unwrap());
+    rig.run(30.0);
+    assert!(rig.nodes[..2].iter().all(|node| node.pieces.is_empty()));
+    rig.assert_at_rest();
+}
+
+#[test]
 fn downtime_adds_up_if_a_node_flaps() {
     let mut rig = Rig::new(&[64; 4]);
     for expected in [Suspect, Lost] {
