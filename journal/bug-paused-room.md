@@ -16,3 +16,6 @@ Reported free space is only what can be placed while the nodes that take no new 
 
 **An independent review** found that a drain used the last resort too, so that all copies of an extent could end up on nodes that had been told that they may stop. A good piece now waits for the
 maintenance to end (`a_drain_puts_no_last_copies_on_nodes_that_have_been_told_that_they_may_stop`).
+
+It also found that with two or more such nodes, up to a quarter of what was offered was not taken, since nodes are chosen as if those would take their share later. Status then offers only what fits
+however the nodes are chosen, which can be half of what does (`what_is_offered_while_some_nodes_are_in_maintenance_is_taken_in_any_shape`).

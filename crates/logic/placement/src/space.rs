@@ -59,7 +59,12 @@ impl SpaceMap {
             false => account.free_bytes().saturating_sub(self.held_back_bytes()),
         };
         let rooms = Vec::from_iter(self.sum_by_domain(room).into_iter().flatten());
-        Some(clamp(level).min(bound_without_headroom_bytes(&rooms, scheme)))
+        // Nodes are chosen as if the idle ones would take their share later, which strands room if there are several.
+        let bound = match full.is_empty() {
+            true => bound_without_headroom_bytes(&rooms, scheme),
+            false => bytes_however_placed(rooms, scheme),
+        };
+        Some(clamp(level).min(bound))
     }
 
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that
@@ -126,4 +131,16 @@ impl SpaceMap {
             stranded_bytes: raw_bytes - reachable,
         }
     }
+}
+
+/// Returns the data that domains with these `rooms` take even if the worst are chosen. Nothing more fits once all but
+/// `width - 1` are full, and each extent brings only one piece to each.
+fn bytes_however_placed(mut rooms: Vec<u64>, scheme: Scheme) -> u64 {
+    rooms.sort_unstable_by(|a, b| b.cmp(a));
+    let filled = rooms.iter().skip(scheme.width() - 1).scan(0, |sum, room| {
+        *sum += room;
+        Some(*sum)
+    });
+    let levels = filled.zip(1..).map(|(sum, count)| sum / count.min(scheme.width() as u64));
+    levels.max().unwrap_or(0) * scheme.data_pieces() as u64
 }

@@ -1,6 +1,12 @@
+use std::time::Duration;
+
+use rand::rngs::StdRng;
+use rand::seq::IndexedRandom;
+use rand::{Rng, SeedableRng};
 use weir_core::size::MIB;
 use weir_core::{NodeId, Scheme};
 use weir_placement::bound_bytes;
+use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Garbage, Grade, Opened, Purpose, WriteAdmission};
 use weir_wire::status::NodeSpace;
 
@@ -272,4 +278,24 @@ fn new_blocks_go_on_waiting_while_a_cleaners_output_is_sealed_and_its_victims_ar
     assert!(matches!(ask(&mut rig), Opened::Wait { .. }));
     rig.delete(owned, vec![victim.number]);
     assert!(matches!(ask(&mut rig), Opened::Extent { grade: Grade::NewBlocks, .. }));
+}
+
+#[test]
+fn what_is_offered_while_some_nodes_are_in_maintenance_is_taken_in_any_shape() {
+    for seed in 0..600 {
+        let mut rng = StdRng::seed_from_u64(seed);
+        let sizes = Vec::from_iter(
+            (0..rng.random_range(5..9)).map(|_| *[64, 128, 256, 1024].choose(&mut rng).unwrap()),
+        );
+        let (mut rig, count) = (Rig::new(&sizes), rng.random_range(2..=3));
+        let (_, owned) = rig.attach(copies(count));
+        for _ in 0..rng.random_range(1..4) {
+            let name = format!("n{}", rng.random_range(0..sizes.len()));
+            // This is refused if too few nodes would be left.
+            let _ = rig.cell.maintain_node(MaintainNode { name, period: Duration::from_secs(600) });
+        }
+        rig.run(1.0);
+        let (offered, taken) = (rig.cell.status().free_bytes[&count.to_string()], rig.fill(owned));
+        assert!(taken >= offered, "seed {seed}: {taken} of {offered} bytes are taken on {sizes:?}");
+    }
 }
