@@ -14,7 +14,7 @@ when a gateway of that name joins, or when an operator evicts all the volume's c
 
 **The tests** are in `scenarios/silent_gateways.rs`, beginning with `a_volume_that_is_being_written_is_not_deleted_without_force`.
 
-**The cost.** For up to 7 s after a gateway has died, these commands are refused throughout its cells, and on the volumes that it served until somebody speaks for it. So after a machine has died for good, deleting those takes `--force` or an eviction. That includes a volume whose last client there left up to 2.4 s before.
+**The cost.** For up to 7 s after a gateway has died, these commands are refused throughout its cells, and on the volumes that it served until somebody speaks for it. So after a machine has died for good, deleting those takes `--force` or an eviction. That includes a volume whose last client there left up to 2.8 s before.
 A volume's first client at a gateway, and its last, each write a small record. A lookup and a renewal have a new field. One that goes ahead
 disconnects the guests of other volumes too, at every gateway that has lost its lease. A gateway that is cut off from all controllers no
 longer forwards once its lease has run out. It lost its clients on its return before, too. The first client of a cell waits for the gateway to join it, and is
@@ -25,5 +25,8 @@ a client has left. Waiting in the handshake for a session broke the rule that cl
 
 **What was not enough.** At first only the leader remembered a gateway's claims, and for a minute. An independent review found four ways round that: a failover before or after the gateway
 fell silent, a client that had sent nothing, and one whose gateway had handed the volume over. Each is a test. Recording the uses only once a gateway is silent would miss one that fails together with the leader.
+
+**A second review** slowed the store until a lookup took over 2 s. The renewals of that time could not name the volume yet, so the use ended before its client was served
+(`so_does_one_whose_lookup_a_slow_store_has_held_up`). A use now ends only once the store has confirmed a renewal from 2 s after it. A frozen leader and a link that was cut one way found nothing.
 
 Until version 9 is switched on there is no such record, and the leader goes by the claims that it has seen and by the owners that it inherits.

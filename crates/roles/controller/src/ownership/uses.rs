@@ -24,12 +24,21 @@ pub struct Uses {
     gateway: String,
     /// When each was last heard of.
     volumes: BTreeMap<VolumeId, Instant>,
+    /// When the last renewal arrived that the store has confirmed. A slow store holds up a lookup's answer too, and
+    /// until that comes the gateway cannot name the volume.
+    confirmed_up_to: Option<Instant>,
+}
+
+impl Uses {
+    fn at(gateway: String) -> Self {
+        Self { gateway, volumes: BTreeMap::new(), confirmed_up_to: None }
+    }
 }
 
 impl Sessions {
     pub fn inherit_uses(&mut self, now: Instant, records: BTreeMap<(SessionId, VolumeId), UseRecord>) {
         for ((id, volume), UseRecord { gateway, .. }) in records {
-            let uses = self.uses.entry(id).or_insert(Uses { gateway, volumes: BTreeMap::new() });
+            let uses = self.uses.entry(id).or_insert(Uses::at(gateway));
             uses.volumes.insert(volume, now);
         }
     }
@@ -37,7 +46,7 @@ impl Sessions {
     /// The volume must exist. Before version 9 only this term knows of the use.
     pub fn note_use(&mut self, cx: &mut Context, version: ClusterVersion, id: SessionId, volume: VolumeId) {
         let Some(gateway) = self.all.get(&id).map(|session| &session.record.name) else { return };
-        let new = || Uses { gateway: gateway.clone(), volumes: BTreeMap::new() };
+        let new = || Uses::at(gateway.clone());
         let is_new = self.uses.entry(id).or_insert_with(new).volumes.insert(volume, cx.now).is_none();
         if let (true, Ok(gate)) = (is_new, Gate::open(version)) {
             cx.put(Key::Use(id, volume), &UseRecord { gate, gateway: gateway.clone() });
@@ -55,8 +64,12 @@ impl Sessions {
 
     /// Call this once the uses that a renewal names have been noted.
     pub fn end_unreported_uses(&mut self, cx: &mut Context, id: SessionId) {
-        let now = cx.now;
-        self.end_uses_of(cx, id, |_, heard_of| now - heard_of > REPORTED_WITHIN);
+        let Some(confirmed) = self.uses.get(&id).and_then(|uses| uses.confirmed_up_to) else { return };
+        self.end_uses_of(cx, id, |_, heard_of| confirmed > heard_of + REPORTED_WITHIN);
+    }
+
+    pub(super) fn confirm_uses(&mut self, id: SessionId, arrived: Instant) {
+        self.uses.entry(id).and_modify(|uses| uses.confirmed_up_to = Some(arrived));
     }
 
     /// Its gateway has left, or is known to be dead.

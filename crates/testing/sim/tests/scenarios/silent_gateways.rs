@@ -392,6 +392,22 @@ fn a_client_that_has_just_connected_keeps_its_volume_in_use_if_its_gateway_fails
     assert!(is_deletion_refused_for_g1(&cluster), "the volume was deleted under its client");
 }
 
+/// The renewals that arrive while the lookup waits for the store cannot name the client yet.
+#[test]
+fn so_does_one_whose_lookup_a_slow_store_has_held_up() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        replicated(&cluster, 3, BLOCKS);
+        cluster.world.run_for(5 * SECOND + seed as u32 * SECOND / 10);
+        cluster.stores[0].set_faults(|faults| faults.delay = 26 * SECOND / 10);
+        let _client = plain_client(&cluster, 1, "disk");
+        cluster.process(Gateway(1)).pause();
+        cluster.stores[0].set_faults(|faults| faults.delay = Default::default());
+        cluster.world.run_for(20 * SECOND);
+        assert!(is_deletion_refused_for_g1(&cluster), "seed {seed}: the volume was deleted under its client");
+    }
+}
+
 #[test]
 fn a_volume_whose_clients_had_left_is_not_in_use_although_its_owner_is_missing() {
     let cluster = Cluster::new(1, Shape::roomy(5));
