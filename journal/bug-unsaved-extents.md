@@ -14,5 +14,9 @@
 
 **What failed.** At first the least number held even once too many nodes were lost to place any write. Such writes then waited for ever, where they must be refused.
 
+**An independent review** killed, froze, cut off and slowed one node, and failed and hung its disks, in cells of three to seven. No write waited for 0.2 s. But with one of four nodes away a quorum takes all the others,
+and disks that hung on one of those held up writes of 2 copies for 40 s (`a_node_whose_disks_hang_holds_up_no_write_although_another_was_lost_long_ago`). A node that has owed a save for 1.5 s now counts as a silent one does,
+up to as many as the policy survives. An extent that is given out unsaved, because all nodes are lost, took no write in two attempts.
+
 **Cost.** Each extent, and each change of writer, waits for one sync on up to three nodes, or five with 3 copies, and three more are asked. A busy log opens its extents in advance.
-A controller that reaches gateways and no nodes gives out no extent. If more nodes freeze at once than the policy survives, a new extent may wait 1.5 s, until they are no longer counted.
+A controller that reaches gateways and no nodes gives out no extent. If more nodes freeze at once than the policy survives, or one that a quorum needs, a new extent may wait 1.5 s, until they are no longer counted.

@@ -18,7 +18,7 @@ use weir_core::compat::Added;
 use weir_core::{DiskId, NodeId};
 use weir_host::Instant;
 
-use super::{Membership, Node};
+use super::{Membership, Node, SUSPECT_AFTER};
 use crate::cell_info::CellInfo;
 use crate::context::{Context, NodeCommand};
 use crate::ownership::Volumes;
@@ -59,6 +59,8 @@ pub struct Seat {
     saved: SaveTicket,
     /// The ticket of the call that is under way, or else of the last one that succeeded.
     asked: SaveTicket,
+    /// When it was first asked, if it has saved nothing since.
+    owes_since: Option<Instant>,
 }
 
 impl Seat {
@@ -69,7 +71,7 @@ impl Seat {
     }
 
     pub fn new(standing: Standing) -> Self {
-        Self { standing, changes_with: None, saved: SaveTicket(0), asked: SaveTicket(0) }
+        Self { standing, changes_with: None, saved: SaveTicket(0), asked: SaveTicket(0), owes_since: None }
     }
 }
 
@@ -101,12 +103,13 @@ fn quorum_of(domains: usize) -> usize {
 ///
 /// A term serves such a volume only if fewer domains are unheard than it has copies, and than a quorum, so that many
 /// are the least. Twice the failures that it survives, and one more, expose a rollback even if as many again are heard
-/// with disks that have gone back. Beyond a quorum, those failures are not waited for.
+/// with disks that have gone back. Beyond a quorum, those failures are not waited for. Nor are they within one, if they
+/// are at hand and yet `overdue` with a save.
 ///
 /// With fewer domains `left` than copies no write can be placed, and it must not wait here for its refusal.
-fn savers_for_writes(copies: u8, at_hand: usize, left: usize, quorum: usize) -> usize {
+fn savers_for_writes(copies: u8, at_hand: usize, overdue: usize, left: usize, quorum: usize) -> usize {
     let failures = usize::from(copies) - 1;
-    let least = at_hand.max(left.min(copies.into())).min(quorum);
+    let least = (at_hand - overdue.min(failures)).max(left.min(copies.into())).min(quorum);
     at_hand.saturating_sub(failures).min(2 * failures + 1).max(least)
 }
 
@@ -161,9 +164,11 @@ impl Membership {
     }
 
     fn savers_for_writes(&self, now: Instant, copies: u8) -> usize {
-        let at_hand = self.witnesses().filter(|node| node.answers(now) && node.trouble.is_none());
+        let at_hand = || self.witnesses().filter(|node| node.answers(now) && node.trouble.is_none());
+        let is_prompt = |node: &&Node| node.seat.owes_since.is_none_or(|since| now - since < SUSPECT_AFTER);
+        let (all, prompt) = (count_domains(at_hand()), count_domains(at_hand().filter(is_prompt)));
         let left = self.witnesses().filter(|node| !node.record.lost);
-        savers_for_writes(copies, count_domains(at_hand), count_domains(left), self.witness_quorum())
+        savers_for_writes(copies, all, all - prompt, count_domains(left), self.witness_quorum())
     }
 
     /// Asks one node in each of `most` failure domains. Without a limit it asks every node, since the first of a domain
@@ -182,7 +187,8 @@ impl Membership {
                 && (most.is_none() || domains.insert(&node.domain))
         });
         for id in at_hand.map(|(id, _)| id).take(most.unwrap_or(usize::MAX)).collect::<Vec<_>>() {
-            self.node_mut(id).seat.asked = ticket;
+            let seat = &mut self.node_mut(id).seat;
+            (seat.asked, seat.owes_since) = (ticket, seat.owes_since.or(Some(cx.now)));
             cx.send(id, NodeCommand::SaveMetadataVersion(ticket));
         }
     }
@@ -192,6 +198,7 @@ impl Membership {
         let seat = &mut self.node_mut(id).seat;
         if has_saved {
             seat.saved = seat.saved.max(ticket);
+            seat.owes_since = (seat.saved < seat.asked).then_some(cx.now);
             self.count_saves(cx);
         } else if seat.asked == ticket {
             seat.asked = seat.saved;

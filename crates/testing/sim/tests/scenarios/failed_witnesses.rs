@@ -2,9 +2,9 @@
 //! operator.
 
 use weir_sim::Machine::{Controller, Node};
-use weir_sim::{Cluster, Shape};
+use weir_sim::{Cluster, Outcome, Shape};
 
-use crate::{SECOND, replicated};
+use crate::{SECOND, copies, replicated};
 
 fn fail_disks_of(cluster: &Cluster, node: usize) {
     cluster.drives_of(node, "").iter().for_each(|drive| drive.fail());
@@ -40,6 +40,23 @@ fn a_node_whose_disks_failed_long_ago_is_not_missed_when_another_dies() {
     cluster.restart(Controller(0));
     cluster.attach(&volume, 0).write(0..8);
     cluster.delete_volume(&volume);
+}
+
+/// For the sake of the volume with 3 copies the lost node stays a witness, so a quorum takes all the others.
+#[test]
+fn a_node_whose_disks_hang_holds_up_no_write_although_another_was_lost_long_ago() {
+    for node in 0..3 {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(4) });
+        let volume = replicated(&cluster, 2, 8);
+        cluster.create_volume("other", 8, copies(3), false);
+        cluster.attach(&volume, 0).write(0..8);
+        cluster.process(Node(3)).lose_power();
+        cluster.world.run_for(120 * SECOND);
+        cluster.drives_of(node, "").iter().for_each(|drive| drive.hang());
+        let guest = cluster.attach(&volume, 0);
+        let outcome = cluster.world.try_block_on(10 * SECOND, guest.begin_write(0..8));
+        assert_eq!(outcome, Some(Outcome::Done), "node {node}");
+    }
 }
 
 #[test]
