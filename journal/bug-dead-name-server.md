@@ -10,3 +10,5 @@ After that, the last answer is used if the next takes over 100 ms or fails.
 **The test.** `a_name_that_is_found_only_after_a_silent_name_server_is_reached`.
 
 **The cost.** While a name server is silent, the first connection to each name takes its time-out, and later ones 100 ms more. An address that has changed is then found one lookup late.
+
+**An independent review** gave a controller its etcd members by name. etcd's client has its own resolver, which keeps a late answer, so the controller led after one lookup's time-out, and outlived a restart of etcd.

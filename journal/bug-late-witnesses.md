@@ -34,7 +34,10 @@ Take three nodes and 2 copies. C is down, and a write is acknowledged on A and B
 Every byte that the controller, A, C and a restarted gateway hold is now what they would hold had the write never been made, and had B died for good. The policy promises service in that second case, so the first is served too.
 
 Counting a node's starts does not help, since its image and the store's are of one instant, and any other memory of it would have to be on B. Waiting for B would let one dead node stop every failover.
-So only more witnesses help, and the expected failure has none: the controller reaches two nodes at the last write. Refusing that write would break the same promise.
+So only more witnesses help, and the expected failure has none: the controller reaches two nodes at the last write. With three nodes, refusing that write would break the same promise.
 
 Nor can a new leader go on while as many domains are away as a volume has copies. They may have been the only ones at hand at the last write, which a store that has gone back would not show.
 `nodes_that_take_over_five_minutes_to_boot_do_not_let_old_data_be_served` is that case, and an expected failure shows the wait.
+
+An independent review found the proof sound for three nodes, and no more than a choice for the two expected failures, which have seven. Five nodes out of reach are beyond any policy's tolerance, so that write could wait for a quorum.
+With five or more domains a new leader could then also leave two unheard. The price is that no write goes on while fewer than three domains are at hand. This has not been tried.

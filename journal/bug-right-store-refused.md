@@ -14,7 +14,7 @@ node only echoes its version, which the leader needs in order to know that a hea
 **What failed.** Withholding versions again after each outage of the store made leases lapse when it kept going away. Nodes hold that term's versions already, so a term that has once been validated goes on giving them.
 
 **An independent review** started a gateway of 0.1.0 beside an old store. That release keeps the version of any renewal, so its first is now not answered before the store is validated
-(`a_gateway_of_version_8_that_starts_beside_an_old_store_accepts_the_right_one`).
+(`a_gateway_of_version_8_that_starts_beside_an_old_store_accepts_the_right_one`). Another repeated that with real gateways and nodes of 0.1.0, beside an old store and an empty one, and found nothing.
 
 ## What is left
 
