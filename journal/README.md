@@ -181,5 +181,6 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-piecemeal-plans](bug-piecemeal-plans.md) (R1): after one loss, pieces found no room although the headroom held
 - [bug-paused-room](bug-paused-room.md) (R2): room that could not be used counted as headroom and as free
 - [bug-late-first-write](bug-late-first-write.md): after a takeover, a volume's first write waited behind the others' backlogs
+- [bug-drained-flash-vouches-for-nothing](bug-drained-flash-vouches-for-nothing.md): a node whose only flash had been drained vouched for nothing after a restart
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew
