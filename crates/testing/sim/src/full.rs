@@ -134,6 +134,10 @@ impl<'a> Tenant<'a> {
                 self.volume.name,
                 self.cluster.world.elapsed()
             );
+            assert!(
+                outcome == Outcome::Done || fills_the_cell,
+                "a cell that is half empty refused a request"
+            );
         }
     }
 }

@@ -61,7 +61,7 @@ impl Cluster {
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
                 .map(Rc::new)
                 .collect(),
-            timeline: Rc::new(Timeline::new(world.host())),
+            timeline: Rc::new(Timeline::new(world.host(), shape.blocks_that_always_fit())),
             shape,
             world,
         };

@@ -5,6 +5,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use weir_core::size::MIB;
+use weir_core::slot::BLOCK_BYTES;
 use weir_device::{DeviceConfig, LocalDisks, StandInModel};
 use weir_gateway::Threads;
 
@@ -116,6 +117,11 @@ impl Shape {
             checks_jobs: false,
             fencing_tokens_per_term: u32::MAX / 2,
         }
+    }
+
+    /// Whichever nodes are lost, so many blocks leave the others more than half empty.
+    pub(crate) fn blocks_that_always_fit(&self) -> u64 {
+        self.capacities.iter().min().map_or(0, |bytes| bytes / 3 / BLOCK_BYTES as u64)
     }
 
     pub(crate) fn is_tight(&self) -> bool {

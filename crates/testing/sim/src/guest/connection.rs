@@ -1,7 +1,7 @@
 //! An NBD connection whose every answer is checked.
 //!
 //! The only errors that a client may get are ENOSPC for a request that needs space, or EPERM if it has no right to write.
-//! A trim needs space only if a snapshot may hold its blocks.
+//! Few trims do: see [`Volume::may_refuse_trim_of`].
 
 use std::rc::Rc;
 
@@ -92,6 +92,7 @@ impl Connection {
         let (volume, gateway) = (self.volume.clone(), self.lifetime.gateway);
         let is_superseded = volume.has_moved_on_from(&self.lifetime);
         let id = volume.send(&self.lifetime, registers.clone(), change == Change::Write);
+        volume.note_change(&registers, matches!(change, Change::Trim | Change::Punch));
         let (offset, bytes) = (registers::offset_of(registers.start), registers::bytes_in(&registers));
         tracing::trace!(volume = volume.name, gateway, ?registers, ?id, "sending {change:?}");
         let answer = match change {
@@ -117,7 +118,8 @@ impl Connection {
                     Outcome::Done
                 }
                 Err(ClientError::Failed { errno: Errno::NoSpace, .. })
-                    if matches!(change, Change::Write | Change::Zero) || volume.may_share_blocks() =>
+                    if matches!(change, Change::Write | Change::Zero)
+                        || volume.may_refuse_trim_of(&registers) =>
                 {
                     volume.refuse(id, if is_superseded { 0..0 } else { registers });
                     tally.refused += 1;

@@ -135,6 +135,22 @@ impl Volume {
         self.family.has_snapshots.get()
     }
 
+    /// A trim takes a slot for its record, and one for each of its ends.
+    pub(super) fn note_change(&self, registers: &Registers, is_trim: bool) {
+        let blocks = registers.end.div_ceil(REGISTERS_PER_BLOCK) - registers.start / REGISTERS_PER_BLOCK;
+        self.timeline.note_change(if is_trim { blocks.min(3) } else { blocks });
+    }
+
+    /// To trim a part of a shared block is to write it. A trim of whole ones may be refused only by a full cell.
+    /// Any trim may be refused where there are too few failure domains for its record.
+    pub(super) fn may_refuse_trim_of(&self, registers: &Registers) -> bool {
+        let is_whole =
+            [registers.start, registers.end].iter().all(|at| at.is_multiple_of(REGISTERS_PER_BLOCK));
+        let copies = self.copies.get().max(self.policy.copies());
+        (self.may_share_blocks() && (!is_whole || self.timeline.may_be_full()))
+            || self.timeline.fewest_domains.get().is_some_and(|domains| domains < copies.into())
+    }
+
     pub fn tally(&self) -> Tally {
         *self.tally.borrow()
     }
