@@ -12,10 +12,15 @@ Trims hung after two of four nodes were lost, or when a repair had taken all the
 | In a small cell the last reserve was less than one extent | It is at least a largest extent and a checkpoint, as far as the GC reserve goes |
 | Only admission refused anything, and it refused no trim | `space/refusals.rs` gives up once logs have asked in vain for a minute without progress, whatever the reason. Their clients get ENOSPC, status says so, and it offers no space |
 
-It is 10 s if there is no room even to clean, and nothing is under way. The time begins only when the store is trusted and no node is suspect, apart from those in maintenance. A write that had been sent is refused only once its extent has been sealed without it.
+It is 10 s if there is no room even to clean, and nothing is under way. The time begins only when the store is trusted, repair waits for no mass failure, and no node is suspect, apart from those in maintenance. A write that had been sent is refused only once its extent has been sealed without it.
 
 **The tests.** Those in `full_cells.rs` now demand that each overwrite is carried out. The review's trial fix had only the last row, and with the first two as well, 27 of their 168 seeds without a fault
 ended in ENOSPC. Three in `endless_waits.rs` have the refusals. `weir-sim --full` runs random full cells with snapshots, clones and a node in maintenance, and its clients never give up.
 
 **The cost.** A trim can get ENOSPC after a loss, since repair still takes all the room that it needs. `Opened` has a new variant, so those refusals begin at `weir upgrade finish`.
 When an absent node returns, a rebuild can use its written-off room only once it has deleted the pieces. Progress is still argued and not proved, but a mistake now ends in a refusal.
+
+**An independent review** found that writes and trims got ENOSPC 10 s after the nodes of a mass failure counted as lost, while repair and admission still expected them back. They now wait with those, for up to six times `rebuild_after`.
+It had writes refused in flight in 77 seeds, around cuts, pauses, failovers and blackouts, and none appeared later. In the 43 other seeds a new leader could save nothing, and the writes waited until the nodes were back, which is [open](open-bugs.md) (P21).
+Redundancy returned in all of 8 seeds in which the largest node died just as an absent one returned to a full cell.
+The guests of random seeds took the refusal of a trim for a bug, even with two of four nodes destroyed. They now accept it during faults, if two losses would leave fewer failure domains than the volume has copies.

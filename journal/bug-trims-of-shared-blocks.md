@@ -9,5 +9,10 @@ Trims of whole blocks in a hundred clones also took the room for overwrites.
 Refusing it on every full cell would have been simpler, but `fstrim` would then pause most guests that have a snapshot. A leaf is under 0.2% of the blocks that it maps, and the half is 2% of the cell.
 
 **The tests.** The three `trims_of_…` in `full_cells.rs`. The simulator's guests now accept ENOSPC for a trim, but only in a volume that has had a snapshot, or in a clone.
+For whole blocks, the cluster must also have taken enough writes to be full after some loss: a third of its smallest node.
 
 **The cost.** Such trims, and zeroings that may leave a hole, can get ENOSPC. `Space` has a new field, so whole blocks are limited only from `weir upgrade finish` on.
+
+**An independent review** found that a nearly empty cell refused such trims once a loss had broken its headroom, since nothing counts as free then. They now go on while the nodes that are left are half empty.
+They can deepen the deficit by their leaves, as other trims and checkpoints can. It also found that a gateway refused a queued trim by itself, where a new block would have waited for cleaning or for nodes. The trim now asks as a new block does.
+The guests had accepted ENOSPC for a trim however empty the cell was.

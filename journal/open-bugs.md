@@ -18,6 +18,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S7 | What is left of it: etcd, and a role that starts, have only the file to go by. See [the rest](bug-revocation-lists.md). | [`an_older_list_lets_no_revoked_key_back_in_after_a_restart`](../crates/weir/tests/real/security/revocation.rs) |
 | S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 2 more there |
+| P21 | A new leader gives no answer until enough witnesses have saved its term, so it neither seals an extent nor refuses a write. | [`a_write_is_answered_when_two_of_four_nodes_have_died_and_the_controller_has_restarted`](../crates/testing/sim/tests/scenarios/endless_waits.rs) |
+| P20 | A trim needs room for its record, and repair leaves none, since keeping the data comes first. See [the rest](bug-full-cell-hangs.md). | [`trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| P5 | The bound is worked out before the repairs of suspect nodes have been given their room. | [`no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | H1 | What is left of it: the start of a term, and the commands on one node or one volume, still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_given_a_new_policy_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P49 | The fix for M5 takes an absent piece for one that may have been deleted, and a busy log keeps an empty extent ready. A node that has seen no later store than the backup could vouch for it, which has not been tried. | [`nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty`](../crates/testing/sim/tests/scenarios/restores.rs) |

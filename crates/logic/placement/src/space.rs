@@ -67,6 +67,13 @@ impl SpaceMap {
         Some(clamp(level).min(bound))
     }
 
+    /// Whether the members could take half of what they could when empty, if no room were kept for a rebuild.
+    pub fn is_half_empty(&self, scheme: Scheme) -> bool {
+        let frees = self.sum_by_domain(|_, account| account.free_bytes());
+        bound_without_headroom_bytes(&Vec::from_iter(frees.into_iter().flatten()), scheme)
+            >= bound_without_headroom_bytes(&self.domain_capacities(), scheme) / 2
+    }
+
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that
     /// they could have are still free.
     pub fn is_short_of_entries(&self, scheme: Scheme) -> bool {

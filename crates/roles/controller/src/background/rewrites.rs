@@ -91,6 +91,7 @@ impl Rewrites {
             is_halted: cell.stale_store(now).is_some(),
             degraded_bytes: repairs.degraded_bytes,
             awaits_nodes: repairs.repairs_await_nodes(nodes),
+            is_mass_failure: repairs.held_off_until().is_some(),
             encoding_gain_bytes: self.encoding.gain_bytes(space),
             is_encoding_likely: self.is_encoding_likely(nodes, jobs),
             conversion_bytes: self.conversions.reserved_bytes(),

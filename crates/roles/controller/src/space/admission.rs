@@ -21,7 +21,7 @@ use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Policy, Scheme, Stripe, VolumeId, slot};
 use weir_host::Instant;
 use weir_placement::{less_block_maps, less_copied_leaves};
-use weir_wire::control::{Space, WriteAdmission};
+use weir_wire::control::{Garbage, Space, WriteAdmission};
 
 use super::SpaceAccounts;
 use super::settings::derive_settings;
@@ -55,6 +55,8 @@ pub struct Backlog {
     pub degraded_bytes: u64,
     /// Whether a shortage may be no more than the absence of nodes that are expected back.
     pub awaits_nodes: bool,
+    /// Whether so many nodes have failed at once that even those which count as lost are expected back.
+    pub is_mass_failure: bool,
     /// The raw bytes that encoding everything now would free.
     pub encoding_gain_bytes: u64,
     /// Whether stripes are being built, or may lack only a node that is expected back.
@@ -78,6 +80,8 @@ pub struct Level {
     pub free_bytes: u64,
     /// The part of those that lies on nodes which take new pieces.
     reachable_bytes: u64,
+    /// Whether nothing is free only because a loss has broken the headroom, while the nodes are half empty.
+    lacks_only_headroom: bool,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
     /// The size of a largest extent.
@@ -111,6 +115,7 @@ impl Default for Level {
         Self {
             free_bytes: 0,
             reachable_bytes: 0,
+            lacks_only_headroom: false,
             growth_bytes: 0,
             gc_bytes: 0,
             extent_bytes: 0,
@@ -151,6 +156,10 @@ impl Level {
     /// Whether a fault has taken the last reserve, and what was under way has not brought it back.
     pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
         self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+    }
+
+    fn refuses_shared_trims(&self) -> bool {
+        !self.has_room_to_overwrite && !self.lacks_only_headroom
     }
 
     fn may_grow_soon(&self) -> bool {
@@ -232,10 +241,25 @@ impl SpaceAccounts {
         heads: &BTreeSet<VolumeId>,
     ) -> Result<(), String> {
         let own_bytes: u64 = heads.iter().map(|&head| volumes.sure_garbage_of(head)).sum();
-        let other_bytes = self.sure_bytes(volumes) - own_bytes;
+        let is_open = |level: &Level| level.write_admission == WriteAdmission::Everything;
+        self.check_can_spare(volumes, own_bytes, self.sure_bytes(volumes) - own_bytes, is_open)
+    }
+
+    /// A volume is overwritten until its log is cut, so its garbage is known only then. It counts as frozen already.
+    pub fn check_can_spare_garbage_at_cut(&self, volumes: &Volumes, garbage: Garbage) -> Result<(), String> {
+        self.check_can_spare(volumes, garbage.0, self.sure_bytes(volumes), |level| !level.is_short())
+    }
+
+    fn check_can_spare(
+        &self,
+        volumes: &Volumes,
+        own_bytes: u64,
+        other_bytes: u64,
+        matters: fn(&Level) -> bool,
+    ) -> Result<(), String> {
         let is_short = |copies: u8| {
             let level = self.level(copies);
-            level.write_admission == WriteAdmission::Everything
+            matters(level)
                 && level.free_bytes + other_bytes / u64::from(copies) <= level.overwrite_floor_bytes()
         };
         if own_bytes > 0 && volumes.copies_in_use().any(is_short) {
@@ -290,6 +314,8 @@ impl SpaceAccounts {
                     .reachable_bytes(Scheme::Copies(copies))
                     .unwrap_or(u64::MAX)
                     .min(level.free_bytes);
+                level.lacks_only_headroom = (self.deficit_bytes > 0 || self.domains <= copies.into())
+                    && self.map.is_half_empty(Scheme::Copies(copies));
             }
         }
     }
@@ -352,7 +378,7 @@ impl SpaceAccounts {
         };
         let small_extent_slots = self.small_extent_slots(extents);
 
-        let lacks_room = volumes.copies_in_use().any(|copies| !self.level(copies).has_room_to_overwrite);
+        let lacks_room = volumes.copies_in_use().any(|copies| self.level(copies).refuses_shared_trims());
         let refuses_shared_trims = Added::if_switched_on(self.settings.cluster_version, lacks_room);
         let write_admission = self.levels.map(|level| level.write_admission);
         cx.wake_if(

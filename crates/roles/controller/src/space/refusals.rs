@@ -78,6 +78,7 @@ impl SpaceAccounts {
         };
         // A suspect will soon be back or lost, but a node in maintenance may stay away for a day.
         let is_unsettled = backlog.is_halted
+            || backlog.is_mass_failure
             || nodes
                 .iter()
                 .any(|(_, node)| node.state == NodeState::Suspect && node.record.maintenance.is_none());

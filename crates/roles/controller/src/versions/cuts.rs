@@ -137,6 +137,12 @@ impl Versions {
         self.cancel(cx, request);
     }
 
+    pub fn refuse_cut(&mut self, cx: &mut Context, cut: CutId, reason: String) {
+        let number = self.requests.of_cut(cut).map(|request| request.number());
+        let failed = self.requests.remove_if(|request| Some(request.number()) == number);
+        failed.into_iter().for_each(|request| self.fail_request(cx, request, reason.clone()));
+    }
+
     /// Each request that involves the volume is checked afresh when its caller repeats it.
     pub fn cancel_snapshots_of(&mut self, cx: &mut Context, head: VolumeId) {
         self.requests.remove_those_of(head).into_iter().for_each(|request| self.cancel(cx, request));
@@ -185,7 +191,7 @@ impl Versions {
     /// The next tick sends the new orders, so a group that keeps failing does not hold its writes all the time.
     fn begin_cut_again(&mut self, cx: &mut Context, cell: &mut CellInfo, cut: CutId) {
         let Some(request) = self.requests.of_cut(cut) else { return };
-        let (number, count) = (request.number(), request.snapshot_count());
+        let count = request.snapshot_count();
         match cell
             .take_volume_ids(cx, count as usize)
             .map(|mut ids| ids.next().expect("a request has a name"))
@@ -195,10 +201,7 @@ impl Versions {
                 self.unwanted.extend(request.taken());
                 request.begin_again(CutId(cx.rng.random()), first);
             }
-            Err(reason) => {
-                let failed = self.requests.remove_if(|request| request.number() == number);
-                failed.into_iter().for_each(|request| self.fail_request(cx, request, reason.clone()));
-            }
+            Err(reason) => self.refuse_cut(cx, cut, reason),
         }
         cx.wake();
     }

@@ -22,8 +22,8 @@ pub enum Need {
     Gc,
     /// A trim is refused only if it cannot be placed at all, and never waits behind a write.
     Trim,
-    /// This trim frees nothing, and makes the volume store its own copy of a part of the map. It is also refused once
-    /// overwrites need the room that is left.
+    /// This trim frees nothing, and makes the volume store its own copy of a part of the map. It counts as new
+    /// blocks once overwrites need the room that is left.
     SharedTrim,
     Overwrite,
     NewBlocks,
@@ -212,8 +212,16 @@ impl Queue {
         self.writes.retain(|write| write.count() > 0);
     }
 
-    pub fn refuse_shared_trims(&mut self) {
-        refuse_among(&mut self.trims, |entry| entry.need == Need::SharedTrim);
+    /// Only the controller knows whether they should wait or be refused. They stay ahead of the writes.
+    pub fn treat_shared_trims_as_new_blocks(&mut self) {
+        for mut trim in std::mem::take(&mut self.trims).into_iter().rev() {
+            if trim.need == Need::SharedTrim {
+                trim.need = Need::NewBlocks;
+                self.writes.push_front(trim);
+            } else {
+                self.trims.push_front(trim);
+            }
+        }
     }
 
     /// Fails the clients' records that wait for an extent of this grade, and those behind them. Records that have been
@@ -225,7 +233,9 @@ impl Queue {
             (&mut self.writes, Grade::Overwrites),
         ];
         for (lane, _) in lanes.into_iter().filter(|&(_, needed)| needed >= grade) {
-            refuse_among(lane, |entry| entry.submission.caller.is_some());
+            let refused = lane.iter_mut().filter(|entry| entry.submission.caller.is_some());
+            refused.for_each(|entry| entry.complete(Err(IoError::NoSpace)));
+            lane.retain(|entry| entry.count() > 0);
         }
     }
 
@@ -255,9 +265,4 @@ impl Queue {
         entry.was_sent = true;
         Some(entry)
     }
-}
-
-fn refuse_among(lane: &mut VecDeque<Entry>, is_refused: impl Fn(&Entry) -> bool) {
-    lane.iter_mut().filter(|entry| is_refused(entry)).for_each(|entry| entry.complete(Err(IoError::NoSpace)));
-    lane.retain(|entry| entry.count() > 0);
 }

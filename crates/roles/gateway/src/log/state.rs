@@ -369,6 +369,16 @@ mod tests {
     }
 
     #[test]
+    fn a_shared_trim_that_must_ask_for_room_waits_with_the_writes_and_stays_ahead_of_them() {
+        let (mut log, mut queue) = log_with(&[[0, 1]], &[2]);
+        let (slots, submission) = (vec![0; SLOT_BYTES].into(), Submission::new(None, 1));
+        queue.push(Entry { slots, heat: Vec::new(), need: Need::SharedTrim, submission, was_sent: false });
+        queue.treat_shared_trims_as_new_blocks();
+        assert!(log.next_append(&mut queue, WriteAdmission::Paused, NOW).is_none());
+        assert_eq!(send_all(&mut log, &mut queue), [(1, 0, 1), (1, 1, 2)]);
+    }
+
+    #[test]
     fn abandoned_records_go_first_into_an_extent_without_the_failed_node() {
         let (mut log, mut queue) = log_with(&[[0, 1], [1, 2], [2, 3]], &[1, 2, 1]);
         send_all(&mut log, &mut queue);

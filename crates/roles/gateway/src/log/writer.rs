@@ -105,9 +105,6 @@ impl Writer {
         now: Instant,
     ) -> Result<(), IoError> {
         self.was_refused_during_cut |= answer.is_err();
-        if self.ownership.refuses_shared_trims() {
-            queue.refuse_shared_trims();
-        }
         match answer {
             Ok(placed) => {
                 self.log.has_nowhere_to_go.set(false);
@@ -129,6 +126,9 @@ impl Writer {
                 self.events.push(Event::WaitingForRoom);
             }
             Err(OpenError::Closed) => return Err(IoError::Closed),
+        }
+        if self.ownership.refuses_shared_trims() {
+            queue.treat_shared_trims_as_new_blocks();
         }
         Ok(())
     }

@@ -13,7 +13,7 @@ use weir_wire::disk::DiskAction;
 use weir_wire::loss::AcceptLoss;
 use weir_world::Latency;
 
-use crate::{MILLISECOND, SECOND, plain_client, replicated};
+use crate::{MILLISECOND, SECOND, copies, plain_client, replicated};
 
 /// This is ten times the longest wait before a refusal, and 120 times the `rebuild_after` of these clusters.
 const FOR_EVER: Duration = Duration::from_secs(600);
@@ -279,6 +279,37 @@ fn a_write_that_was_in_flight_when_two_of_four_nodes_died_is_refused_and_never_a
     kill(&cluster, &[Gateway(0)]);
     cluster.heal();
     cluster.attach(&volume, 1).verify(0..1);
+}
+
+// P21: a new leader can save nothing without these nodes, so it neither seals the write's extent nor refuses the write.
+#[test]
+#[should_panic(expected = "a write had no answer")]
+fn a_write_is_answered_when_two_of_four_nodes_have_died_and_the_controller_has_restarted() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let guest = cluster.attach(&replicated(&cluster, 3, 16), 0);
+    guest.write(0..1);
+    let homes = cluster.first_extent_nodes();
+    let controller = cluster.active_controller();
+    kill(&cluster, &[Node(homes[0]), Node(homes[1])]);
+    cluster.restart(controller);
+    answer(&cluster, "a write", guest.begin_write(0..1));
+}
+
+/// Repair expects these nodes back for six times `rebuild_after`, and a refusal would pause the VMs.
+#[test]
+fn nothing_is_refused_while_the_nodes_of_a_mass_failure_are_expected_back() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 20 * SECOND, ..Shape::roomy(5) });
+    let [written, trimmed] = ["written", "trimmed"].map(|name| {
+        let volume = cluster.create_volume(name, 1024, copies(3), false);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1024);
+        guest
+    });
+    kill(&cluster, &[Node(0), Node(1), Node(2)]);
+    let requests = join(written.begin_write(0..1), trimmed.begin_trim(0..1));
+    cluster.world.run_for(90 * SECOND);
+    cluster.heal();
+    assert_eq!(answer(&cluster, "a write or a trim", requests), (Outcome::Done, Outcome::Done));
 }
 
 #[test]

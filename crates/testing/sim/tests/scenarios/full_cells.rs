@@ -5,12 +5,13 @@ use std::slice;
 use std::thread;
 use std::time::Duration;
 
-use futures::future::join_all;
+use futures::future::{join_all, select};
 use rand::Rng;
 use weir_nbd::{ClientError, Errno};
-use weir_sim::Machine::Node;
+use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
 use weir_wire::admin::MaintainNode;
+use weir_wire::status::NodeState;
 
 use crate::{SECOND, copies, plain_client};
 
@@ -98,8 +99,7 @@ fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
     });
 }
 
-#[test]
-fn trims_are_answered_when_the_repair_of_two_nodes_has_taken_all_the_room() {
+fn first_failure_of_trims_after_two_losses() -> Option<Option<Result<(), ClientError>>> {
     let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
     let (_, blocks) = fill(&cluster, 1, 3).remove(0);
     (0..2).for_each(|node| cluster.destroy(node));
@@ -108,11 +108,41 @@ fn trims_are_answered_when_the_repair_of_two_nodes_has_taken_all_the_room() {
     let client = plain_client(&cluster, 0, "v0");
     let mut answers =
         (0..u64::from(blocks)).step_by(2).map(|block| outcome_of(&cluster, client.trim(block * 4096, 4096)));
-    let first_failure = answers.find(|answer| *answer != Some(Ok(())));
+    answers.find(|answer| *answer != Some(Ok(())))
+}
+
+#[test]
+fn trims_are_answered_when_the_repair_of_two_nodes_has_taken_all_the_room() {
+    let first_failure = first_failure_of_trims_after_two_losses();
     assert!(
         matches!(first_failure, None | Some(Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })))),
         "a trim had no answer: {first_failure:?}"
     );
+}
+
+// P20: repair takes the last room, which a trim needs for its record.
+#[test]
+#[should_panic(expected = "a trim was refused")]
+fn trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room() {
+    assert_eq!(first_failure_of_trims_after_two_losses(), None, "a trim was refused");
+}
+
+// P5: a bound is stated while the nodes are suspect, and only their loss shows that there is no room to keep it.
+#[test]
+#[should_panic(expected = "the bound was not kept")]
+fn no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep() {
+    let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
+    fill(&cluster, 1, 3);
+    cluster.world.run_for(15 * SECOND);
+    (0..2).for_each(|node| cluster.process(Node(node)).lose_power());
+    cluster.wait_until("both to be missed", || {
+        cluster.status().nodes.iter().filter(|node| node.state != NodeState::Up).count() == 2
+    });
+    let status = cluster.status();
+    if status.no_bound_reason.is_none() {
+        cluster.world.run_for(Duration::from_secs(status.redundancy_bound_seconds));
+        assert_eq!(cluster.status().degraded_bytes, 0, "the bound was not kept");
+    }
 }
 
 fn create(cluster: &Cluster, name: &str, blocks: u32) -> Rc<Volume> {
@@ -232,6 +262,21 @@ fn trims_of_whole_blocks_in_many_clones_leave_a_full_cell_its_overwrites() {
     );
 }
 
+/// Writes are refused here for want of headroom, and not of room.
+#[test]
+fn trims_of_shared_blocks_go_on_in_a_nearly_empty_cell_that_has_lost_its_spare_node() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let disk = create(&cluster, "disk", 64);
+    let guest = cluster.attach(&disk, 0);
+    guest.write(0..64);
+    let snapshot = cluster.snapshot(&disk, "nightly");
+    cluster.destroy(0);
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(outcome_of(&cluster, guest.begin_trim(0..8)), Some(Outcome::Done));
+    guest.verify(0..64);
+    cluster.verify_snapshot(&snapshot, 0);
+}
+
 #[test]
 fn trims_of_single_sectors_under_a_snapshot_leave_a_full_cell_working_for_other_volumes() {
     const SHARED_BLOCKS: u32 = 4000;
@@ -303,4 +348,37 @@ fn it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot() {
     for seed in 0..24 {
         assert_eq!(overwrites_taken(seed, true), 20, "overwrites that were taken in seed {seed}");
     }
+}
+
+/// The snapshot is accepted, and then waits for the other volume's gateway while the first volume makes garbage.
+#[test]
+fn it_does_so_too_if_that_garbage_is_made_between_the_order_for_a_snapshot_and_its_cut() {
+    const BLOCKS: u32 = 7000;
+    check_that_none_fails(12, |&seed| {
+        let cluster = Cluster::new(seed, shape(&[32; 5], 64));
+        let volumes = [create(&cluster, "disk", BLOCKS), create(&cluster, "partner", 16)];
+        let (guest, partner) = (cluster.attach(&volumes[0], 0), cluster.attach(&volumes[1], 1));
+        guest.write(0..BLOCKS);
+        partner.write(0..16);
+        let neighbour = cluster.attach(&create(&cluster, "neighbour", PLENTY_OF_BLOCKS), 0);
+        let taken = neighbour.fill(PLENTY_OF_BLOCKS);
+        cluster.wait("a trim", neighbour.begin_trim(taken - 200..taken));
+        cluster.world.run_for(30 * SECOND);
+
+        cluster.process(Gateway(1)).pause();
+        let host = cluster.world.host();
+        let overwrite = async |_| {
+            let mut rng = host.rng();
+            loop {
+                let block = rng.random_range(0..BLOCKS);
+                guest.begin_write(block..block + 1).await;
+            }
+        };
+        let snapshot = Box::pin(cluster.begin_snapshot(&volumes, "s"));
+        drop(cluster.world.block_on(select(snapshot, join_all((0..32).map(overwrite)))));
+        cluster.heal();
+        cluster.world.run_for(60 * SECOND);
+        guest.verify(0..BLOCKS);
+        an_overwrite_fails(&cluster, &[(neighbour, taken - 200)], 300)
+    });
 }
