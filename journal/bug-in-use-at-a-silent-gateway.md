@@ -30,3 +30,6 @@ fell silent, a client that had sent nothing, and one whose gateway had handed th
 (`so_does_one_whose_lookup_a_slow_store_has_held_up`). A use now ends only once the store has confirmed a renewal from 2 s after it. A frozen leader and a link that was cut one way found nothing.
 
 Until version 9 is switched on there is no such record, and the leader goes by the claims that it has seen and by the owners that it inherits.
+
+**An upgrade with real processes** showed that the end of a use deleted its key before version 9 was on too. Controllers of release 0.1.0 stop at a key that they do not know, so none could stand by or be gone back to.
+Now no use is deleted until uses are recorded, which `the_end_of_a_use_leaves_no_trace_in_the_store_before_version_9` checks.

@@ -41,6 +41,7 @@ impl Sessions {
             let uses = self.uses.entry(id).or_insert(Uses::at(gateway));
             uses.volumes.insert(volume, now);
         }
+        self.are_uses_recorded = !self.uses.is_empty();
     }
 
     /// The volume must exist. Before version 9 only this term knows of the use.
@@ -50,12 +51,14 @@ impl Sessions {
         let is_new = self.uses.entry(id).or_insert_with(new).volumes.insert(volume, cx.now).is_none();
         if let (true, Ok(gate)) = (is_new, Gate::open(version)) {
             cx.put(Key::Use(id, volume), &UseRecord { gate, gateway: gateway.clone() });
+            self.are_uses_recorded = true;
         }
     }
 
     /// Records the uses from before version 9 was switched on.
-    pub fn record_uses(&self, cx: &mut Context, version: ClusterVersion) {
+    pub fn record_uses(&mut self, cx: &mut Context, version: ClusterVersion) {
         let Ok(gate) = Gate::open(version) else { return };
+        self.are_uses_recorded = true;
         for (&id, uses) in &self.uses {
             let record = UseRecord { gate, gateway: uses.gateway.clone() };
             uses.volumes.keys().for_each(|&volume| cx.put(Key::Use(id, volume), &record));
@@ -85,7 +88,7 @@ impl Sessions {
 
     pub(super) fn end_uses_of_volume(&mut self, cx: &mut Context, volume: VolumeId) {
         self.uses.retain(|&id, uses| {
-            if uses.volumes.remove(&volume).is_some() {
+            if uses.volumes.remove(&volume).is_some() && self.are_uses_recorded {
                 cx.delete(Key::Use(id, volume));
             }
             !uses.volumes.is_empty()
@@ -103,7 +106,9 @@ impl Sessions {
     fn end_uses_of(&mut self, cx: &mut Context, id: SessionId, ends: impl Fn(VolumeId, Instant) -> bool) {
         let Some(uses) = self.uses.get_mut(&id) else { return };
         for (volume, _) in uses.volumes.extract_if(.., |&volume, heard_of| ends(volume, *heard_of)) {
-            cx.delete(Key::Use(id, volume));
+            if self.are_uses_recorded {
+                cx.delete(Key::Use(id, volume));
+            }
         }
         if uses.volumes.is_empty() {
             self.uses.remove(&id);

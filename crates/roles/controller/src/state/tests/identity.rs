@@ -16,7 +16,7 @@ fn filled() -> Rig {
     rig
 }
 
-fn go_back_to_version_8(rig: &mut Rig) {
+pub(super) fn go_back_to_version_8(rig: &mut Rig) {
     let mut records = Records::default();
     rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
     let mut cell = records.cell.unwrap();

@@ -1,9 +1,11 @@
 //! Who is let in, and who keeps the next version from being switched on. A real test switches it on.
 
 use weir_core::compat::VERSION;
+use weir_wire::control::Join;
 use weir_wire::upgrade::SwitchOn;
 
-use super::rig::Rig;
+use super::identity::go_back_to_version_8;
+use super::rig::{Rig, copies};
 
 const NEXT: u8 = VERSION + 1;
 
@@ -31,6 +33,20 @@ fn a_node_that_is_away_is_remembered_to_be_behind_through_a_failover_until_it_is
     rig.cell.forget_node("n0", false).unwrap();
     assert!(!refusal(&mut rig).contains("n0"));
     assert_eq!(rig.cell.status().upgrade.cluster_version.get(), VERSION);
+}
+
+/// A controller of version 8 stops at a key that it does not know, even if that is only deleted.
+#[test]
+fn the_end_of_a_use_leaves_no_trace_in_the_store_before_version_9() {
+    let mut rig = Rig::new(&[64; 3]);
+    go_back_to_version_8(&mut rig);
+    rig.attach(copies(2));
+    rig.flush();
+    let (name, address, software) = ("g0".to_owned(), "g0".to_owned(), Default::default());
+    let (client_address, succession) = Default::default();
+    rig.cell.join(Join { software, name, address, client_address, seen: None, succession }).unwrap();
+    let changes = rig.cell.take_effects().changes;
+    assert!(changes.iter().all(|(key, _)| !key.starts_with("u/")), "{changes:?}");
 }
 
 #[test]
