@@ -16,6 +16,9 @@ It also came from a fast generator whose other numbers status shows, and from wh
 They kept an identity that a guest may have learned, and changing it would have invalidated every frame. So once version 9 is on, the journal's device gets a secret in a spare part of its label, which
 marks all frames from the next segment on (`node/store/commit/secret`). A segment is read by the mark of its first frame, where no slot ever lies. `a_guest_that_knows_a_devices_identity_cannot_forge_its_frames` fails without that.
 
-**The cost.** The label and the membership have a new field each, and the old release refuses such a node's disks. A segment from before the secret whose first frame is damaged is not read any further.
+**The cost.** The label and the membership have a new field each, and the old release refuses such a node's disks. A segment from before the secret whose first frame is damaged is read only by its summary.
 
 **The limits.** Until `weir upgrade finish` the old release must be able to read every frame, so nothing can change before. A segment from before it is read by the old mark until its first page has been written again.
+
+**An independent review** cut the power at random before, during and after the switch, and lost nothing. It showed the second limit in `frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it`,
+which is expected to fail. That takes a segment without a summary. Emptying all old segments at the switch, and erasing their first pages, would shorten that time to seconds. It has not been tried.

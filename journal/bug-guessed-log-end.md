@@ -72,4 +72,16 @@ The cache is one page smaller, so it starts empty after the upgrade. Receipts be
 **What was rejected.** No evidence within one write can do, because a tear may leave any sector as garbage. A receipt that nobody waits for leaves open just the moment of the power cut. A confirming
 frame in the journal needs room there, which a full journal lacks.
 
-**The limit.** Damage that takes both the receipt and the frame's header leaves a disk that has gone back unnoticed.
+**The limit.** Damage that takes both the receipt and the last frame's header leaves a disk that has gone back unnoticed.
+
+**An independent review** ran the node's random power cuts at version 9 and across the switch, and every copy stayed intact. Then it spoiled the header of each frame in turn, and found five ways in which a copy still
+vouched for less than was acknowledged. Each has a test in `tests/node/damage.rs`.
+
+| The lost frame | What now tells |
+|---|---|
+| Is from before the last start, or before a commit that failed | The piece's *length*, which is logged with each record of an unsealed piece. All are logged after those events |
+| Is in a closed segment | Its summary, which now counts although the first frame is gone. Where there is no room for one, the lengths are logged when the segment is closed |
+| Is in a segment that was closed just before the power cut | The search for holes, which now goes back through that segment |
+| Is the first of the newest segment, and the receipt is torn | A scan of the first segment that looks empty |
+
+That costs some 30 bytes for each such record, and one more segment to read at a start.

@@ -68,3 +68,7 @@ one node's flash, volumes with 2 copies waited for `weir disk add`.
 
 **What no fix can do.** A node that gets new disks and one whose mounts are late for ever look the same for ever, and the first must rejoin by itself. So if that happens to one node after another, with
 the cell whole in between, each is taken. Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted. An entry in `/etc/fstab` prevents it.
+
+**An independent review** unmounted and mounted parts of one node at random, through blackouts and under writes, and lost nothing. But a stand-in that has been taken holds real copies. If its mount comes while the node is off,
+and another node fails at that time, a volume with 2 copies waits, where it was safe before this fix. No wrong byte is served. `a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide` is expected to fail.
+One thing has not been tried: the membership, or the node's record, could remember the mount point of each file, and no blank file would be taken while nothing is mounted there.

@@ -5,7 +5,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
-| L3 | What is left of it: nodes that start on blank files one after another look like nodes that get new disks, which must rejoin unasked. See [why](bug-late-disks.md#when-some-disks-stay-blank-p25). | [`nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
+| L3 | What is left of it: nodes that start on blank files one after another look like nodes that get new disks, which must rejoin unasked. See [why](bug-late-disks.md#when-some-disks-stay-blank-p25). | [`nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs), [`a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
 | L8 | What is left of it: a process that starts has only addresses, and takes the cluster that answers there for its own. See [the rest](bug-foreign-cell.md). | [`a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given`](../crates/weir/tests/real/identities.rs) |
 | W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
@@ -15,6 +15,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. One node is also believed about the last append of a log. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs), [`one_node_s_word_does_not_cut_off_the_last_append`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | What is left of it: a node cannot tell whether a job has asked for a piece that another node writes to it. See [the rest](bug-rogue-node.md#what-a-second-review-found). | [`a_node_cannot_use_up_the_room_of_another`](../crates/weir/tests/real/security/rogue_node.rs) |
+| S5 | What is left of it: a segment from before the secret is searched by the old mark if it has no summary. See [the rest](bug-forged-frames.md). | [`frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it`](../crates/roles/node/tests/node/formats.rs) |
 | S7 | What is left of it: etcd, and a role that starts, have only the file to go by. See [the rest](bug-revocation-lists.md). | [`an_older_list_lets_no_revoked_key_back_in_after_a_restart`](../crates/weir/tests/real/security/revocation.rs) |
 | S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 2 more there |

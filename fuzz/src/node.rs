@@ -44,7 +44,11 @@ pub fn start(world: &World, name: &str, capacity_bytes: u64, disks: &Drives) -> 
 }
 
 /// Starts a node at [`ADDRESS`] and waits until it is welcomed. None if it refuses its disks.
-pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnation)> {
+pub fn start_alone(
+    world: &World,
+    disks: &Drives,
+    cluster_version: ClusterVersion,
+) -> Option<(Process, Incarnation)> {
     let (controller, heard) = (world.start("controller"), Rc::new(Cell::new(None)));
     let (host, hearing) = (controller.host(), heard.clone());
     controller.spawn(serve(host.clone(), host.listen(CONTROLLER).unwrap(), move |call, _| {
@@ -52,7 +56,7 @@ pub fn start_alone(world: &World, disks: &Drives) -> Option<(Process, Incarnatio
             hearing.set(Some(heartbeat.incarnation));
             let minute = Duration::from_secs(60);
             let settings = Settings {
-                cluster_version: ClusterVersion::default(),
+                cluster_version,
                 encode_after: minute,
                 heat_half_life: minute,
                 max_extent_slots: 64,

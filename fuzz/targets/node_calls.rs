@@ -11,7 +11,7 @@ use weir_world::World;
 fuzz_target!(|steps: Vec<Step>| {
     let world = World::new(0);
     let disks = world.drives();
-    let (node, incarnation) = start_alone(&world, &disks).unwrap();
+    let (node, incarnation) = start_alone(&world, &disks, Default::default()).unwrap();
 
     let (piece, class, capacity_slots, heat) = (PieceId(1), Class::Client, 8, Heat::of_reads(100));
     let stripe = Scheme::Stripe(Stripe::new(2, 1).unwrap());
@@ -95,5 +95,5 @@ fuzz_target!(|steps: Vec<Step>| {
     perform(&world, ADDRESS, &models, &steps);
 
     node.lose_power();
-    start_alone(&world, &disks).expect("the node starts again");
+    start_alone(&world, &disks, Default::default()).expect("the node starts again");
 });

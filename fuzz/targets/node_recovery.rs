@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
-use weir_core::compat::VERSION;
+use weir_core::compat::{ClusterVersion, VERSION};
 use weir_core::{Incarnation, PieceId, checksum};
 use weir_fuzz::node::{ADDRESS, METADATA_VERSION, slots, start_alone};
 use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, SealAndDelete};
@@ -48,10 +48,10 @@ fn first_append(piece: PieceId, incarnation: Incarnation) -> Append {
 }
 
 /// One piece that was put, one that was appended and sealed, and one that is still open.
-fn sound_disks() -> [DriveImage; 3] {
+fn sound_disks(version: ClusterVersion) -> [DriveImage; 3] {
     let world = World::new(0);
     let disks = world.drives();
-    let (node, incarnation) = start_alone(&world, &disks).unwrap();
+    let (node, incarnation) = start_alone(&world, &disks, version).unwrap();
     let link = Link::new(&world.host(), ADDRESS);
     world.block_on(async {
         let [whole, sealed, open] = PIECES;
@@ -82,7 +82,8 @@ fn sound_disks() -> [DriveImage; 3] {
 }
 
 thread_local! {
-    static SOUND: [DriveImage; 3] = sound_disks();
+    static SOUND: [(ClusterVersion, [DriveImage; 3]); 2] =
+ [ClusterVersion::default(), ClusterVersion::OF_THIS_RELEASE].map(|version| (version, sound_disks(version)));
 }
 
 fn inflict(disks: &Drives, damages: &[Damage<'_>]) {
@@ -120,14 +121,18 @@ fn forge(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
 }
 
 fuzz_target!(|damages: Vec<Damage>| {
+    SOUND.with(Clone::clone).into_iter().for_each(|(version, images)| check(version, images, &damages));
+});
+
+fn check(version: ClusterVersion, images: [DriveImage; 3], damages: &[Damage<'_>]) {
     let world = World::new(1);
     let disks = world.drives();
-    for (path, image) in FILES.into_iter().zip(SOUND.with(Clone::clone)) {
+    for (path, image) in FILES.into_iter().zip(images) {
         disks.insert(path, 512 << 10).restore(&image);
     }
-    inflict(&disks, &damages);
+    inflict(&disks, damages);
 
-    let (_node, incarnation) = start_alone(&world, &disks).expect("the node starts");
+    let (_node, incarnation) = start_alone(&world, &disks, version).expect("the node starts");
     let link = Link::new(&world.host(), ADDRESS);
     world.block_on(async {
         // New data, in whatever space the node now takes to be free.
@@ -157,4 +162,4 @@ fuzz_target!(|damages: Vec<Damage>| {
             .unwrap()
             .unwrap();
     });
-});
+}

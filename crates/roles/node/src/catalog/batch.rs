@@ -41,6 +41,8 @@ pub struct PlannedFrame {
     slots: u32,
     /// The salted slots of each of the header's runs.
     payload: Vec<Bytes>,
+    /// The runs without slots, which follow the others.
+    lengths: Vec<Run>,
 }
 
 pub struct EncodedFrame {
@@ -59,10 +61,10 @@ impl EncodedFrame {
         (self.offset - geometry.segment_offset(self.segment)) as usize + self.bytes
     }
 
-    /// Lists each run with its address and its slots.
+    /// Lists each run that has slots, with its address and those slots.
     pub fn runs(&self) -> impl Iterator<Item = (Run, Address, &Bytes)> {
         let mut next = self.first_slot;
-        self.header.runs.iter().zip(&self.parts[1..]).map(move |(&run, slots)| {
+        self.header.runs.iter().filter(|run| run.slots > 0).zip(&self.parts[1..]).map(move |(&run, slots)| {
             let address = next;
             next = address.after(run.slots);
             (run, address, slots)
@@ -97,11 +99,15 @@ impl Batch {
         frame.map(|frame| frame.header.membership = Some(membership.clone())).is_some()
     }
 
-    pub fn push_change(&mut self, spindle: DeviceId, change: Change) -> bool {
+    /// The piece's `length` goes into the same frame, and so stays in the journal for as long as its record does.
+    pub fn push_change(&mut self, spindle: DeviceId, change: Change, length: Option<u32>) -> bool {
+        let length = length.map(|first| Run { piece: change.piece(), first, slots: 0 });
         let change = (spindle, change);
-        self.frame_with_room(max_encoded_bytes(&change), 0, 0)
-            .map(|frame| frame.header.changes.push(change))
-            .is_some()
+        let bytes = max_encoded_bytes(&change) + length.map_or(0, |_| RUN_BYTES);
+        let Some(frame) = self.frame_with_room(bytes, 0, 0) else { return false };
+        frame.header.changes.push(change);
+        frame.lengths.extend(length);
+        true
     }
 
     /// Adds as many of the salted `slots` as fit while `reserve` segments stay free, and returns how many that is.
@@ -122,7 +128,8 @@ impl Batch {
     }
 
     pub fn encode(self, frames: Frames) -> Vec<EncodedFrame> {
-        let encode = |PlannedFrame { segment, offset, header, slots, payload, .. }| {
+        let encode = |PlannedFrame { segment, offset, mut header, slots, payload, lengths, .. }| {
+            header.runs.extend(lengths);
             let start = Bytes::from(frames.encode_start(&header, slots));
             let unpadded_bytes = start.len() + slots as usize * SLOT_BYTES;
             let bytes = unpadded_bytes.next_multiple_of(PAGE_BYTES);
@@ -170,6 +177,7 @@ impl Batch {
                 header_bytes,
                 slots: 0,
                 payload: Vec::new(),
+                lengths: Vec::new(),
             });
             self.template.sequence += 1;
             self.head = None;

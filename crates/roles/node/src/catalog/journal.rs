@@ -66,6 +66,29 @@ impl Catalog {
         closed
     }
 
+    /// The length of a piece, if nothing but the frames of its last slots would tell it.
+    pub fn length_to_log(&self, id: PieceId) -> Option<u32> {
+        let piece = self.pieces.get(&id).filter(|piece| piece.state != State::Sealed)?;
+        (piece.length > piece.destaged).then_some(piece.length)
+    }
+
+    /// Has the next commit log the lengths that depend on a segment.
+    pub fn log_lengths_in(&mut self, segment: &SegmentContents) {
+        let runs = segment.runs.iter().filter(|placed| placed.run.slots > 0);
+        self.log_lengths_of(runs.map(|placed| placed.run.piece).collect());
+    }
+
+    pub fn log_lengths(&mut self) {
+        self.log_lengths_of(self.pieces_after(None).map(|(id, _)| id).collect());
+    }
+
+    fn log_lengths_of(&mut self, mut pieces: Vec<PieceId>) {
+        pieces.retain(|&id| self.length_to_log(id).is_some());
+        for id in &pieces {
+            self.unsaved.unlogged.entry(*id).or_insert(self.pieces[id].spindle);
+        }
+    }
+
     /// Notes that appended slots are durable from `address` on, except any that have been cut off meanwhile.
     pub fn appended(&mut self, run: Run, address: Address, slots: &Bytes, now: Instant) {
         let Run { piece: id, first, .. } = run;

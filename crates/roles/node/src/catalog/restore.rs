@@ -100,6 +100,9 @@ impl Restore {
     /// the newest copy of a slot is kept.
     pub fn offer(&mut self, PlacedRun { run, address, .. }: &PlacedRun) {
         let Some((first, addresses)) = self.tails.get_mut(&run.piece) else { return };
+        if run.slots == 0 {
+            return self.rot.confirm(run);
+        }
         let end = (run.first + run.slots).min(self.catalog.pieces[&run.piece].capacity);
         for index in run.first.max(*first)..end {
             let nth = (index - *first) as usize;

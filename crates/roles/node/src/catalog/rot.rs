@@ -7,11 +7,13 @@
 //! sequence number, so that it confirms no frame that was torn. A start of version 8 did not, and shows only by the new
 //! incarnation in its first frame. The last commit before a start is confirmed by its receipt. Version 8 has none, and
 //! there only a single flipped bit can be told from a tear, which spoils whole sectors.
+//!
+//! A frame that cannot be found at all is missed by the length that is logged with its piece's record.
 
 use rustc_hash::FxHashMap;
 use weir_core::{Incarnation, PieceId};
 
-use crate::format::{Mismatch, ScannedFrame};
+use crate::format::{Mismatch, Run, ScannedFrame};
 
 #[derive(Default)]
 pub(super) struct Rot {
@@ -38,11 +40,15 @@ impl Rot {
 
     /// Notes that the present incarnation's frames before this one were whole.
     pub fn confirm_before(&mut self, sequence: u64) {
-        let confirmed = self.unconfirmed.extract_if(.., |earlier| earlier.sequence < sequence);
-        for run in confirmed.flat_map(|earlier| earlier.runs) {
-            let slots = self.confirmed_slots.entry(run.piece).or_default();
-            *slots = (run.first + run.slots).max(*slots);
-        }
+        let confirmed: Vec<_> =
+            self.unconfirmed.extract_if(.., |earlier| earlier.sequence < sequence).collect();
+        confirmed.iter().flat_map(|earlier| &earlier.runs).for_each(|run| self.confirm(run));
+    }
+
+    /// Notes that the piece once had all slots up to the end of this run.
+    pub fn confirm(&mut self, run: &Run) {
+        let slots = self.confirmed_slots.entry(run.piece).or_default();
+        *slots = (run.first + run.slots).max(*slots);
     }
 
     /// Whether a piece that has been found to have `length` slots once had more.
@@ -55,7 +61,6 @@ impl Rot {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::format::Run;
 
     /// The frames have no gap between them, as version 8 writes them. The earlier membership may have been freed.
     #[test]
@@ -70,6 +75,7 @@ mod tests {
                     sequence,
                     first_unconfirmed: sequence,
                     follows_hole: false,
+                    has_membership: incarnation.is_some(),
                     incarnation,
                     runs,
                     spoiled,

@@ -45,7 +45,7 @@ impl Address {
     }
 }
 
-/// Consecutive slots of a piece.
+/// Consecutive slots of a piece. A run without any is a **length**: it says that all slots before `first` were durable.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Run {
     pub piece: PieceId,
@@ -107,6 +107,7 @@ pub struct ScannedFrame {
     pub first_unconfirmed: u64,
     /// Whether pages that hold no frame lie just before it.
     pub follows_hole: bool,
+    pub has_membership: bool,
     /// The incarnation that wrote it, if it has a membership that says so, and if version 8 may have written it.
     pub incarnation: Option<Incarnation>,
     pub runs: Vec<Run>,
@@ -144,6 +145,7 @@ impl SegmentContents {
                 (header.sequence, header.first_unconfirmed, header.runs.clone());
             let may_be_old =
                 Gate::<9>::open(header.metadata_versions.metadata_versions.cluster_version).is_err();
+            let has_membership = header.membership.is_some();
             let membership = header.membership.as_ref().filter(|_| may_be_old);
             let incarnation = membership.and_then(|it| it.intact_incarnations.first()).copied();
             let mut spoiled = Vec::new();
@@ -161,6 +163,7 @@ impl SegmentContents {
                 sequence,
                 first_unconfirmed,
                 follows_hole,
+                has_membership,
                 incarnation,
                 runs,
                 spoiled,
@@ -192,6 +195,11 @@ impl SegmentContents {
         }));
         let frame = u32::try_from(sequence - self.first_sequence).unwrap_or(u32::MAX);
         for Run { piece, first, slots } in runs {
+            self.runs.extend((slots == 0).then_some(PlacedRun {
+                run: Run { piece, first, slots },
+                address,
+                frame,
+            }));
             let mut continues = false;
             for index in first..first + slots {
                 let is_kept = keep(piece, index);

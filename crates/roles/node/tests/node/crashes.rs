@@ -8,7 +8,8 @@ use futures::future::LocalBoxFuture;
 use rand::rngs::SmallRng;
 use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
-use weir_core::{Heat, PieceId, Promotion};
+use weir_core::compat::ClusterVersion;
+use weir_core::{Heat, Incarnation, PieceId, Promotion};
 use weir_wire::node::{Class, NodeError, Read};
 use weir_wire::rpc::{Call, Pending};
 use weir_world::{DiskFaults, Drive};
@@ -42,10 +43,12 @@ struct History {
     disks_go_away: bool,
     /// The pages of pieces whose records were only on flash may be given to others while that is missing.
     sends_puts: bool,
+    /// This release's version is switched on with the first heartbeat after this many runs.
+    runs_before_switch: Option<u64>,
 }
 
 impl History {
-    fn new(seed: u64) -> Self {
+    fn new(seed: u64, runs_before_switch: Option<u64>) -> Self {
         // The smallest journal is compacted all the time, and the largest has summaries.
         let flash_kib = [512, 1024, 1024, 8 << 10, 52 << 10][seed as usize % 5];
         let rig = Rig::new(seed, config(4, flash_kib, seed.is_multiple_of(2)));
@@ -60,6 +63,7 @@ impl History {
             rig,
             disks_go_away: false,
             sends_puts: true,
+            runs_before_switch,
         }
     }
 
@@ -144,6 +148,10 @@ impl History {
     }
 
     fn run(&mut self) {
+        if self.runs_before_switch == Some(0) {
+            self.rig.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
+        }
+        self.runs_before_switch = self.runs_before_switch.and_then(|runs| runs.checked_sub(1));
         for _ in 0..self.rng.random_range(1..150) {
             self.step();
             let pause = [0, 50, 500, 8000][self.rng.random_range(0..4)];
@@ -214,6 +222,13 @@ impl History {
         self.rig.seal_and_delete(&[], &doomed);
     }
 
+    /// Otherwise a plain blackout would call for an operator.
+    fn check_that_all_is_vouched_for(&self, opened: Incarnation) {
+        for (&id, _) in self.pieces.iter().filter(|(_, piece)| !piece.maybe_deleted) {
+            assert!(self.rig.fence(id, opened).unwrap().intact, "piece {id} is not intact");
+        }
+    }
+
     fn check_that_no_space_has_leaked(&self) {
         self.rig.seal_and_delete(&[], &self.pieces.keys().copied().collect::<Vec<_>>());
         self.rig.world.run_for(SECOND);
@@ -225,18 +240,22 @@ impl History {
 fn for_each_seed(scenario: impl Fn(&mut History)) {
     let seeds = std::env::var("WEIR_SEEDS").map_or(100, |seeds| seeds.parse().unwrap());
     for seed in std::env::var("WEIR_FIRST_SEED").map_or(0, |seed| seed.parse().unwrap())..seeds {
-        println!("seed {seed}");
-        scenario(&mut History::new(seed));
+        for runs_before_switch in [None, Some(seed % 3)] {
+            println!("seed {seed}, switched on after {runs_before_switch:?} runs");
+            scenario(&mut History::new(seed, runs_before_switch));
+        }
     }
 }
 
 #[test]
 fn what_was_acknowledged_survives_crashes_and_torn_writes() {
     for_each_seed(|history| {
+        let first = history.rig.incarnation();
         for _ in 0..6 {
             history.run();
             history.stop_and_restart();
             history.check();
+            history.check_that_all_is_vouched_for(first);
         }
         history.run();
         history.check_that_no_space_has_leaked();

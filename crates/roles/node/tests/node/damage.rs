@@ -1,6 +1,6 @@
 //! Whatever is done to its disks, a node starts and is never wrong.
 
-use weir_core::PieceId;
+use weir_core::{Heat, PieceId};
 use weir_wire::node::{NodeError, Scrub};
 use weir_world::{DiskFaults, Drive};
 
@@ -232,5 +232,113 @@ fn a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rot
         rig.append(2, 20, 0..1).unwrap();
         rig.restart();
         assert_eq!(rig.fence(2, opened).map(|it| (it.slots, it.intact)), Ok((1, true)));
+    }
+}
+
+/// Spoils both copies of the header of each frame that starts with this slot.
+fn spoil_frames_of(rig: &Rig, piece: u64, index: u32) {
+    for offset in rig.flash().find(needle(piece, index).as_bytes()) {
+        rig.flash().overwrite(offset / 4096 * 4096, &[0xee; 512]);
+    }
+}
+
+/// Appends to each of many pieces, lets `then` happen, and cuts the power. Then it spoils the header of each frame in turn.
+fn assert_no_lost_frame_goes_unnoticed(flash_kib: u64, then: fn(&mut Rig)) {
+    const PIECES: u64 = 60;
+    let mut rig = Rig::new(1, config(16, flash_kib, false));
+    rig.switch_on_this_version();
+    let opened = rig.incarnation();
+    for (index, piece) in (0..2).flat_map(|index| (0..PIECES).map(move |piece| (index, piece))) {
+        rig.append(piece, 20, index..index + 1).unwrap();
+    }
+    then(&mut rig);
+    rig.process.lose_power();
+    let (drives, mut unnoticed, mut shortened) = (rig.drives(""), Vec::new(), 0);
+    let images: Vec<_> = drives.iter().map(Drive::image).collect();
+    for piece in 0..PIECES {
+        rig.process.lose_power();
+        drives.iter().zip(&images).for_each(|(drive, image)| drive.restore(image));
+        spoil_frames_of(&rig, piece, 1);
+        for _ in 0..2 {
+            rig.restart();
+            let copies = (0..PIECES).map(|piece| rig.fence(piece, opened).unwrap());
+            let short: Vec<_> = copies.filter(|copy| copy.slots < 2).collect();
+            shortened += short.len();
+            unnoticed.extend(short.iter().any(|copy| copy.intact).then_some(piece));
+        }
+    }
+    assert!(shortened > 0, "the damage shows nothing");
+    assert!(unnoticed.is_empty(), "with {flash_kib} KiB, copies vouch for too little without {unnoticed:?}");
+}
+
+/// The larger journal's segments have summaries.
+#[test]
+fn a_copy_that_has_lost_any_frame_from_before_the_last_start_is_not_intact() {
+    for flash_kib in [16 << 10, 52 << 10] {
+        assert_no_lost_frame_goes_unnoticed(flash_kib, |rig| {
+            // That keeps the slots in the journal, as a busy spindle would.
+            rig.set_faults("slow", DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+            (0..2).for_each(|_| rig.restart());
+            rig.set_faults("slow", DiskFaults::default());
+        });
+    }
+}
+
+#[test]
+fn a_copy_that_has_lost_any_frame_of_an_older_segment_is_not_intact() {
+    for flash_kib in [52 << 10, 16 << 10] {
+        assert_no_lost_frame_goes_unnoticed(flash_kib, |rig| rig.world.run_for(SECOND / 100));
+    }
+}
+
+/// The summary of the segment before, or the lengths that stand in for it, are written only after that commit.
+#[test]
+fn a_copy_that_has_lost_a_frame_is_not_intact_after_a_power_cut_just_as_a_segment_is_begun() {
+    for (flash_kib, frames) in [(16 << 10, 12), (52 << 10, 34)] {
+        for (pieces, step) in (2..frames).flat_map(|pieces| (0..12).map(move |step| (pieces, step))) {
+            let mut rig = Rig::new(step.into(), config(16, flash_kib, false));
+            rig.switch_on_this_version();
+            let (opened, spoiled) = (rig.incarnation(), pieces - 1 - u64::from(step % 2));
+            (0..pieces).for_each(|piece| rig.append(piece, 20, 0..1).unwrap());
+            let _unanswered = rig.send_append(pieces, 20, 0..1, Heat::COLD);
+            rig.world.run_for(step * SECOND / 20_000);
+            rig.process.lose_power();
+            spoil_frames_of(&rig, spoiled, 0);
+            rig.restart();
+            let copy = rig.fence(spoiled, opened).unwrap();
+            assert!(copy.slots == 1 || !copy.intact, "{flash_kib} KiB, {pieces} pieces, step {step}");
+        }
+    }
+}
+
+/// That commit leaves a gap in the sequence, as a start does.
+#[test]
+fn a_copy_that_has_lost_a_frame_from_before_a_failed_commit_is_not_intact() {
+    assert_no_lost_frame_goes_unnoticed(52 << 10, |rig| {
+        rig.set_faults("", DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+        rig.append(99, 20, 0..1).unwrap_err();
+        rig.set_faults("flash", DiskFaults::default());
+        rig.world.run_for(2 * SECOND);
+        rig.call(&weir_wire::node::Probe::Append).unwrap();
+        rig.set_faults("slow", DiskFaults::default());
+    });
+}
+
+#[test]
+fn a_copy_that_has_lost_a_frame_is_not_intact_although_the_power_cut_has_torn_the_receipt() {
+    for flash_kib in [16 << 10, 52 << 10] {
+        for (pieces, back) in (3..40).flat_map(|pieces| [(pieces, 2), (pieces, 3)]) {
+            let mut rig = Rig::new(1, config(16, flash_kib, false));
+            rig.switch_on_this_version();
+            let opened = rig.incarnation();
+            // The last of these counts as unanswered, since its receipt is the one that tears.
+            (0..pieces).for_each(|piece| rig.append(piece, 20, 0..1).unwrap());
+            rig.process.lose_power();
+            rig.flash().overwrite(rig.flash().size_bytes() - 4096, &[0xee; 4096]);
+            spoil_frames_of(&rig, pieces - back, 0);
+            rig.restart();
+            let copy = rig.fence(pieces - back, opened).unwrap();
+            assert!(copy.slots == 1 || !copy.intact, "{flash_kib} KiB, {back} before the end of {pieces}");
+        }
     }
 }

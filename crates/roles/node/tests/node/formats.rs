@@ -192,11 +192,8 @@ fn a_swapped_spindle_has_nothing_erased_even_with_leave_to_overwrite() {
     rig.read(1, 0..10).unwrap();
 }
 
-/// Release 0.1.0 showed the identities of devices in status, and a device keeps its own until it is formatted again.
-#[test]
-fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
-    let mut rig = Rig::small(1);
-    rig.switch_on_this_version();
+/// Fills the journal with a guest's blocks that look like frames of a later release.
+fn forge_frames(rig: &Rig) {
     let (identity, header) = (rig.flash().read(20, 8), [0xff]);
     let mut prefix = [&identity[..], &1u32.to_le_bytes(), &checksum(&header).to_le_bytes(), &[0; 4]].concat();
     prefix.extend(checksum(&prefix).to_le_bytes());
@@ -218,9 +215,31 @@ fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
         };
         rig.wait(rig.link.call_with(&append, forged.clone().freeze())).unwrap();
     }
+}
+
+/// Release 0.1.0 showed the identities of devices in status, and a device keeps its own until it is formatted again.
+#[test]
+fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
+    let mut rig = Rig::small(1);
+    rig.switch_on_this_version();
+    forge_frames(&rig);
     // Shorter frames leave the guest's older blocks behind them.
     for piece in 100..110 {
         rig.append(piece, 1, 0..1).unwrap();
+        rig.restart();
+    }
+}
+
+/// S5: a segment from before the secret is read by the old mark until it is used again.
+#[test]
+#[should_panic(expected = "written by a later release")]
+fn frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it() {
+    for pieces in 1..10 {
+        let mut rig = Rig::small(1);
+        forge_frames(&rig);
+        (0..pieces).for_each(|nth| rig.append(100 + nth, 1, 0..1).unwrap());
+        rig.switch_on_this_version();
+        rig.append(110, 1, 0..1).unwrap();
         rig.restart();
     }
 }

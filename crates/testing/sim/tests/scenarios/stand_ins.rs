@@ -103,3 +103,17 @@ fn a_disk_that_is_mounted_after_its_stand_in_was_taken_is_used_again() {
         cluster.read_back(&volume, 1);
     }
 }
+
+/// L3: the stand-in has last copies when the mount hides it. It was not taken before the fix for P25.
+#[test]
+#[should_panic(expected = "waited 120s for a read")]
+fn a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide() {
+    let (cluster, volume, homes) = black_out_with_data(1, 3, 2);
+    power_on_with(&cluster, &homes[..1], "slow", Drive::unmount);
+    cluster.world.run_for(120 * SECOND);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.black_out();
+    cluster.destroy(homes[1]);
+    cluster.heal();
+    cluster.read_back(&volume, 1);
+}

@@ -30,8 +30,11 @@ impl Store {
         catalog.release_slots(contents.released);
         let (mut moves, mut rewrites) = (contents.moves.into_iter(), contents.rewrites.into_iter());
         for frame in frames {
-            if let Some(closed) = catalog.frame_written(frame) {
-                self.write_summary(journal, closed.segment, closed.contents);
+            if let Some(closed) = catalog.frame_written(frame)
+                && !self.write_summary(journal, closed.segment, &closed.contents)
+                && self.commits.uses_secret.get()
+            {
+                catalog.log_lengths_in(&closed.contents);
             }
             for (run, address, slots) in frame.runs() {
                 let slot = JournalSlot { address, piece: run.piece, index: run.first };
@@ -66,8 +69,10 @@ impl Store {
         let newer = std::mem::replace(&mut catalog.unsaved.unlogged, BTreeMap::from_iter(contents.records));
         catalog.unsaved.unlogged.extend(newer);
         catalog.unsaved.released.extend(contents.released);
+        // The gap in the sequence must look like that of a start, and have all lengths after it.
+        catalog.log_lengths();
         drop(catalog);
-        self.commits.membership_is_unlogged.update(|is_unlogged| is_unlogged || contents.has_membership);
+        self.commits.membership_is_unlogged.set(true);
         self.refuse(contents.calls);
         self.refuse_staged();
     }
@@ -128,13 +133,14 @@ impl Store {
         }
     }
 
-    /// A summary only saves time, so nobody waits for it. Recovery scans a segment that lacks one.
-    fn write_summary(&self, journal: &Rc<Disk>, segment: u32, contents: SegmentContents) {
+    /// Returns whether the summary has room. Nobody waits for it, and recovery scans a segment that lacks one.
+    fn write_summary(&self, journal: &Rc<Disk>, segment: u32, contents: &SegmentContents) -> bool {
         let Some(geometry) = journal.flash_geometry().filter(|geometry| geometry.summary_bytes > 0) else {
-            return;
+            return false;
         };
-        let (journal, summary) = (journal.clone(), Frames(journal.id).encode(&contents));
-        if summary.len() <= geometry.summary_bytes {
+        let (journal, summary) = (journal.clone(), Frames(journal.id).encode(contents));
+        let has_room = summary.len() <= geometry.summary_bytes;
+        if has_room {
             self.host.spawn(async move {
                 if let Ok(device) = journal.permit().and_then(|permit| journal.for_writing(permit)) {
                     let _ = device
@@ -143,5 +149,6 @@ impl Store {
                 }
             });
         }
+        has_room
     }
 }

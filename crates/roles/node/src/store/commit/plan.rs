@@ -84,7 +84,8 @@ impl Store {
         contents.has_membership = unlogged.get() && batch.push_membership(&self.membership.borrow());
         unlogged.update(|is_unlogged| is_unlogged && !contents.has_membership);
         while let Some((&piece, &spindle)) = catalog.unsaved.unlogged.first_key_value()
-            && batch.push_change(spindle, catalog.change_of(piece, spindle))
+            && let length = catalog.length_to_log(piece).filter(|_| self.commits.uses_secret.get())
+            && batch.push_change(spindle, catalog.change_of(piece, spindle), length)
         {
             contents.records.extend(catalog.unsaved.unlogged.pop_first());
         }

@@ -1,6 +1,7 @@
 //! Reads a spindle's table and a flash device's journal.
 
 use std::io;
+use std::ops::RangeInclusive;
 
 use bytes::{BufMut, BytesMut};
 use futures::{Stream, StreamExt, TryStreamExt, stream};
@@ -93,26 +94,56 @@ pub struct JournalRecords {
     pub uses_secret: bool,
     /// The last frame that is known to have been durable, or zero.
     pub receipt: u64,
-    /// Whether the last incarnation wrote a frame to the head that cannot be found, and another after it.
+    /// Whether a frame cannot be found that is too recent for any summary or length to tell what it held.
     pub has_hole: bool,
 }
 
-/// Each start skips a sequence number, but no page.
-fn has_hole_since_last_start(frames: &[ScannedFrame]) -> bool {
-    let is_start = |pair: &[ScannedFrame]| pair[1].sequence > pair[0].sequence + 1 && !pair[1].follows_hole;
-    let since = frames.windows(2).rposition(is_start).map_or(0, |before| before + 1);
-    frames[since..].iter().any(|frame| frame.follows_hole)
+/// A segment that has frames. They are listed unless it has a summary.
+struct Found {
+    segment: u32,
+    sequences: RangeInclusive<u64>,
+    frames: Option<Vec<ScannedFrame>>,
+}
+
+/// Walks back from the last frame to the last start, which skips a sequence number but no page. It leaves the head only
+/// for the segments that the head's first commit has closed, and only if those `may_lack_lengths`.
+fn has_hole(oldest_first: &[Found], may_lack_lengths: bool, receipt: u64) -> bool {
+    let mut closing_commit = None;
+    for (place, found) in oldest_first.iter().enumerate().rev() {
+        let Some(frames @ [first, ..]) = found.frames.as_deref() else { break };
+        for pair in frames.windows(2).rev() {
+            if pair[1].follows_hole || pair[1].sequence > pair[0].sequence + 1 {
+                return pair[1].follows_hole;
+            }
+        }
+        let closing_commit = *closing_commit.get_or_insert(first.first_unconfirmed);
+        if first.follows_hole || !may_lack_lengths || place == 0 || first.sequence < closing_commit {
+            return first.follows_hole;
+        }
+        let may_follow_tear = first.first_unconfirmed < first.sequence && receipt < first.sequence;
+        if *oldest_first[place - 1].sequences.end() + 1 != first.sequence && !may_follow_tear {
+            return !first.has_membership;
+        }
+    }
+    false
 }
 
 impl JournalReader<'_> {
     pub async fn read_records(self) -> io::Result<JournalRecords> {
         let (mut records, mut order, mut membership_sequence) = (JournalRecords::default(), Vec::new(), 0);
-        let mut segments = std::pin::pin!(self.read_segments((0..self.geometry.segments).collect()));
-        while let Some((segment, contents, scanned)) = segments.try_next().await? {
+        let mut segments = std::pin::pin!(self.read_segments((0..self.geometry.segments).collect(), true));
+        // Empty segments are used in order, so only the first that looks empty can be a head without its first frame.
+        let mut may_hide_head = self.secret.is_some();
+        while let Some((segment, mut contents, mut scanned)) = segments.try_next().await? {
+            if contents.first_sequence == 0 && scanned.is_none() && std::mem::take(&mut may_hide_head) {
+                (contents, scanned) = self.scan(segment).await.map(|(it, frames)| (it, Some(frames)))?;
+            }
             if contents.first_sequence == 0 {
                 continue;
             }
-            order.push((contents.first_sequence, segment));
+            let (sequences, is_scanned) =
+                (contents.first_sequence..=contents.last_sequence, scanned.is_some());
+            order.push(Found { segment, sequences, frames: scanned });
             for logged in &contents.changes {
                 let known = records.changes.get(&logged.change.piece());
                 if known.is_none_or(|(_, known)| known.sequence < logged.sequence) {
@@ -129,13 +160,12 @@ impl JournalReader<'_> {
                 (records.last_sequence, records.first_unconfirmed) =
                     (contents.last_sequence, contents.first_unconfirmed);
                 records.metadata_versions = contents.metadata_versions;
-                records.has_hole = scanned.as_deref().is_some_and(has_hole_since_last_start);
-                records.head = scanned.map(|_| (segment, contents));
+                records.head = is_scanned.then_some((segment, contents));
             }
         }
-        order.sort_unstable();
-        if let Some((secret, &(_, newest))) = self.secret.zip(order.last()) {
-            let offset = self.geometry.segment_offset(newest) + self.geometry.summary_bytes as u64;
+        order.sort_unstable_by_key(|found| (*found.sequences.start(), found.segment));
+        if let Some((secret, newest)) = self.secret.zip(order.last()) {
+            let offset = self.geometry.segment_offset(newest.segment) + self.geometry.summary_bytes as u64;
             let start = read_with_retries(self.device, offset, PAGE_BYTES).await?;
             records.uses_secret = self.frames_of(&start).0 == secret.0;
         }
@@ -144,7 +174,11 @@ impl JournalReader<'_> {
             let receipt = secret.decode::<u64>(&page).map_err(io::Error::other)?;
             records.receipt = receipt.map_or(0, |(sequence, _)| sequence);
         }
-        records.segments = order.into_iter().map(|(_, segment)| segment).collect();
+        // Where no segment has a summary, the commit after the head's first has the lengths.
+        let is_head_new = order.last().and_then(|head| head.frames.as_ref()).is_some_and(|it| it.len() == 1);
+        let may_lack_lengths = records.uses_secret && (is_head_new || self.geometry.summary_bytes > 0);
+        records.has_hole = has_hole(&order, may_lack_lengths, records.receipt);
+        records.segments = order.into_iter().map(|found| found.segment).collect();
         Ok(records)
     }
 
@@ -152,9 +186,10 @@ impl JournalReader<'_> {
     pub fn read_segments(
         self,
         segments: Vec<u32>,
+        may_be_empty: bool,
     ) -> impl Stream<Item = io::Result<(u32, SegmentContents, Option<Vec<ScannedFrame>>)>> {
         let read = move |segment| async move {
-            match self.read_summary(segment).await? {
+            match self.read_summary(segment).await?.filter(|it| may_be_empty || it.first_sequence > 0) {
                 Some(contents) => Ok((segment, contents, None)),
                 None => self.scan(segment).await.map(|(contents, frames)| (segment, contents, Some(frames))),
             }
@@ -174,13 +209,13 @@ impl JournalReader<'_> {
         let first = self
             .read_header::<JournalHeader>(offset + summary_bytes as u64, segment_bytes - summary_bytes)
             .await?;
-        Ok(match (summary, first) {
-            (None, None) => Some(SegmentContents::default()),
-            (summary, first) => summary.filter(|summary| {
-                first.is_some_and(|first| first.sequence == summary.first_sequence)
-                    && summary.fits(&self.geometry, segment)
-            }),
-        })
+        let Some(summary) = summary else { return Ok(first.is_none().then(SegmentContents::default)) };
+        let is_current = match first {
+            Some(first) => first.sequence == summary.first_sequence,
+            // The first frame may have rotted, and then only the summary tells what it held.
+            None => self.scan(segment).await?.0.last_sequence <= summary.last_sequence,
+        };
+        Ok((is_current && summary.fits(&self.geometry, segment)).then_some(summary))
     }
 
     /// All frames of a segment are marked as its first is. No slot ever lies there, so no guest can choose that mark.
