@@ -157,7 +157,7 @@ async def racks(cluster, load, faults, rounds):
 
 
 @trial()
-async def slip(cluster, load, faults, rounds):
+async def slip(cluster, load, faults, rounds, spares_some=False):
     """In a blackout etcd goes back by a moment, and some nodes are late. If it is refused, the right store is put back."""
     await load.start(snapshots=False, attachments=False)
     load.bases = ["plain", "shared"]
@@ -170,10 +170,12 @@ async def slip(cluster, load, faults, rounds):
                 await Guest(cluster, await load.create(name)).sweep("write")
             elif change == "snapshot":
                 await load.take()
-            await cluster.stop(*cluster.everyone)
+            spared = cluster.gateways + cluster.nodes if spares_some else []
+            await cluster.stop(*(each for each in cluster.everyone if each not in spared))
             faults.swap_stores()
             newest = list(dict.fromkeys(node for _, _, nodes in reversed(cluster.extents["extents"]) for node in nodes))
             late = newest[:cluster.random.choice([cluster.tolerance, cluster.copies, 6])]
+            await cluster.stop(*late)
             cluster.start(*(each for each in cluster.everyone if each not in late))
             await asyncio.sleep(cluster.random.choice([9, 15]))
             cluster.start(*late)
@@ -197,6 +199,12 @@ async def slip(cluster, load, faults, rounds):
         if gone:
             return "what the clients use is gone"
         await cluster.whole()
+
+
+@trial()
+async def nudge(cluster, load, faults, rounds):
+    """The same, but the gateways run on, and so do the nodes that are not late."""
+    return await slip(cluster, load, faults, rounds, spares_some=True)
 
 
 @trial(policies=[3], sizes=UNEQUAL[:8], rebuild_after=45)

@@ -1,4 +1,4 @@
-"""A trial with TLS everywhere but between etcd's members."""
+"""Trials with TLS everywhere but between etcd's members."""
 
 import asyncio
 import shutil
@@ -7,7 +7,7 @@ from cluster import CLIENTS, KEYS, MIB
 from load import BLOCK
 from nbd import Connection, numbers
 from operations import go_away
-from trials import trial
+from trials import mixed, trial
 
 
 async def hand_over(cluster, load, faults):
@@ -79,3 +79,15 @@ async def tenants(cluster, load, faults, rounds):
         await hand_over(cluster, load, faults)
         await faults.storm(2, 1)
         await cluster.whole()
+
+
+@trial(tls=True)
+async def checked_jobs(cluster, load, faults, rounds):
+    """Under TLS, where other nodes check each job, data is repaired, encoded and drained through the faults of `mixed`."""
+    await mixed(cluster, load, faults, rounds)
+    node, t0 = cluster.random.choice(cluster.nodes), cluster.now()
+    await cluster.insist(f"node drain {node} --wait")
+    cluster.record("drain", name=node, is_whole_node=True, t0=t0, t1=cluster.now())
+    await cluster.whole()
+    await faults.destroy(node)
+    faults.bring_back(node)
