@@ -26,7 +26,7 @@ async def full_snapshots(cluster, load, faults, rounds):
         return sum(node["used_bytes"] for node in cluster.status["nodes"].values())
 
     for name in "own", "probed", "held", "rolled", "replaced":
-        await Guest(cluster, await load.create(name, (16 if name == "replaced" else 4) * MIB, flags="--stripe none")).sweep("write")
+        await Guest(cluster, await load.create(name, (16 if name in ("held", "replaced") else 4) * MIB, flags="--stripe none")).sweep("write")
         if name not in ("own", "probed"):
             await snapshot(cluster, load, f"{name}@s")
     for name in "rolled", "replaced":
@@ -49,7 +49,9 @@ async def full_snapshots(cluster, load, faults, rounds):
     await asyncio.gather(filler.stop(), holder.stop())
     ballast["size"] = end
     load.guests["own"] = [Guest(cluster, load.volumes["own"], 100).run(4, 100, {"write": 1, "read": 1})]
-    load.guests["held"] = [Guest(cluster, load.volumes["held"], 100).run(4, 150, {"trim": 2, "zero": 1, "read": 1})]
+    trimmer = Guest(cluster, load.volumes["held"], 100)
+    trimmer.draw = lambda: (trimmer.random.randrange(0, 16 * MIB, BLOCK), trimmer.random.choice([512, 512, 512, BLOCK]))
+    load.guests["held"] = [trimmer.run(8, 600, {"trim": 2, "zero": 1, "read": 1})]
     load.guests["ballast"] = [Guest(cluster, ballast, 100).run(1, 20, READS)]
     await asyncio.sleep(15)
     await load.probe(20, load.volumes["probed"], 75, "after trims of shared blocks")
@@ -59,7 +61,7 @@ async def full_snapshots(cluster, load, faults, rounds):
         await cluster.stop(node, number=signal.SIGTERM)
         await asyncio.sleep(20)
         # With 2 copies the node is rebuilt all the same, and after a loss overwrites may be refused.
-        await load.probe(20, load.volumes["probed"], 75, f"with {node} in maintenance", ops=["write"] * (cluster.copies == 3) + ["read"])
+        await load.probe(20, load.volumes["probed"], 20, f"with {node} in maintenance", ops=["write"] * (cluster.copies == 3) + ["read"])
         cluster.start(node)
         await cluster.insist(f"node resume {node}")
     await cluster.whole()
