@@ -1,146 +1,133 @@
-# The check of the promises, at f7b117f
+# The check of the promises, at 2683c00
 
-Somebody who wrote none of Weir's code checked a release build of f7b117f against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md).
-**No acknowledged write was lost, no request got an I/O error, and no process panicked. Nine promises are broken, 43 held, and ten were not judged.**
-One break is a late write, between two clients of a shared volume. The others are waits, disconnections and untrue reports.
+Somebody who wrote none of Weir's code checked a release build of 2683c00 against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md).
+**No acknowledged write was lost, and no process panicked. Sixteen promises are broken, 43 held, and three were not judged.**
+The only wrong reads were three late writes between two VMs on a shared volume. Two breaks are new and grave: going back to the last release stopped the cell, and
+the restore of a killed cell gave I/O errors.
 
-    WEIR=target/release/weir WEIR_LAST=weir-6ad5a2e audit/audit all --jobs 7 --seed 2701
+    audit/audit all --jobs 9 --seed 2801 --weir weir-2683c00 --last-release weir-6ad5a2e
 
-That runs all 52 trials, and took 17 minutes on a busy machine with 32 cores. Seed 2702 then ran 22 of them: `upgrade`, `slip`, `late-disks`, `mixed`, `crash`, `addresses`, `sharing`,
-`away`, `outage`, `names`, `tenants` and `overlap`. `crash-2` did not finish with seed 2701, and was run once more with an operator who adds the blank disk. Both runs count.
-Together these 75 runs had 1,441 recorded faults (restarts and scrubs among them), 7,962 commands and 2,813,669 requests, of which 812,881 were acknowledged writes, trims and zeroings.
+That runs all 75 trials, of which 23 are new, and took 17 minutes. 53 broke nothing, and the two upgrades could not finish. They had 1,126 recorded faults, 6,341 commands and 2,511,602 requests,
+of which 742,074 were acknowledged writes, trims and zeroings. The machine had 32 cores and a load of up to 130, but no verdict below is a near miss in time.
 
-**The upgrade held,** in four runs. 6ad5a2e made each cluster and loaded it, with snapshots and stripes. It then went forward, back and forward again, process by process, and through
-`upgrade finish`. The load and the faults never stopped, and disks were wiped, set back or rotted while the releases were mixed.
-
-A debug build of the later 93cbe70 ran `upgrade-2`, `late-disks`, `slip-2`, `blackout-2` and `mixed-3` with seed 2703, and broke only P25, as below.
-
-## The second check, at 7add7dd
-
-All 52 trials ran again with seed 2704, on a release build that had the fixes from the reviews. 44 of them broke nothing. They had 1,058 faults and 2,956,832 answers, and again no acknowledged write was lost
-to a fault, no request got an I/O error, and the upgrade held. **Eight promises were broken, 44 held, and the same ten were not judged.** P25 held only because no trial with that seed met its fault.
-
-| Promise | Trial | Beyond what the table below has |
-|---|---|---|
-| P3, P8 | `sharing-2`, `sharing-3` | Three times, each between two attachments |
-| P5, P14, P16 | `absent-3`, `full-twice-3`, `small-3` | In `small-3`, reads waited too |
-| P15 | `sharing-2`, `small-3` | In `small-3` a gateway hung up on a waiting read of an ordinary volume, after two of four nodes had been destroyed. [That is mended](bug-endless-waits.md) |
-| P19 | `small-2`, `small-3` | |
-| P45 | `disks-2`, `disks-3` | |
-
-At 062a0bb, 1,999 of 2,000 new seeds of the simulator were clean: 1,136 plain ones, 484 with snapshots and 379 with cells. [The other](bug-put-without-journal.md) found a bug, which is fixed.
-
-## After the last fix, at 54fe020
-
-A debug build ran `disks`, `crash`, `late-disks`, `outage`, `mixed` and `upgrade` under both policies, with seed 2706. The other 40 trials were not repeated. No read was wrong.
-P45 was broken by R4, and P5, P14 and P25 by the wait for `weir disk add`. One commit earlier, a run with seed 2705 was stopped after four trials. Its `crash-3` showed that wait with 3 copies too,
-when one node's flash was blank and another's copy had rotted. 1,891 more plain seeds of the simulator were clean.
+**The upgrade has been mended since.** A debug build of 6c1cd59 passed both `upgrade` trials with the same seed: forward, back, forward again and through `upgrade finish`.
+It also ran `small` and `killed-store-2`, which broke the same promises as below. The other 70 trials were not repeated.
 
 ## What is broken
 
-| Promise | Trial and seed | Evidence | Bug |
+All have seed 2801.
+
+| Promise | Trial | Evidence | Cause |
 |---|---|---|---|
-| P3, P8 | `sharing-2` 2701 | Each VM had its own attachment. One gave up on a write behind a slow link at 25.05 s. Another zeroed those bytes from 25.31 to 25.34 s, and at 25.57 s read the abandoned write there | What is left of W1. [The design](../docs/abandoned-writes.md) allows it until the first VM is detached, and the history is linearizable, but the list does not |
-| P16, P14, P5 | `absent-3` 2701 | After a blackout that one node stayed away from, volumes with 3 copies waited for 49 s, with a `rebuild_after` of 45 s | The 15 s were given up to fix L7 |
-| P14, P5 | `crash-2` 2701, twice | With 2 copies, everything restarted and one node's flash came back blank. Three volumes waited until `weir disk add`, and without it until the trial ended after 120 s. After it all data was right | A cost of the fix for L3. 6ad5a2e passed this trial |
-| P25 | `mixed-3`, `sharing-2`, `sharing-3`, `upgrade-2` 2702 | A node whose spindles came back blank stayed `lost` until `weir disk add` | A cost of the fix for L3 |
-| P14, P5 | `small-3`, `full-twice-3` 2701 | After two losses, trims and zeroings waited for up to 53 s, until the nodes were back, and the bound was withdrawn | H5. So it is at 6ad5a2e |
-| P15 | `sharing-2`, `sharing-3` 2702 | Clients of a shared volume at healthy gateways were disconnected when another gateway died, or was cut off from the others | It has no label. A gateway does not repeat a forwarded write that may have arrived, and 6ad5a2e has the same rule |
-| P19 | `small-2`, `small-3` 2701 | Status offered 142 MB, and a write was refused after 6 MB | R2. So it is at 6ad5a2e |
-| P45 | `disks-2`, `disks-3` 2701 | Just after a failover, `disk remove` denied a disk that was there | R4. So it is at 6ad5a2e |
+| P53, P17, P14, P5 | `upgrade-2`, `upgrade-3` | On the way back, each controller of 6ad5a2e exited at a record `u/…` that it does not know, and nothing was served again | The fix for L11 touched such records before version 9 was on. 0bb114e mends it |
+| P49, P13 | `killed-store-2`, `killed-store-3` | A cell was killed under load, backed up and restored, with no change in between. Its busy volumes gave EIO until `weir volume accept-loss`, after which nothing was missing | [A cost of the fix for M5](bug-restore-serves-old-bytes.md): an empty open extent looks like a deleted one. 6ad5a2e passes, and so does a cell that is stopped in good order |
+| P3, P8 | `sharing-3` | Three times, a write that one VM had given up on replaced a later change through another attachment | What is left of W1 |
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3`, `late-disks-2` | Trims and zeroings of volumes with snapshots got ENOSPC. In `late-disks-2` the cell was far from full, but five of ten nodes lacked their spindles | [A cost of the fix for H3](bug-trims-of-shared-blocks.md) |
+| P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or while no disk took writes | [A cost of the fix for H4 and H5](bug-full-cell-hangs.md). They used to wait |
+| P57 | `greedy-3` | While 200 clients of one gateway read no replies, another gateway grew by 1.28 GB. The flooded ones grew by 0.53 GB at most | Probably the requests that are forwarded to an owner hold more than they count as, since their bound is 768 MiB. It was not traced. The check allows 1,124 MiB |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, with a `rebuild_after` of 45 s | The 15 s were given up to fix L7 |
+| P15 | `owners-3` | Twice an attached client of a healthy gateway was disconnected when another gateway was killed or frozen. In one case only that VM wrote those blocks | [What is left of P15](bug-owner-dies-under-a-write.md) |
+| P52 | `cells-2`, `cells-3` | With one cell down and the directory restarted, no volume could be created in the other. Existing volumes were always served | The directory waits until it has heard every cell |
+| P19 | `small-2` | While one of three nodes was suspect, status offered 157 MB, and a write was refused after 7 MB, once the node was lost | Status counts on the suspect node's return. So it is at 6ad5a2e |
+| P22 | `backup-2`, `backup-3` | After a restore, 2 to 3 MB stayed in use with no volumes | Pieces from after the backup are never deleted, by design, and status says so |
+| P25 | `upgrade-3` | While releases were mixed, a blank flash device was not taken within 15 s | [It waits for ten minutes](bug-late-disks.md) until version 9 is on |
+| P5 | `full-twice-3` | A bound of 24 s was withdrawn for lack of room, after the two largest nodes of a full cell were destroyed | The headroom is for one node, but a bound was stated while both were suspect |
+
+Outside mixed releases, no blank disk needed `weir disk add`. No trial needed `node forget --lose-data`.
 
 ## Every promise
 
-"Held" speaks only of these runs. The README's known issues break more promises, in ways that no trial tries, and the last column names the chief ones.
+"Held" speaks only of these runs.
 
-| | Verdict | On what | Open all the same |
+| | Verdict | On what | Note |
 |---|---|---|---|
-| P1 | Held | 198,172 reads after blackouts; 6 writes found on three nodes' disks after a new policy | |
-| P2 | Held | 1,003,278 reads after losses | |
-| P3 | **Broken** | Once in 1,357,557 reads, and only as P8 | |
-| P4 | Held | 10,085 samples of placement, by racks too, and 9,371 of headroom | R1, R2 |
-| P5 | **Broken** | In 5 of the runs. There were 121 timed recoveries | |
-| P6 | Held | 134,061 trims and zeroings, 344,462 unaligned changes | |
-| P7 | Held | 64,357 writes that got no answer or an error | |
-| P8 | **Broken** | Once in 76,706 such writes. Never through a plain URI, or within one attachment | |
-| P9 | Held | 10,006 writes that had to fail | |
-| P10 | Held | 1,095 writes that had to fail | |
-| P11 | Held | 2,391 ended attachments, 508 writes that had to fail | |
-| P12 | Held | 309,743 reads | |
-| P13 | Held | 2,621,577 answers. Writes got ENOSPC while the disks of many nodes took none, and for a second when two of eight nodes were lost | |
-| P14 | **Broken** | In 5 of the runs. The limit was 20 s, so the 10 s were not judged | |
-| P15 | **Broken** | 3 of 113 connections, all to shared volumes | |
-| P16 | **Broken** | 82,221 reads after blackouts were right, but not within 15 s | |
-| P17 | Held | 1,172 logs. No bad input was sent | |
-| P18 | Held | One restart, and one frozen predecessor | |
-| P19 | **Broken** | 3 times, among 90 offers | |
-| P20 | Held | 85,378 answers on a full cell | H3, H4, H9 |
-| P21 | Held | 67,584 requests | H4, H7 |
-| P22 | Held | 74 clusters were emptied | |
-| P23 | Held | 714 nodes' spindles. Flash was not measured | |
-| P24 | Held | One new node. Rebalancing was not judged | |
-| P25 | **Broken** | 4 nodes did not rejoin by themselves. 813,557 reads were right | |
-| P26 | Held | 57 checks, 278,299 reads | |
-| P27 | Held | 9 second scrubs found nothing | R10 |
-| P28 | Held | 8,413 extents encoded, 96,342 reads without some nodes | |
-| P29 | Held | 11 drains | M14, R4 |
-| P30 | Held | 121 recoveries, 561 samples | R11 |
-| P31 | Not judged | | |
-| P32 | Held | One maintenance that ran out | |
-| P33 | Held | One foreign disk, and 28,736 reads after nodes ran under wrong names | |
-| P34 | Held | 51,496 reads during and after blackouts with late disks | L3, L7 |
-| P35 | Held | 920 snapshots | |
-| P36 | Held | 166 groups, 23 failed commands | |
-| P37 | Held | 470,228 reads, 172 refused writes | |
-| P38 | Held | 190 clones | |
-| P39 | Held | 208 rollbacks | |
-| P40 | Held | 9 refusals, 7 of them while the client's gateway was away | |
-| P41 | Held | 160 maps. The documented backups were not tried | |
-| P42 | Not judged | | |
-| P43 | Held | 38 volumes brought back | |
-| P44 | Held | 74 checks that conversions end, and the loss of two nodes just after one. Growing was not tried | H10 |
-| P45 | **Broken** | 2 of 19 removals of disks | |
-| P46 | Held | One cap through three gateways, and one race for a quota | M15 |
-| P47 | Held | 8 evictions | |
-| P48 | Held | 32 checks, 41,615 reads after rollbacks of the store | |
-| P49 | Not judged | | |
-| P50 | Held | 18,070 reads after all controllers, and etcd's majority, had stopped. Slow commits were not tried | |
-| P51 | Held | One dead and one frozen leader were timed. Wrong clocks were not tried | |
-| P52 | Not judged | | |
-| P53 | Held | 4 upgrades, 273,629 reads | M17 |
-| P54 | Held | 8 plain or foreign calls | S2 |
-| P55 | Held | 24 checks around `set-tenant` | |
-| P56 | Held | 2 revoked keys. Renewal and expiry were not tried | S7 |
-| P57 | Not judged | | S3, S4 |
-| P58 | Not judged | | |
+| P1 | Held | 117,368 reads, 9 checks | |
+| P2 | Held | 689,589 reads | What is left of L3 is open, and no trial tries it |
+| P3 | **Broken** | 742,074 writes, 1,225,706 reads | Only as P8 |
+| P4 | Held | 9,611 samples of placement, 8,854 samples of headroom | |
+| P5 | **Broken** | 107 timed recoveries, 2 checks | |
+| P6 | Held | 129,973 trims and zeroings, 305,309 unaligned changes | |
+| P7 | Held | 79,593 abandoned writes | |
+| P8 | **Broken** | 74,187 abandoned writes | |
+| P9 | Held | 7,644 writes that had to fail | |
+| P10 | Held | 733 writes that had to fail | |
+| P11 | Held | 1,636 ended attachments, 361 writes that had to fail | W2 is open, and no trial tries it |
+| P12 | Held | 292,515 reads | |
+| P13 | **Broken** | 2,315,158 answers, 1,126 faults | Only after the restore of a killed cell |
+| P14 | **Broken** | 2,296,089 requests that ended | The limit was 20 s, so the 10 s were not judged |
+| P15 | **Broken** | 257 connections that lived through faults | |
+| P16 | **Broken** | 93,346 reads, 1 checks | |
+| P17 | **Broken** | 1,197 logs | Only the last release's controllers exited. Noise was sent to every port |
+| P18 | Held | 2 checks | |
+| P19 | **Broken** | 136 offers that were taken up | |
+| P20 | **Broken** | 88,126 answers on a full cell, 56,014 refusals, 4 checks | |
+| P21 | Held | 75,083 requests that ended, 3 checks | |
+| P22 | **Broken** | 73 checks | |
+| P23 | Held | 700 checks | Flash was not measured |
+| P24 | Held | 1 checks | Rebalancing was not judged |
+| P25 | **Broken** | 518,831 reads, 22 checks | |
+| P26 | Held | 150,010 reads, 45 checks | |
+| P27 | Held | 7 checks | |
+| P28 | Held | 85,959 reads, 7,210 extents encoded | |
+| P29 | Held | 11 drains | |
+| P30 | Held | 107 timed recoveries, 482 samples | |
+| P31 | Held | 3 checks | The order and the pause. The share was judged only by the bound |
+| P32 | Held | 1 checks | |
+| P33 | Held | 2 checks, 30,560 reads | |
+| P34 | Held | 29,109 reads | |
+| P35 | Held | 744 snapshots | |
+| P36 | Held | 124 groups taken together, 27 checks | |
+| P37 | Held | 363,013 reads of snapshots, 135 writes to snapshots | |
+| P38 | Held | 73 checks, 117 clones | |
+| P39 | Held | 146 rollbacks | |
+| P40 | Held | 5 checks | |
+| P41 | Held | 105 maps | The documented backups were not tried |
+| P42 | Held | 12 checks | |
+| P43 | Held | 45 volumes brought back | |
+| P44 | Held | 73 checks, 7,714 reads | Growing was not tried |
+| P45 | Held | 17 checks | |
+| P46 | Held | 2 checks | |
+| P47 | Held | 4 checks | |
+| P48 | Held | 63,967 reads, 30 checks | M3 and M9 are open, and no trial met them |
+| P49 | **Broken** | 59,992 reads, 26 checks | M12 and M14 are open, and no trial met them |
+| P50 | Held | 33,647 reads | Slow commits were not tried |
+| P51 | Held | 2 checks | Wrong clocks were not tried |
+| P52 | **Broken** | 57,974 reads, 86 checks | |
+| P53 | **Broken** | 78,385 reads, 5 checks | Neither upgrade came to its end |
+| P54 | Held | 4 checks | S2 is open |
+| P55 | Held | 16 checks | |
+| P56 | Held | 2 checks | Renewal and expiry were not tried |
+| P57 | **Broken** | 21 checks | |
+| P58 | Held | 16 checks | |
 | P59 | Not judged | | The README lists it as missed |
 | P60 | Not judged | | |
 | P61 | Not judged | | |
-| P62 | Not judged | | |
+| P62 | Held | 10 checks | Idle nodes only, not idle volumes |
 
-## The new trials can fail
+## The new trials
 
-They were also run on 6ad5a2e. Three passed there at first, and were made sharper until they did not.
+They are `cells`, `restored-cell`, `new-store`, `killed-store`, `backup`, `unattended`, `blank`, `owners`, `priorities`, `full-snapshots`, `greedy`, `nudge` and `checked-jobs`. Five were also run on 6ad5a2e.
 
 | Trial | What 6ad5a2e broke |
 |---|---|
-| `names` | P13: data was lost (L1) |
-| `addresses` | P13, P14 (L2) |
-| `late-disks` | P1, P2, P3 and more: old bytes were read (L3) |
-| `outage` | P13: journals were given up (L4) |
-| `policy` | P1: a write had two copies after a change to three (L5) |
-| `racks` | P4 (L6) |
-| `away` | P40 (L11). It did not show W3 there |
-| `slip` | P48: the right store was refused |
-| `tenants` | P55 (S1) |
-
-`sharing`, `abandon-attached` and `upgrade` need the new release. `absent` and `limits` were not run on the old one.
+| `unattended` | P5: open extents were not repaired without a gateway |
+| `greedy` | P57, P14: a gateway grew by 1.42 GB, and other clients waited for 52 s |
+| `full-snapshots` | P20: overwrites waited for a node in maintenance (H4). It passed until that limit was cut from 75 s to 20 s, and it does not show H3 |
+| `cells`, `killed-store` | Nothing |
 
 ## What was changed in the old trials
 
-No limit, workload or verdict was relaxed. Each change has its own commit.
+- **A hang-up is excused only by a recent fault of the client's own gateway,** and no longer by any in the connection's life. That found the break of P15.
+- **An exit during an upgrade breaks P53 too.** The records were judged again after these two changes.
+- **Every blank disk must be taken unaided.** That came with the fix for P25, in d536935. It allows 15 s where a node with blank spindles had none, and now covers flash and single spindles too.
 
-- **A blank disk is added by command.** That comes only after redundancy has returned unaided. If it has not after 45 s, P5 is broken, and if the node is not up by then, P25 is. The trial then goes on.
-- **The client of `abandon` connects again** if its later connection is closed. Otherwise its later write and its reads would go unanswered, and no late write could be seen.
+## Earlier checks
 
-No trial needed `node forget --lose-data` or `volume accept-loss`. None has several cells, or restores a backup.
+| Build | Runs | Broken | Not judged |
+|---|---|---|---|
+| f7b117f | 75, with seeds 2701 and 2702 | P3 and P8 (W1), P5, P14, P15, P16, P19, P25, P45 (R4) | P31, P42, P49, P52, P57 to P62 |
+| 7add7dd | 52, with seed 2704 | The same but P25 | The same |
+| 54fe020, a debug build | 12, with seed 2706 | P45, and P5, P14 and P25 by the wait for `weir disk add` | |
+
+In none of them was an acknowledged write lost, and every upgrade held. The trials that were new then showed these bugs of 6ad5a2e: `names` L1, `addresses` L2, `late-disks` L3, `outage` L4,
+`policy` L5, `racks` L6, `away` L11, `tenants` S1, and `slip` the refusal of the right store. One old trial was changed: the client of `abandon` connects again if its later connection is closed, since no late write could be seen otherwise.
