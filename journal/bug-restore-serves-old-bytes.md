@@ -9,7 +9,22 @@ has been up ever since and would remember having deleted it. With no other copy,
 
 `writes_whose_open_extent_has_been_encoded_since_the_backup_do_not_read_as_older_bytes` shows it.
 
-**What it cost.** A busy log keeps an empty extent ready. If its nodes have restarted, or the cell is still at version 8, that volume needs the command after a restore although
-it has lost nothing. A cell that was stopped in good order has no open extents. The answer to a fence has a new field in version 9.
+**What it cost.** A busy log keeps an empty extent ready, which may make its volume need the command although it has lost nothing. The answer to a fence has a new field in version 9.
 
 An independent review read the fix against nodes of version 8, backups that version 8 restored, and deletions that a node has forgotten, and found no fault.
+
+## The fix gave errors after a restore that had lost nothing (P49)
+
+The promise check killed every process under load, took a backup and restored it at once. Every busy volume gave errors, since the restarted nodes could not vouch for its empty extent.
+
+A node now saves the version of its last deletion before it deletes, and moves that on to each new term that has validated it. A restore notes the backup's version in the history of terms.
+Heartbeats' replies, deletions and fences carry it. A node whose last deletion is of the backup's term, and no later, has deleted no piece that the backup names. It keeps that verdict under the nonce of this one restore.
+
+- Revisions of different terms are not compared, since the backup may be of a store that was rolled back and went on.
+- An extent that has been through two restores is not vouched for, since the first may have found it gone.
+- Two nodes must vouch, unless the extent has one copy. One alone may have been rolled back to before the extent was written.
+
+`nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty` shows it, and the tests after it show each way of being wrong.
+
+**What it cost.** Version 9 has a new field in four messages, and up to 34 more bytes in a journal frame's header. The command is still needed for an empty extent
+at version 8, after two restores, or if its nodes have restarted and have deleted anything or met another term since the backup.

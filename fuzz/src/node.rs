@@ -63,6 +63,7 @@ pub fn start_alone(
                 rebuild_after: Default::default(),
             };
             responder.reply(Ok(Ok(HeartbeatReply {
+                restoration: Default::default(),
                 metadata_version: METADATA_VERSION,
                 settings,
                 reconciled: true,

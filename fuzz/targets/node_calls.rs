@@ -58,7 +58,7 @@ fuzz_target!(|steps: Vec<Step>| {
             class,
             promotion: Some(Promotion { after: 3, ..Promotion::alone(heat) }),
         }),
-        model(&Fence { piece, incarnation }),
+        model(&Fence { piece, incarnation, restoration: Default::default() }),
         model(&CatchUp { piece, capacity_slots, at: 0 }),
         model(&Rewarm {
             read: Read {
@@ -77,6 +77,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Prefetch { piece, first: 0, after: 3 }),
         model(&ListHeat { piece }),
         model(&SealAndDelete {
+            restoration: Default::default(),
             metadata_version: METADATA_VERSION,
             seal: vec![(piece, 2)],
             delete: vec![PieceId(2)],

@@ -69,6 +69,7 @@ fn sound_disks(version: ClusterVersion) -> [DriveImage; 3] {
             link.call_with(&append, slots(piece, 0..SLOTS)).await.unwrap().0.unwrap();
         }
         link.call(&SealAndDelete {
+            restoration: Default::default(),
             metadata_version: METADATA_VERSION,
             seal: vec![(sealed, SLOTS)],
             delete: vec![],
@@ -157,9 +158,14 @@ fn check(version: ClusterVersion, images: [DriveImage; 3], damages: &[Damage<'_>
             piece_list => piece_list.unwrap().pieces,
         };
         let delete = held.iter().map(|holding| holding.piece).collect();
-        link.call(&SealAndDelete { metadata_version: METADATA_VERSION, seal: vec![], delete })
-            .await
-            .unwrap()
-            .unwrap();
+        link.call(&SealAndDelete {
+            restoration: Default::default(),
+            metadata_version: METADATA_VERSION,
+            seal: vec![],
+            delete,
+        })
+        .await
+        .unwrap()
+        .unwrap();
     });
 }

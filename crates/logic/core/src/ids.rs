@@ -78,6 +78,11 @@ impl ExtentNumber {
     pub fn precedes_restore(self, next: Self) -> bool {
         next.0.saturating_sub(self.0) >= Self::SKIPPED_BY_RESTORE
     }
+
+    /// Whether it has been through one restore and no more.
+    pub fn precedes_only_last_restore(self, next: Self) -> bool {
+        next.0.saturating_sub(self.0) / Self::SKIPPED_BY_RESTORE == 1
+    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
@@ -122,4 +127,13 @@ impl MetadataVersion {
     pub fn follows(self, seen: MetadataVersion) -> bool {
         self.store == seen.store && self.revision >= seen.revision
     }
+}
+
+/// The last time that a store was restored from a backup.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Restoration {
+    /// How far the store had come when the backup was taken.
+    pub backup: MetadataVersion,
+    /// Where the restored store began. No two restores share its nonce, even if they are of the same backup.
+    pub first: MetadataVersion,
 }

@@ -13,7 +13,7 @@ use std::time::Duration;
 use futures::StreamExt;
 use futures::future::{Either, pending, select};
 use futures::stream::FuturesOrdered;
-use weir_core::{MetadataVersion, Term};
+use weir_core::{MetadataVersion, Restoration, Term};
 use weir_host::{Instant, Signal, Task};
 
 use crate::history::snapshot::Manifest;
@@ -158,6 +158,10 @@ impl Leadership {
     /// a store that was rolled back, however much it commits afterwards.
     pub fn follows(&self, seen: MetadataVersion) -> bool {
         self.0.leader_term.term_history.includes(self.metadata_version(), seen)
+    }
+
+    pub fn restoration(&self) -> Option<Restoration> {
+        self.0.leader_term.term_history.restoration(self.metadata_version().store)
     }
 
     /// Queues a change; `None` deletes the key. All that is queued between two awaits commits atomically.

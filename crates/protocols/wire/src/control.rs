@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{
     CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, FencingToken, Incarnation, Labels, Layout,
-    Lineage, MetadataVersion, NodeId, PieceId, Policy, SessionId, Term, VolumeId,
+    Lineage, MetadataVersion, NodeId, PieceId, Policy, Restoration, SessionId, Term, VolumeId,
 };
 
 use crate::disk::Disks;
@@ -168,6 +168,7 @@ pub struct HeartbeatReply {
     /// The store has not been validated, and may be the wrong one. The node keeps nothing of this reply, but sends its
     /// version back as the next heartbeat's [`echo`](Heartbeat::echo).
     pub is_provisional: Added<9, ()>,
+    pub restoration: Added<9, Restoration>,
 }
 
 // Sessions
@@ -512,6 +513,7 @@ pub struct Claim {
 
 /// The reply to [`Claim`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a claim is rare, and its reply is not kept")]
 pub enum Claimed {
     /// The caller now owns the volume, under a new epoch. Extents that the cleaner had not sealed are gone.
     Granted(Grant),
@@ -543,6 +545,7 @@ pub struct Grant {
     pub next_extent: ExtentNumber,
     /// A store that has reached this metadata version has recorded the epoch.
     pub metadata_version: MetadataVersion,
+    pub restoration: Added<9, Restoration>,
 }
 
 /// Says that the caller has stopped serving the volume. It may leave open extents.

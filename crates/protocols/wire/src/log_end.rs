@@ -37,17 +37,23 @@ impl Answer {
     pub fn fenced(&self) -> Option<Fenced> {
         if let Answer::Fenced(fenced) = self { Some(*fenced) } else { None }
     }
+}
 
-    /// Returns what the answer is worth if the extent is open only in a backup. It may have been sealed and encoded
-    /// since, and a copy that has been deleted looks like one that was never written.
-    pub fn after_restore(self) -> Self {
-        match self {
-            Answer::Fenced(copy) if copy.slots == 0 && copy.recalls_deletion.get() != Some(&true) => {
-                Answer::Fenced(Fenced { is_authoritative: false, intact: false, ..copy })
-            }
-            other => other,
+/// Returns what the answers are worth if the extent is open only in a backup. It may have been sealed and encoded
+/// since, and a copy that has been deleted looks like one that was never written. So does one whose disks have been
+/// rolled back unnoticed, which is why a node that has restarted is believed only together with a second.
+pub fn after_restore(answers: &[Answer]) -> Vec<Answer> {
+    let recalls = |copy: &Fenced| copy.intact && copy.recalls_deletion.get() == Some(&true);
+    let recalling = answers.iter().filter_map(Answer::fenced).filter(recalls).count();
+    let is_believed =
+        |copy: &Fenced| recalls(copy) && (copy.is_authoritative || recalling >= answers.len().min(2));
+    let weigh = |&answer| match answer {
+        Answer::Fenced(copy) if copy.slots == 0 && !is_believed(&copy) => {
+            Answer::Fenced(Fenced { is_authoritative: false, intact: false, ..copy })
         }
-    }
+        other => other,
+    };
+    answers.iter().map(weigh).collect()
 }
 
 /// Finds the end from one answer for each copy. Returns `None` if the answers do not decide it yet.
@@ -126,6 +132,8 @@ pub fn unacknowledged_from(answers: &[Answer]) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
+    use weir_core::compat::{Added, ClusterVersion};
+
     use super::*;
 
     fn copy(slots: u32, is_authoritative: bool) -> Answer {
@@ -181,6 +189,16 @@ mod tests {
         }
         let answers = [harmed(9), harmed(2), copy(4, false)];
         assert_eq!((find_end(&answers), unacknowledged_from(&answers)), (Some(9), Some(4)));
+    }
+
+    #[test]
+    fn after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty() {
+        let recalls_deletion = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, true);
+        let unsure = copy(0, false);
+        let sure = Answer::Fenced(Fenced { recalls_deletion, ..unsure.fenced().unwrap() });
+        let end = |answers: &[Answer]| find_end(&after_restore(answers));
+        assert_eq!([end(&[sure, unsure, unsure]), end(&[sure, Answer::MarkedLost])], [None; 2]);
+        assert_eq!([end(&[sure, sure, unsure]), end(&[sure])], [Some(0); 2]);
     }
 
     #[test]

@@ -28,7 +28,7 @@ pub enum NodeCommand {
     Ping(Ping),
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
-    Fence { extent: ExtentId, round: u64, call: Fence },
+    Fence { extent: ExtentId, round: u64, call: Fence, is_from_last_backup: bool },
     Build(JobId, Build),
     DryRun(JobId, DryRun),
     DigestPiece(JobId, DigestPiece),

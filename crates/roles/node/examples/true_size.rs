@@ -140,6 +140,7 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
             let metadata_version =
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
             let settle = SealAndDelete {
+                restoration: Default::default(),
                 metadata_version,
                 seal: Vec::new(),
                 delete: set(number - LIVE_SETS).map(PieceId).collect(),

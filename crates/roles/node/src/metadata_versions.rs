@@ -5,8 +5,8 @@
 //! own term. The others are kept until a controller has validated its store against them.
 
 use serde::{Deserialize, Serialize};
-use weir_core::MetadataVersion;
-use weir_core::compat::ClusterVersion;
+use weir_core::compat::{Added, ClusterVersion};
+use weir_core::{MetadataVersion, Restoration, TermNonce};
 use weir_wire::node::NodeError;
 
 /// To exceed this, as many failovers would have to pass without one heartbeat being answered.
@@ -21,6 +21,17 @@ pub struct MetadataVersions {
     /// The highest cluster version that a controller has named. Every frame holds it, so an older release
     /// refuses the node's disks.
     pub cluster_version: ClusterVersion,
+    pub deletions: Added<9, Deletions>,
+}
+
+/// How late the node may have deleted a piece. After a restore this tells a piece that it never had from one that has gone.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Deletions {
+    /// A store that had come this far knew of every deletion since the last restore.
+    term_nonce: TermNonce,
+    revision: u64,
+    /// The nonce of the last restore, if the node deleted nothing between that and its backup.
+    harmless_restore: Option<TermNonce>,
 }
 
 impl MetadataVersions {
@@ -68,6 +79,43 @@ impl MetadataVersions {
         self.relay(metadata_version)
     }
 
+    /// Whether every deletion that the node made before the restore was known to the backup. A revision proves that only
+    /// within its term, since the backup may be of a store that had been rolled back.
+    pub fn has_deleted_nothing_since_backup(&self, Restoration { backup, first }: Restoration) -> bool {
+        let Some(deletions) = self.deletions.get() else { return false };
+        let mut earlier = self.seen.into_iter().chain(self.relayed()).filter(|known| !known.follows(first));
+        deletions.harmless_restore == Some(first.term_nonce)
+            || deletions.term_nonce == backup.term_nonce
+                && deletions.revision <= backup.revision
+                && earlier.all(|known| known.term_nonce == backup.term_nonce)
+    }
+
+    /// Notes that a store which has come to `version`, after that restore, knows of every deletion so far.
+    pub fn note_deletions(&mut self, version: MetadataVersion, restoration: Added<9, Restoration>) {
+        let harmless = restoration.get().filter(|&&it| self.has_deleted_nothing_since_backup(it));
+        let deletions = Deletions {
+            term_nonce: version.term_nonce,
+            revision: version.revision,
+            harmless_restore: harmless.map(|it| it.first.term_nonce),
+        };
+        self.deletions = Added::if_switched_on(self.cluster_version, deletions);
+    }
+
+    /// Carries the deletions over to a new term, which has validated its store against what the node had seen.
+    pub fn carry_deletions_over(
+        &mut self,
+        validated: Option<MetadataVersion>,
+        version: MetadataVersion,
+        restoration: Added<9, Restoration>,
+    ) {
+        let is_due = |it: &Deletions| {
+            it.term_nonce != version.term_nonce && validated.is_some_and(|seen| seen.revision >= it.revision)
+        };
+        if self.seen.is_none_or(|seen| version.follows(seen)) && self.deletions.get().is_none_or(is_due) {
+            self.note_deletions(version, restoration);
+        }
+    }
+
     /// Drops the relayed versions that a controller has validated, and those that `seen` covers in its own
     /// term.
     pub fn forget_validated(&mut self, validated: &[MetadataVersion]) {
@@ -86,7 +134,7 @@ fn covers(later: MetadataVersion, earlier: MetadataVersion) -> bool {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::{StoreId, TermNonce};
+    use weir_core::StoreId;
 
     use super::*;
 
@@ -125,6 +173,25 @@ mod tests {
         assert_eq!(metadata_versions.record(metadata_version(2, 10)), Err(NodeError::StaleStore));
         metadata_versions.forget_validated(&[metadata_version(1, 5)]);
         assert_eq!(metadata_versions.record(metadata_version(2, 10)), Ok(()));
+    }
+
+    #[test]
+    fn a_restore_is_harmless_only_if_its_backup_knew_of_every_deletion() {
+        let of = |backup, nonce| Restoration { backup, first: metadata_version(nonce, 1000 * nonce) };
+        let cluster_version = ClusterVersion::OF_THIS_RELEASE;
+        let mut versions = MetadataVersions { cluster_version, ..MetadataVersions::default() };
+        let (backup, restoration) = (metadata_version(1, 5), of(metadata_version(1, 5), 7));
+        assert!(!versions.has_deleted_nothing_since_backup(restoration), "version 8 kept no account");
+
+        versions.note_deletions(backup, Added::default());
+        // The last is of a store that was rolled back and went on.
+        let backups = [backup, metadata_version(1, 4), metadata_version(2, 9)];
+        let verdicts = backups.map(|backup| versions.has_deleted_nothing_since_backup(of(backup, 7)));
+        assert_eq!(verdicts, [true, false, false]);
+
+        versions.note_deletions(restoration.first, Added::if_switched_on(cluster_version, restoration));
+        assert!(versions.has_deleted_nothing_since_backup(restoration));
+        assert!(!versions.has_deleted_nothing_since_backup(of(backup, 8)));
     }
 
     #[test]

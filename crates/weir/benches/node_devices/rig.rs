@@ -53,6 +53,7 @@ impl Rig {
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
             if let ControlCall::Heartbeat(_, responder) = call {
                 responder.reply(Ok(Ok(HeartbeatReply {
+                    restoration: Default::default(),
                     metadata_version,
                     settings,
                     reconciled: true,

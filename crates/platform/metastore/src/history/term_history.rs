@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 
 use serde::{Deserialize, Serialize};
-use weir_core::{MetadataVersion, TermNonce};
+use weir_core::{MetadataVersion, Restoration, StoreId, TermNonce};
 
 const MAX_TERMS: usize = 4096;
 
@@ -14,16 +14,22 @@ const MAX_TERMS: usize = 4096;
 pub struct TermHistory {
     /// Metadata versions below this revision are taken on trust: their terms are forgotten, or came before a restore.
     trusted_below: u64,
-    /// Each term with its first revision, oldest first.
+    /// Each term with its first revision, oldest first. An entry below `trusted_below` is the version of the backup that
+    /// was restored.
     terms: VecDeque<(TermNonce, u64)>,
 }
 
 impl TermHistory {
-    pub fn restored_at(metadata_version: MetadataVersion) -> Self {
-        Self {
-            trusted_below: metadata_version.revision,
-            terms: [(metadata_version.term_nonce, metadata_version.revision)].into(),
-        }
+    pub fn after(Restoration { backup, first }: Restoration) -> Self {
+        let terms = [backup, first].map(|version| (version.term_nonce, version.revision)).into();
+        Self { trusted_below: first.revision, terms }
+    }
+
+    /// Returns the last restore, unless it is forgotten or was made by version 8.
+    pub fn restoration(&self, store: StoreId) -> Option<Restoration> {
+        let version = |&(term_nonce, revision)| MetadataVersion { store, revision, term_nonce };
+        let (backup, first) = (version(self.terms.front()?), version(self.terms.get(1)?));
+        (backup.revision < self.trusted_below).then_some(Restoration { backup, first })
     }
 
     pub fn begin(&mut self, first: MetadataVersion) {

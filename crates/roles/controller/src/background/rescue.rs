@@ -15,7 +15,7 @@ use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
 use weir_wire::control::{ExtentState, Origin};
-use weir_wire::log_end::{Answer, asked_for, find_end, has_waited_out, presume_end};
+use weir_wire::log_end::{Answer, after_restore, asked_for, find_end, has_waited_out, presume_end};
 use weir_wire::node::{Fence, Fenced, NodeError};
 
 use super::bound::SEALING;
@@ -108,14 +108,16 @@ impl Repairs {
             self.rescues.rounds += 1;
             rescue.round = self.rescues.rounds;
             rescue.ownerless_in = (!has_owner).then_some(volume.record.epoch);
+            let is_from_last_backup = id.number.precedes_only_last_restore(volume.record.next_extent);
             let ask = |(piece, &incarnation): (&Piece, _)| {
                 let node = &env.nodes[piece.node];
                 if !node.answers(now) {
                     let answer = if node.record.forgotten { Answer::MarkedLost } else { Answer::Silent };
                     return Some(Reply { answer, has_failed: false });
                 }
-                let call = Fence { piece: piece.id, incarnation };
-                env.cx.send(piece.node, NodeCommand::Fence { extent: id, round: rescue.round, call });
+                let call = Fence { piece: piece.id, incarnation, restoration: Default::default() };
+                let round = rescue.round;
+                env.cx.send(piece.node, NodeCommand::Fence { extent: id, round, call, is_from_last_backup });
                 None
             };
             rescue.replies = extent.layout.pieces().iter().zip(incarnations).map(ask).collect();
@@ -143,13 +145,10 @@ impl Repairs {
         let Some(volume) = env.volumes.get(id.volume) else { return Verdict::Nothing };
         let (now, extent, record) = (env.cx.now, &env.extents[&id], &volume.record);
         let pieces = extent.layout.pieces();
-        let mut answer = match outcome {
+        let answer = match outcome {
             Some(Ok(fenced)) if fenced.slots <= slots(extent) => Answer::Fenced(fenced),
             _ => Answer::Silent,
         };
-        if id.number.precedes_restore(record.next_extent) {
-            answer = answer.after_restore();
-        }
         let index = pieces.iter().position(|other| other.id == piece).expect("a new layout ends the round");
         rescue.replies[index] =
             Some(Reply { answer, has_failed: outcome == Some(Err(NodeError::DiskFailed)) });
@@ -162,7 +161,10 @@ impl Repairs {
             return if may_seal { Verdict::Seal(0) } else { Verdict::Nothing };
         }
 
-        let answers: Vec<Answer> = replies.iter().map(|reply| reply.answer).collect();
+        let mut answers: Vec<Answer> = replies.iter().map(|reply| reply.answer).collect();
+        if id.number.precedes_restore(record.next_extent) {
+            answers = after_restore(&answers);
+        }
         let are_silent: Vec<bool> = answers.iter().map(|&answer| answer == Answer::Silent).collect();
         let silent = || (0..pieces.len()).filter(|&index| are_silent[index]);
         let earlier = rescue.doubt.take().filter(|(were_silent, _)| *were_silent == are_silent);

@@ -54,13 +54,16 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             leader.decide(|state| state.inventory_sifted(node, serial, answer));
         }
         NodeCommand::SealAndDelete(SealDeleteBatch { seal, delete }) => {
-            let call = SealAndDelete { metadata_version, seal, delete };
+            let call = SealAndDelete { metadata_version, seal, delete, restoration: leader.restoration() };
             let faulty = ask(&leader, node, &call, 0).await.and_then(Result::ok);
             leader.decide(|state| {
                 state.batch_finished(node, SealDeleteBatch { seal: call.seal, delete: call.delete }, faulty)
             });
         }
-        NodeCommand::Fence { extent, round, call } => {
+        NodeCommand::Fence { extent, round, mut call, is_from_last_backup } => {
+            if is_from_last_backup {
+                call.restoration = leader.restoration();
+            }
             let outcome = ask(&leader, node, &call, 0).await;
             leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
         }

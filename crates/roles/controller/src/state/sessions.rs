@@ -176,6 +176,7 @@ impl ControllerState {
             lineage: lineage.clone(),
             extents: extents.map(|(_, extent)| extent.clone()).collect(),
             next_extent: record.next_extent,
+            restoration: Default::default(),
         }
     }
 }

@@ -3,8 +3,8 @@
 use std::cell::Cell;
 use std::time::Duration;
 
-use weir_core::ExtentNumber;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
+use weir_core::{ExtentNumber, Restoration};
 use weir_host::Instant;
 use weir_wire::loss::ReportLoss;
 
@@ -14,6 +14,7 @@ use crate::ownership::Ownership;
 pub struct Loss {
     /// The volume's next extent number when it was granted.
     next_extent: ExtentNumber,
+    restoration: Added<9, Restoration>,
     accepted_below: Cell<ExtentNumber>,
     /// Many slices may be waiting at once, and one question does for all.
     next_asking: Cell<Instant>,
@@ -25,9 +26,10 @@ impl Loss {
     /// A controller that is away must not keep the recovery from noticing that a disk has returned.
     pub const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
-    pub fn new(next_extent: ExtentNumber) -> Self {
+    pub fn new(next_extent: ExtentNumber, restoration: Added<9, Restoration>) -> Self {
         Self {
             next_extent,
+            restoration,
             accepted_below: Cell::default(),
             next_asking: Cell::default(),
             has_occurred: Cell::new(false),
@@ -38,6 +40,12 @@ impl Loss {
     /// no disks to wait for.
     pub fn is_from_backup(&self, extent: ExtentNumber) -> bool {
         extent.precedes_restore(self.next_extent)
+    }
+
+    /// Returns the restore that has brought the extent back. Nodes can speak only for the last, so an extent that has been
+    /// through two has none.
+    pub fn restoration_of(&self, extent: ExtentNumber) -> Added<9, Restoration> {
+        if extent.precedes_only_last_restore(self.next_extent) { self.restoration } else { Added::default() }
     }
 
     /// Returns whether the recovery may go on without what `extent` has lost. If not, status shows `why` it waits.

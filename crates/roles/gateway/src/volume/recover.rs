@@ -93,7 +93,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
-    let loss = Loss::new(grant.next_extent);
+    let loss = Loss::new(grant.next_extent, grant.restoration);
     let mut ended = end_open_extents(volume, &loss, &grant).await;
     let fencing = lap();
     ownership.note_progress();

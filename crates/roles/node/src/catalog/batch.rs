@@ -15,7 +15,7 @@ use crate::format::{
 
 /// The most bytes that a header's fixed fields and metadata versions take. [`RUN_BYTES`] is the most for each
 /// run.
-const BASE_HEADER_BYTES: usize = 200;
+const BASE_HEADER_BYTES: usize = 234;
 const RUN_BYTES: usize = 16;
 /// The most new segments that one commit takes.
 const MAX_SEGMENTS: usize = 64;

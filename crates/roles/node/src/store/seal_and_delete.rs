@@ -27,6 +27,9 @@ impl Store {
     ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
         let (store, allowed) =
             (self.clone(), self.see(call.metadata_version).and_then(|()| self.check_recovered()));
+        if allowed.is_ok() && !call.delete.is_empty() {
+            self.change_metadata_versions(|it| it.note_deletions(call.metadata_version, call.restoration));
+        }
         async move {
             allowed?;
             if !call.delete.is_empty() && !store.metadata_versions_are_saved() {

@@ -191,6 +191,7 @@ fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_
     let mut rig = Rig::small(1);
     (1..=2).for_each(|piece| rig.put(piece, 1).unwrap());
     let delete = |metadata_version, piece| SealAndDelete {
+        restoration: Default::default(),
         metadata_version,
         seal: Vec::new(),
         delete: vec![PieceId(piece)],

@@ -94,6 +94,7 @@ impl Rig {
                 rebuild_after: Default::default(),
             };
             responder.reply(Ok(Ok(HeartbeatReply {
+                restoration: Default::default(),
                 metadata_version: metadata_version(1),
                 settings,
                 reconciled: !heard.holds_back.get(),
@@ -220,12 +221,13 @@ impl Rig {
     }
 
     pub fn fence(&self, piece: u64, incarnation: Incarnation) -> Result<Fenced, NodeError> {
-        self.call(&Fence { piece: PieceId(piece), incarnation })
+        self.call(&Fence { piece: PieceId(piece), incarnation, restoration: Default::default() })
     }
 
     pub fn send_seal_and_delete(&self, seal: &[(u64, u32)], delete: &[u64]) -> Pending<SealAndDelete> {
         let seal = seal.iter().map(|&(piece, slots)| (PieceId(piece), slots)).collect();
         let seal_and_delete = SealAndDelete {
+            restoration: Default::default(),
             metadata_version: metadata_version(1),
             seal,
             delete: delete.iter().copied().map(PieceId).collect(),

@@ -7,12 +7,13 @@ use bytes::Bytes;
 use weir_core::Policy;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::slot::BLOCK_BYTES;
+use weir_metastore::{Backup, Overwrite};
 use weir_nbd::Client;
-use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::loss::AcceptLoss;
 
-use crate::SECOND;
+use crate::{SECOND, set_back_to_version_8};
 
 const OLD: u8 = 0xa1;
 const NEW: u8 = 0xb2;
@@ -113,14 +114,136 @@ fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
     }
 }
 
-// P49: a node that has restarted cannot say whether it has deleted a piece or never had it.
+/// Its log has one extent with the new blocks, and has opened the next in advance.
+fn busy_volume(seed: u64) -> Cluster {
+    let cluster = settled_volume(seed);
+    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
+    cluster
+}
+
+fn back_up(cluster: &Cluster) -> Backup {
+    let host = cluster.world.host();
+    let backup = weir_metastore::backup(&host, cluster.stores[0].connect(&host, "test"));
+    cluster.wait("a backup", backup).unwrap().unwrap()
+}
+
+/// Every process is left down.
+fn restore(cluster: &Cluster, mut backup: Backup) {
+    cluster.black_out();
+    let host = cluster.world.host();
+    let store = cluster.stores[0].connect(&host, "test");
+    weir_controller::restore(&mut backup.records).unwrap();
+    let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
+    cluster.wait("a restore", restored).unwrap();
+}
+
+fn run_all_for(cluster: &Cluster, time: Duration) {
+    cluster.heal();
+    cluster.world.run_for(time);
+}
+
 #[test]
-#[should_panic(expected = "nothing has changed since the backup")]
 fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
     let cluster = settled_volume(1);
     (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
     restore_after(&cluster, Duration::ZERO, true);
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
+}
+
+#[test]
+fn nor_does_it_if_everything_restarts_again_just_after_the_restore() {
+    for seed in 0..4 {
+        let cluster = busy_volume(seed);
+        restore(&cluster, back_up(&cluster));
+        run_all_for(&cluster, SECOND * (1 + seed as u32));
+        cluster.black_out();
+        run_all_for(&cluster, SECOND);
+        assert_eq!(read(&cluster, 0), Some(NEW), "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_the_controller_need_it_to_end_those_extents_itself() {
+    let cluster = busy_volume(1);
+    let extents = cluster.extents().len();
+    restore(&cluster, back_up(&cluster));
+    cluster.heal();
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).crash());
+    cluster.wait_until("the empty extent to go", || cluster.extents().len() < extents);
+    run_all_for(&cluster, SECOND);
+    assert_eq!(read(&cluster, 0), Some(NEW));
+}
+
+#[test]
+fn a_second_restore_of_the_same_backup_is_not_vouched_for_by_the_first() {
+    let cluster = settled_volume(1);
+    write(&cluster, 48..104, NEW);
+    let backup = back_up(&cluster);
+    restore(&cluster, backup.clone());
+    run_all_for(&cluster, SECOND);
+    assert_eq!(read(&cluster, 48), Some(NEW));
+    cluster.world.run_for(10 * ENCODE_AFTER);
+    restore(&cluster, backup);
+    run_all_for(&cluster, SECOND);
+    assert_eq!(read(&cluster, 48), None);
+}
+
+/// Returns a backup in which blocks 48 to 103 are in an open extent, which has been encoded since.
+fn stale_backup(cluster: &Cluster) -> Backup {
+    write(cluster, 48..104, NEW);
+    let backup = back_up(cluster);
+    cluster.world.run_for(5 * ENCODE_AFTER);
+    backup
+}
+
+#[test]
+fn a_fresh_backup_of_a_restored_store_does_not_make_its_lost_extents_look_empty() {
+    let cluster = settled_volume(1);
+    restore(&cluster, stale_backup(&cluster));
+    run_all_for(&cluster, 10 * SECOND);
+    restore(&cluster, back_up(&cluster));
+    run_all_for(&cluster, 5 * ENCODE_AFTER);
+    assert_eq!(read(&cluster, 48), None);
+}
+
+/// That node has never had the extent, and has deleted nothing since the backup.
+#[test]
+fn a_node_whose_disks_go_back_too_does_not_make_a_lost_extent_look_empty() {
+    for node in 0..8 {
+        let cluster = settled_volume(1);
+        let image = cluster.image_of(node);
+        let backup = stale_backup(&cluster);
+        restore(&cluster, backup);
+        cluster.roll_back(node, &image);
+        run_all_for(&cluster, SECOND);
+        assert_eq!(read(&cluster, 48), None, "node {node}");
+    }
+}
+
+#[test]
+fn nor_does_a_node_that_was_away_while_it_was_written_and_encoded() {
+    for (node, written_first) in (0..8).flat_map(|node| [(node, 48), (node, 56)]) {
+        let cluster = settled_volume(1);
+        (48..written_first).for_each(|block| write(&cluster, block..block + 1, NEW));
+        cluster.process(Node(node)).crash();
+        write(&cluster, written_first..104, NEW);
+        let backup = back_up(&cluster);
+        cluster.world.run_for(5 * ENCODE_AFTER);
+        restore(&cluster, backup);
+        run_all_for(&cluster, SECOND);
+        assert_ne!(read(&cluster, 48), Some(OLD), "node {node}");
+    }
+}
+
+#[test]
+fn nor_does_a_backup_of_version_8() {
+    let cluster = settled_volume(1);
+    cluster.black_out();
+    set_back_to_version_8(&cluster, 0);
+    run_all_for(&cluster, SECOND);
+    restore(&cluster, stale_backup(&cluster));
+    run_all_for(&cluster, SECOND);
+    assert_eq!(read(&cluster, 48), None);
 }
 
 /// The old blocks stay where they were.

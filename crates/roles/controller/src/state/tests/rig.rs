@@ -298,7 +298,7 @@ impl Rig {
                 batch.delete.iter().for_each(|piece| _ = node.pieces.remove(piece));
                 self.cell.batch_finished(id, batch, Some(faulty));
             }
-            NodeCommand::Fence { extent, round, call } => {
+            NodeCommand::Fence { extent, round, call, .. } => {
                 let outcome = node.fenced.filter(|_| is_alive).map(Ok);
                 self.cell.fenced(extent, round, call.piece, outcome)
             }
