@@ -69,6 +69,16 @@ one node's flash, volumes with 2 copies waited for `weir disk add`.
 **What no fix can do.** A node that gets new disks and one whose mounts are late for ever look the same for ever, and the first must rejoin by itself. So if that happens to one node after another, with
 the cell whole in between, each is taken. Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted. An entry in `/etc/fstab` prevents it.
 
-**An independent review** unmounted and mounted parts of one node at random, through blackouts and under writes, and lost nothing. But a stand-in that has been taken holds real copies. If its mount comes while the node is off,
-and another node fails at that time, a volume with 2 copies waits, where it was safe before this fix. No wrong byte is served. `a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide` is expected to fail.
-One thing has not been tried: the membership, or the node's record, could remember the mount point of each file, and no blank file would be taken while nothing is mounted there.
+## A file beneath a late mount was taken
+
+**How it showed.** That fix added a way to lose data, as an independent review and `seed 43 --snapshots` found. A blank file beneath a mount that was only late became a stand-in, and got real copies.
+The mount came while the node was off, and hid them. With the losses that the policy survives on top, data could not be read.
+
+**The fix.** A member remembers the mount that its file lies on: the mount point, and which directory of the file system is mounted there, since a container has its mount point even while the host's disk is late.
+A disk that was replaced and mounted has both again, and a late one has not. Only a blank file on the same mount is a stand-in, and so is any blank block device. Otherwise the disk is just missing, and status says to mount it or to give `weir disk add`.
+
+**The tests.** `a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide`, and with real mounts `a_blank_file_replaces_a_missing_one_only_on_the_mount_that_that_was_on`.
+The simulator's `unmount` now gives a file on another mount, and `displace` one on the same, so that the tests of stand-ins still meet one.
+
+**The cost.** A member has a new field from version 9. A blank file needs the command if its member has not been in service since that was switched on, if it is mounted in another way, or if there is no `/proc`.
+A second file system that is mounted over the first at the same point still looks like a replacement.

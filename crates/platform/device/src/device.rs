@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, covering};
+use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, Site, covering};
 use weir_host::{Host, Task};
 
 use crate::dispatch::{DirectRequest, Dispatcher};
@@ -32,6 +32,7 @@ struct Shared {
     dispatcher: Rc<Dispatcher>,
     faults: Rc<InjectedFaults>,
     opening: u64,
+    site: Site,
     _tasks: [Task; 2],
 }
 
@@ -47,18 +48,22 @@ impl Device {
         if real.size_bytes() == 0 {
             return Err(io::Error::other("it has no size"));
         }
-        let faults = Rc::new(InjectedFaults::default());
+        let (site, faults) = (real.site(), Rc::new(InjectedFaults::default()));
         let stand_in = StandIn::new(host, real, config.stand_in, faults.clone());
         let dispatcher = Rc::new(Dispatcher::new(host, config.tier, Rc::new(stand_in)));
         let tasks = [
             host.spawn_scoped(dispatcher.clone().run()),
             host.spawn_scoped(watchdog::watch(dispatcher.clone())),
         ];
-        Ok(Self(Rc::new(Shared { config, dispatcher, faults, opening: host.random(), _tasks: tasks })))
+        Ok(Self(Rc::new(Shared { config, dispatcher, faults, opening: host.random(), site, _tasks: tasks })))
     }
 
     pub fn config(&self) -> &DeviceConfig {
         &self.0.config
+    }
+
+    pub fn site(&self) -> &Site {
+        &self.0.site
     }
 
     /// Returns the device's size, which is a multiple of the page size.

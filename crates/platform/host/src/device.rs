@@ -33,6 +33,10 @@ pub trait BlockDevice {
     /// Returns the unit of reads, which is a power of two and at most [`PAGE_BYTES`].
     fn sector_bytes(&self) -> usize;
 
+    fn site(&self) -> Site {
+        Site::Unknown
+    }
+
     /// Whether `path` leads to another device than this one. A disk that has dropped off its bus comes back as
     /// another, and so does a file that a mount has covered.
     fn is_superseded_at(&self, _path: &str) -> Completion<bool> {
@@ -61,6 +65,16 @@ pub trait BlockDevice {
 
     /// Tells the device that whole pages are no longer needed. A device that cannot discard does nothing.
     fn discard(&self, offset: u64, bytes: u64) -> Completion<()>;
+}
+
+/// Where a device lies, which tells a replaced disk from a file beneath a mount that is late.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub enum Site {
+    /// It is no file, so no mount can hide it.
+    Device,
+    /// It is a file on the mount that this describes. Another disk that is mounted in the same way has the same text.
+    Mount(String),
+    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

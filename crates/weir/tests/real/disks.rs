@@ -1,8 +1,12 @@
 //! What operators do to the single disks of a local cluster.
 
+use std::fs;
+use std::process::Command;
+use std::time::Duration;
+
 use serde_json::Value;
 
-use crate::support::{Cluster, Load, items, node, refuse, spec, succeed};
+use crate::support::{Cluster, Load, items, node, refuse, spec, succeed, weir};
 
 fn disk<'a>(status: &'a Value, name: &str, number: usize) -> &'a Value {
     items(&node(status, name)["disks"]).get(number).unwrap_or(&Value::Null)
@@ -29,6 +33,38 @@ fn a_disk_is_not_denied_just_after_a_failover() {
     cluster.await_status("there is a leader", |_| true);
     let said = refuse(&mut cluster.command("disk remove n0 0"));
     assert!(!said.contains("has no disk"), "a disk that exists is denied: {said}");
+}
+
+#[test]
+fn a_blank_file_replaces_a_missing_one_only_on_the_mount_that_that_was_on() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"2s\"", &[64; 4]));
+    let (point, own_disk) = (cluster.directory("n0").join("slow"), cluster.path("disk"));
+    let start_mounted = || {
+        let mut up = Command::new("unshare");
+        up.args(["--mount", "sh", "-ec", r#"mount --bind "$0" "$1"; exec "$2" up --detach n0"#]);
+        up.arg(&own_disk).arg(&point).arg(weir().get_program());
+        succeed(up.env("WEIR_CLUSTER", cluster.path("cluster")).env_remove("WEIR_CREDENTIALS"));
+    };
+    cluster.kill(&["n0"]);
+    fs::rename(&point, &own_disk).unwrap();
+    fs::create_dir(&point).unwrap();
+    start_mounted();
+    cluster.await_redundancy(&[]);
+    cluster.store("resting", 16, "--copies 3 --stripe none");
+
+    cluster.kill(&["n0"]);
+    cluster.run("up --detach n0");
+    let is_missing = |status: &Value| disk(status, "n0", 0)["state"] == "missing";
+    cluster.await_status("the disk is missed", is_missing);
+    std::thread::sleep(Duration::from_secs(10));
+    assert!(is_missing(&cluster.json("status")), "the file beneath the mount point has been taken");
+
+    cluster.kill(&["n0"]);
+    fs::remove_file(own_disk.join("spindle-0")).unwrap();
+    start_mounted();
+    cluster.await_status("the blank disk is taken", |status| disk(status, "n0", 0)["state"] == "active");
+    cluster.await_redundancy(&[]);
+    cluster.verify("g0", "resting");
 }
 
 fn replace_disks_under_load(nodes: usize, replace_working_flash: impl FnOnce(&Cluster)) {

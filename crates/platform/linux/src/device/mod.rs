@@ -22,7 +22,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use weir_host::device::{
-    BlockDevice, Completion, Devices, Durability, aligned_buffer, covering, is_aligned, trim,
+    BlockDevice, Completion, Devices, Durability, Site, aligned_buffer, covering, is_aligned, trim,
 };
 use weir_host::{Host, MAX_INLINE_BYTES};
 
@@ -140,6 +140,10 @@ impl BlockDevice for RealDevice {
 
     fn sector_bytes(&self) -> usize {
         self.device.sector_bytes
+    }
+
+    fn site(&self) -> Site {
+        self.device.site.clone()
     }
 
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {

@@ -3,8 +3,23 @@
 //! A disk's file that was created there would lie on the file system beneath. A node would store data in it, and the
 //! mount would then hide that data.
 
-use std::fs;
+use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 use std::path::{Path, PathBuf};
+
+/// Describes the mount that an open file lies on, by which directory of its file system is mounted, and where. The
+/// directory matters in a container, which has its mount point whether or not the host has mounted the disk.
+pub fn mount_of(file: &File) -> Option<String> {
+    let about_file = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
+    let id = about_file.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
+    let table = fs::read("/proc/self/mountinfo").ok()?;
+    String::from_utf8_lossy(&table).lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
+        [listed, _parent, _device, directory, point, ..] if listed == id => {
+            Some(format!("{directory} on {point}"))
+        }
+        _ => None,
+    })
+}
 
 /// Returns the mount point above `path` that `/etc/fstab` lists, and on which nothing is mounted.
 pub fn unmounted_above(path: &Path) -> Option<PathBuf> {

@@ -87,4 +87,6 @@ pub struct Member {
     /// been rolled back.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
+    /// For a file, the checksum of the description of the mount on which it was last found.
+    pub mount: Added<9, u32>,
 }

@@ -1,18 +1,25 @@
 //! What a node does about a **stand-in**, which is another disk at the path of a member that is missing.
 //!
-//! It may be a replacement, or only a file beneath a mount that is late. So the node gives nothing up for it. But once it
-//! has been there for as long as it takes for a node to be lost, a takeover need no longer wait for the member. The
-//! controller has the stand-in put to use when nothing depends on the member any more.
+//! A blank file is one only if it lies on the mount that the member was on. Any other may be beneath a mount that is late,
+//! which would hide what it is given.
+//!
+//! The member may still come back, so the node gives nothing up for a stand-in. But once that has been there for as long
+//! as it takes for a node to be lost, a takeover need no longer wait for the member. The controller has the stand-in put
+//! to use when nothing depends on the member any more.
 
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_core::checksum;
+use weir_core::compat::Added;
 use weir_device::Device;
 use weir_host::Instant;
+use weir_host::device::Site;
 
 use super::Store;
 use super::disk::{Condition, Disk};
 use super::recover::{DiskError, Identity, check_fit, identify};
+use crate::format::Member;
 
 #[derive(Clone, Copy)]
 pub struct StandIn {
@@ -46,12 +53,36 @@ impl Store {
         }
         let (disks, now) = (self.disks_with_path(path), self.host.now());
         let in_service = disks.iter().filter(|disk| disk.is_working()).find_map(|disk| disk.device.as_ref());
-        let opening = in_service.or(blank.as_ref()).map(Device::opening);
         for disk in disks.iter().filter(|disk| *disk.condition.borrow() == Condition::Missing) {
+            let replacement = blank.as_ref().filter(|blank| self.lies_in_place_of(blank, disk));
+            let opening = in_service.or(replacement).map(Device::opening);
             let first_seen = disk.stand_in.get().map_or(now, |known| known.first_seen);
             disk.stand_in.set(opening.map(|opening| StandIn { opening, first_seen, last_seen: now }));
         }
         Ok(())
+    }
+
+    fn lies_in_place_of(&self, blank: &Device, missing: &Disk) -> bool {
+        let membership = self.membership.borrow();
+        let member = membership.members.iter().find(|member| member.device == missing.id);
+        let recorded = member.and_then(|member| member.mount.get().copied());
+        *blank.site() == Site::Device || recorded.is_some() && recorded == mount_of(blank)
+    }
+
+    /// Records the mounts that the members in service lie on, once version 9 is switched on.
+    pub(super) fn note_mounts(&self) {
+        let version = self.metadata_versions().cluster_version;
+        let current = |member: &Member| match self.disk_with(member.device).filter(|disk| disk.is_working()) {
+            Some(disk) => (disk.device.as_ref().and_then(mount_of))
+                .map_or_else(Added::default, |mount| Added::if_switched_on(version, mount)),
+            None => member.mount,
+        };
+        let has_moved = self.membership.borrow().members.iter().any(|member| member.mount != current(member));
+        if has_moved && self.check_ready().is_ok() {
+            self.change_members(|members| members.iter_mut().for_each(|it| it.mount = current(it)));
+            self.commits.ask();
+            self.disks().iter().for_each(|disk| disk.ask_for_checkpoint());
+        }
     }
 
     /// Removes the stand-ins that a mount has hidden, once they are empty.
@@ -96,5 +127,12 @@ impl Store {
 
     fn disks_with_path(&self, path: &str) -> Vec<Rc<Disk>> {
         self.disks().into_iter().filter(|disk| disk.path == path).collect()
+    }
+}
+
+fn mount_of(device: &Device) -> Option<u32> {
+    match device.site() {
+        Site::Mount(mount) => Some(checksum(mount.as_bytes())),
+        Site::Device | Site::Unknown => None,
     }
 }

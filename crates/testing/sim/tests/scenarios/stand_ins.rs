@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use weir_sim::Machine::{Gateway, Node};
-use weir_sim::{Cluster, Shape, Volume};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::ResumeNode;
 use weir_wire::disk::DiskState;
 use weir_world::Drive;
@@ -24,10 +24,16 @@ fn black_out_with_data(seed: u64, nodes: usize, copies: u8) -> (Cluster, Rc<Volu
     (cluster, volume, homes)
 }
 
-fn power_on_with(cluster: &Cluster, nodes: &[usize], part: &str, change: fn(&Drive)) {
+fn power_on_with(cluster: &Cluster, nodes: &[usize], part: &str, change: Change) {
     nodes.iter().for_each(|&node| cluster.drives_of(node, part).iter().for_each(change));
     cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
     cluster.world.run_for(10 * SECOND);
+}
+
+type Change = fn(&Drive);
+
+fn with_each_way_to_hide((seed, part): (u64, &str)) -> [(u64, &str, Change); 2] {
+    [(seed, part, Drive::unmount), (seed, part, Drive::displace)]
 }
 
 fn is_whole(cluster: &Cluster, node: usize) -> bool {
@@ -51,9 +57,9 @@ fn nodes_whose_disks_are_blank_in_part_rejoin_by_themselves() {
 
 #[test]
 fn no_blank_file_is_taken_while_more_nodes_have_one_than_the_policy_survives() {
-    for (seed, part) in (0..).zip(PARTS) {
+    for (seed, part, hide) in (0..).zip(PARTS).flat_map(with_each_way_to_hide) {
         let (cluster, volume, homes) = black_out_with_data(seed, 5, 2);
-        power_on_with(&cluster, &homes, part, Drive::unmount);
+        power_on_with(&cluster, &homes, part, hide);
         cluster.world.run_for(300 * SECOND);
         assert!(homes.iter().all(|&node| !is_whole(&cluster, node)), "{part}");
         cluster.heal();
@@ -63,7 +69,7 @@ fn no_blank_file_is_taken_while_more_nodes_have_one_than_the_policy_survives() {
 
 #[test]
 fn a_late_disk_that_has_last_copies_is_waited_for_however_long() {
-    for (seed, part) in (0..).zip(["slow", "flash"]) {
+    for (seed, part, hide) in (0..).zip(["slow", "flash"]).flat_map(with_each_way_to_hide) {
         let (cluster, volume, _) = black_out_with_data(seed, 4, 2);
         power_on_with(&cluster, &[], "", Drive::revive);
         cluster.attach(&volume, 0).write(0..16);
@@ -72,7 +78,7 @@ fn a_late_disk_that_has_last_copies_is_waited_for_however_long() {
         cluster.process(Gateway(0)).lose_power();
         cluster.process(Node(late)).lose_power();
         cluster.destroy(gone);
-        power_on_with(&cluster, &[late], part, Drive::unmount);
+        power_on_with(&cluster, &[late], part, hide);
         // Now only one node looks blank.
         cluster.ask(&ResumeNode { name: Node(gone).to_string() }).unwrap();
         cluster.world.run_for(300 * SECOND);
@@ -87,7 +93,7 @@ fn a_late_disk_that_has_last_copies_is_waited_for_however_long() {
 fn a_disk_that_is_mounted_after_its_stand_in_was_taken_is_used_again() {
     for (seed, (part, is_running)) in (0..).zip(PARTS.into_iter().flat_map(|it| [(it, true), (it, false)])) {
         let (cluster, volume, homes) = black_out_with_data(seed, 3, 2);
-        power_on_with(&cluster, &homes[..1], part, Drive::unmount);
+        power_on_with(&cluster, &homes[..1], part, Drive::displace);
         cluster.wait_until("the blank files to be taken", || is_whole(&cluster, homes[0]));
         cluster.attach(&volume, 0).write(0..BLOCKS);
         if !is_running {
@@ -104,16 +110,18 @@ fn a_disk_that_is_mounted_after_its_stand_in_was_taken_is_used_again() {
     }
 }
 
-/// L3: the stand-in has last copies when the mount hides it. It was not taken before the fix for P25.
+/// Of three nodes, too few are left to take writes without the late disks.
 #[test]
-#[should_panic(expected = "waited 120s for a read")]
 fn a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide() {
-    let (cluster, volume, homes) = black_out_with_data(1, 3, 2);
-    power_on_with(&cluster, &homes[..1], "slow", Drive::unmount);
-    cluster.world.run_for(120 * SECOND);
-    cluster.attach(&volume, 0).write(0..BLOCKS);
-    cluster.black_out();
-    cluster.destroy(homes[1]);
-    cluster.heal();
-    cluster.read_back(&volume, 1);
+    for (nodes, outcome) in [(3, Outcome::NoSpace), (4, Outcome::Done)] {
+        let (cluster, volume, homes) = black_out_with_data(1, nodes, 2);
+        power_on_with(&cluster, &homes[..1], "slow", Drive::unmount);
+        cluster.world.run_for(120 * SECOND);
+        let written = cluster.attach(&volume, 0).try_write(0..BLOCKS);
+        cluster.black_out();
+        cluster.destroy(homes[1]);
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+        assert_eq!(written, outcome);
+    }
 }

@@ -27,6 +27,8 @@ pub struct Drive(Rc<State>);
 struct State {
     kernel: Rc<Kernel>,
     size_bytes: u64,
+    /// Whether this is a file in the directory on which the drive would be mounted.
+    is_beneath_mount: Cell<bool>,
     /// A process that has the device open keeps these contents when the device is replaced.
     contents: RefCell<Rc<RefCell<Contents>>>,
     faults: Cell<DiskFaults>,
@@ -50,6 +52,7 @@ enum Presence {
     Hung,
     WritesHung,
     Unmounted,
+    Displaced,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -132,6 +135,7 @@ impl Drive {
         Self(Rc::new(State {
             kernel,
             size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
+            is_beneath_mount: Cell::new(false),
             contents: RefCell::default(),
             faults: Cell::default(),
             reads: Cell::default(),
@@ -168,7 +172,7 @@ impl Drive {
 
     /// Whether the drive's path leads to it.
     pub fn is_present(&self) -> bool {
-        !matches!(self.0.presence.get(), Presence::Missing | Presence::Unmounted)
+        !matches!(self.0.presence.get(), Presence::Missing | Presence::Unmounted | Presence::Displaced)
     }
 
     pub fn is_unplugged(&self) -> bool {
@@ -185,9 +189,14 @@ impl Drive {
         self.0.presence.set(Presence::WritesHung);
     }
 
-    /// From now on whoever opens the drive's path gets a blank file instead, which does not last.
+    /// From now on whoever opens the drive's path gets a blank file instead, which lies on another mount and does not last.
     pub fn unmount(&self) {
         self.0.presence.set(Presence::Unmounted);
+    }
+
+    /// Does the same, but the file lies on a blank disk that is mounted in the drive's place.
+    pub fn displace(&self) {
+        self.0.presence.set(Presence::Displaced);
     }
 
     /// Every write that would change these bytes fails, in the place of any earlier such range.

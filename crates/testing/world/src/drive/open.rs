@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability};
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, Site};
 
 use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
 use super::{Drive, Drives, Presence, Reads};
@@ -26,8 +26,9 @@ impl Devices for Grant {
         let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
         let outcome = match drive.filter(|drive| !drive.is_unplugged()) {
             Some(mut drive) => {
-                if drive.0.presence.get() == Presence::Unmounted {
+                if let presence @ (Presence::Unmounted | Presence::Displaced) = drive.0.presence.get() {
                     drive = Drive::blank(drive.0.kernel.clone(), drive.size_bytes());
+                    drive.0.is_beneath_mount.set(presence == Presence::Unmounted);
                 }
                 Ok(Rc::new(Handle {
                     contents: drive.contents(),
@@ -125,6 +126,10 @@ impl BlockDevice for Handle {
 
     fn sector_bytes(&self) -> usize {
         SECTOR_BYTES
+    }
+
+    fn site(&self) -> Site {
+        Site::Mount(if self.drive.0.is_beneath_mount.get() { "the root" } else { "its own" }.into())
     }
 
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
