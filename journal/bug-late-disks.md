@@ -66,9 +66,6 @@ one node's flash, volumes with 2 copies waited for `weir disk add`.
 
 **The cost.** Such a volume waits for `rebuild_after`, and for ten minutes until version 9 is on. To answer at once would serve old bytes if the disk is only late and the other copy has gone back. Blank disks that too many nodes get within that time need the command. A report of a missing disk now carries the opening of its stand-in, which version 8 ignores.
 
-**What no fix can do.** A node that gets new disks and one whose mounts are late for ever look the same for ever, and the first must rejoin by itself. So if that happens to one node after another, with
-the cell whole in between, each is taken. Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted. An entry in `/etc/fstab` prevents it.
-
 ## A file beneath a late mount was taken
 
 **How it showed.** That fix added a way to lose data, as an independent review and `seed 43 --snapshots` found. A blank file beneath a mount that was only late became a stand-in, and got real copies.
@@ -81,4 +78,17 @@ A disk that was replaced and mounted has both again, and a late one has not. Onl
 The simulator's `unmount` now gives a file on another mount, and `displace` one on the same, so that the tests of stand-ins still meet one.
 
 **The cost.** A member has a new field from version 9. A blank file needs the command if its member has not been in service since that was switched on, if it is mounted in another way, or if there is no `/proc`.
-A second file system that is mounted over the first at the same point still looks like a replacement.
+
+## Nodes on other mounts
+
+**How it showed.** Nodes whose disks were *all* not mounted started on blank files one after another, with the cell whole in between. Each was taken for a node with new disks.
+
+**The fix.** A heartbeat says which mount each file lies on, and the node's record keeps that. A node that comes back on other disks is in doubt if one of those paths now lies on another mount.
+The record also stands in for a membership that has no mount. Seed 177 had shown the need: a node lost a disk before any controller had told it that version 9 is on, and never took the blank one.
+
+**The tests.** `nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide` and `a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed`.
+
+**The cost.** A heartbeat and a node's record each have a new field from version 9. A node that gets new disks at its old paths, but mounted in another way, needs `weir node resume`.
+
+**What is left.** A blank file system that the real one will be mounted over, at the same point, looks just like a new disk, with which a node must rejoin by itself. So does any blank file until version 9 is on.
+Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted.

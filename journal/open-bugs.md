@@ -5,7 +5,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
-| L3 | What is left of it: nodes that start on blank files one after another look like nodes that get new disks, which must rejoin unasked. See [why](bug-late-disks.md#when-some-disks-stay-blank-p25). | [`nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
+| L3 | What is left of it: blank files on a file system that another will be mounted over look like new disks, with which a node must rejoin unasked. See [why](bug-late-disks.md#nodes-on-other-mounts). | [`nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | L8 | What is left of it: a process that starts has only addresses, and takes the cluster that answers there for its own. See [the rest](bug-foreign-cell.md). | [`a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given`](../crates/weir/tests/real/identities.rs) |
 | W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |

@@ -1,5 +1,6 @@
 //! The messages about a node's disks: their state, and an operator's commands for them.
 
+use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
@@ -70,6 +71,15 @@ pub struct Disks {
     pub free_entries: Added<9, u64>,
     /// The node has started without its journal, and has not read it since.
     pub lacks_journal: Added<9, bool>,
+    pub mounts: Added<9, Mounts>,
+}
+
+/// The checksums of the descriptions of the mounts that a node's files lie on, by the files' paths.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Mounts {
+    pub of_members: BTreeMap<String, u32>,
+    /// Each of these is at the path of a missing disk whose mount the node does not remember, and comes with its opening.
+    pub of_blank_files: BTreeMap<String, (u32, u64)>,
 }
 
 /// A command from the controller to a node. Repeating one does no harm.

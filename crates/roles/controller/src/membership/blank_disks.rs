@@ -5,13 +5,14 @@
 //! likelier cause, and all copies of a new write could be hidden at once. Those nodes are then **in doubt**.
 //!
 //! So are nodes that held next to nothing, if more of them come back blank from one outage than a policy survives.
+//! And so is even one node whose new files lie on other mounts than its former ones did.
 
 use rustc_hash::FxHashSet;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{DiskId, NodeId, Piece, PieceId};
 use weir_host::Instant;
 use weir_wire::control::Extent;
-use weir_wire::disk::DiskReport;
+use weir_wire::disk::{DiskReport, DiskState, Disks};
 use weir_wire::node::Holding;
 
 use super::witnesses::count_domains;
@@ -19,7 +20,7 @@ use super::{Membership, Node};
 use crate::context::Context;
 use crate::extents::Extents;
 use crate::ownership::Volumes;
-use crate::records::NodeRecord;
+use crate::records::{KnownMounts, NodeRecord};
 
 /// What a node lacks since it last came back on other disks.
 #[derive(Default)]
@@ -64,6 +65,20 @@ impl Node {
         (self.swap.left_disks, self.record.left_disks) = Default::default();
     }
 
+    /// Whether it is on other disks, and has not shown that they are mounted as its former ones were.
+    pub fn is_off_its_mounts(&self) -> bool {
+        self.record
+            .mounts
+            .get()
+            .is_some_and(|known| known.disks != self.record.disk && !known.by_path.is_empty())
+    }
+
+    pub(super) fn accept_its_mounts(&mut self) {
+        if self.is_off_its_mounts() {
+            self.record.mounts = Added::default();
+        }
+    }
+
     fn looks_blank(&self) -> bool {
         let is_blank = |disk: &DiskReport| disk.has_stand_in() && !self.has_disk_in_service_at(&disk.path);
         let has_blank_disk = self.disks.stand_in_is_due.is_some() && self.disks.reports.iter().any(is_blank);
@@ -89,6 +104,42 @@ impl Membership {
         (node.swap.left_disks, node.swap.returned_at) =
             ((left != disks && !is_expected).then_some(left), now);
         node.record.left_disks = Added::if_switched_on(version, node.swap.left_disks);
+    }
+
+    /// Records the mounts of a node's files, unless they are new files that lie elsewhere than the former ones. A blank file
+    /// on a recorded mount is marked as a stand-in. Returns whether the doubts must be reviewed.
+    pub fn note_mounts(
+        &mut self,
+        cx: &mut Context,
+        version: ClusterVersion,
+        id: NodeId,
+        disks: &mut Disks,
+    ) -> bool {
+        let Some(mounts) = disks.mounts.get() else { return false };
+        let node = self.node_mut(id);
+        let was_off = node.is_off_its_mounts();
+        let mut by_path = node.record.mounts.get().map(|known| known.by_path.clone()).unwrap_or_default();
+        let has_moved = |(path, mount)| by_path.get(path).is_some_and(|known| known != mount);
+        if was_off && mounts.of_members.iter().any(has_moved) {
+            return false;
+        }
+        let is_absent =
+            |path: &String| disks.each.iter().any(|disk| disk.path == *path && disk.state.is_lost());
+        by_path.retain(|path, _| is_absent(path));
+        by_path.extend(mounts.of_members.clone());
+        for disk in disks.each.iter_mut().filter(|disk| disk.state == DiskState::Missing) {
+            if let Some((mount, opening)) = mounts.of_blank_files.get(&disk.path)
+                && by_path.get(&disk.path) == Some(mount)
+            {
+                disk.opening = *opening;
+            }
+        }
+        let known = Added::if_switched_on(version, KnownMounts { disks: node.record.disk, by_path });
+        if node.record.mounts != known {
+            node.record.mounts = known;
+            self.save_node(cx, id);
+        }
+        was_off
     }
 
     /// Whether the nodes that have just come back blank, in whole or in part, could hold every copy of a write.
@@ -146,6 +197,7 @@ impl Membership {
         };
         let Node { swap, pieces, .. } = &self[id];
         let is_in_doubt = swap.is_one_of_many
+            || self[id].is_off_its_mounts()
             || swap.up_to.is_some()
                 && pieces.iter().any(|(&piece, extent)| swap.lacks(piece) && is_lost(&extents[extent]));
         std::mem::replace(&mut self.node_mut(id).swap.is_in_doubt, is_in_doubt) != is_in_doubt

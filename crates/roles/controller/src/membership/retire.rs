@@ -58,6 +58,7 @@ impl Membership {
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
         self.node_mut(id).forget_swap();
         self.node_mut(id).forget_blank_return();
+        self.node_mut(id).accept_its_mounts();
         self.save_node(cx, id);
         Ok(id)
     }

@@ -1,7 +1,7 @@
 //! What a node does about a **stand-in**, which is another disk at the path of a member that is missing.
 //!
 //! A blank file is one only if it lies on the mount that the member was on. Any other may be beneath a mount that is late,
-//! which would hide what it is given.
+//! which would hide what it is given. If the node does not remember that mount, the controller may.
 //!
 //! The member may still come back, so the node gives nothing up for a stand-in. But once that has been there for as long
 //! as it takes for a node to be lost, a takeover need no longer wait for the member. The controller has the stand-in put
@@ -11,10 +11,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::checksum;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_device::Device;
 use weir_host::Instant;
 use weir_host::device::Site;
+use weir_wire::disk::Mounts;
 
 use super::Store;
 use super::disk::{Condition, Disk};
@@ -54,7 +55,12 @@ impl Store {
         let (disks, now) = (self.disks_with_path(path), self.host.now());
         let in_service = disks.iter().filter(|disk| disk.is_working()).find_map(|disk| disk.device.as_ref());
         for disk in disks.iter().filter(|disk| *disk.condition.borrow() == Condition::Missing) {
-            let replacement = blank.as_ref().filter(|blank| self.lies_in_place_of(blank, disk));
+            let recorded = self.recorded_mount(disk);
+            let is_in_its_place =
+                |it: &&Device| *it.site() == Site::Device || recorded.is_some() && recorded == mount_of(it);
+            let replacement = blank.as_ref().filter(is_in_its_place);
+            let unproven = blank.as_ref().filter(|_| recorded.is_none());
+            disk.blank_file.set(unproven.and_then(|it| Some((mount_of(it)?, it.opening()))));
             let opening = in_service.or(replacement).map(Device::opening);
             let first_seen = disk.stand_in.get().map_or(now, |known| known.first_seen);
             disk.stand_in.set(opening.map(|opening| StandIn { opening, first_seen, last_seen: now }));
@@ -62,26 +68,43 @@ impl Store {
         Ok(())
     }
 
-    fn lies_in_place_of(&self, blank: &Device, missing: &Disk) -> bool {
+    fn recorded_mount(&self, disk: &Disk) -> Option<u32> {
         let membership = self.membership.borrow();
-        let member = membership.members.iter().find(|member| member.device == missing.id);
-        let recorded = member.and_then(|member| member.mount.get().copied());
-        *blank.site() == Site::Device || recorded.is_some() && recorded == mount_of(blank)
+        membership.members.iter().find(|member| member.device == disk.id)?.mount.get().copied()
+    }
+
+    /// The mount that a member lies on, or lay on when it was last in service.
+    fn latest_mount(&self, member: &Member) -> Option<u32> {
+        match self.disk_with(member.device).filter(|disk| disk.is_working()) {
+            Some(disk) => disk.device.as_ref().and_then(mount_of),
+            None => member.mount.get().copied(),
+        }
     }
 
     /// Records the mounts that the members in service lie on, once version 9 is switched on.
     pub(super) fn note_mounts(&self) {
-        let version = self.metadata_versions().cluster_version;
-        let current = |member: &Member| match self.disk_with(member.device).filter(|disk| disk.is_working()) {
-            Some(disk) => (disk.device.as_ref().and_then(mount_of))
-                .map_or_else(Added::default, |mount| Added::if_switched_on(version, mount)),
-            None => member.mount,
-        };
-        let has_moved = self.membership.borrow().members.iter().any(|member| member.mount != current(member));
+        let Ok(gate) = Gate::<9>::open(self.metadata_versions().cluster_version) else { return };
+        let latest =
+            |it: &Member| self.latest_mount(it).map_or_else(Added::default, |it| Added::new(gate, it));
+        let has_moved = self.membership.borrow().members.iter().any(|member| member.mount != latest(member));
         if has_moved && self.check_ready().is_ok() {
-            self.change_members(|members| members.iter_mut().for_each(|it| it.mount = current(it)));
+            self.change_members(|members| members.iter_mut().for_each(|it| it.mount = latest(it)));
             self.commits.ask();
             self.disks().iter().for_each(|disk| disk.ask_for_checkpoint());
+        }
+    }
+
+    pub fn mounts(&self) -> Mounts {
+        let of_member = |member: &Member| Some((member.path.clone(), self.latest_mount(member)?));
+        let of_blank_file = |disk: &Rc<Disk>| Some((disk.path.clone(), disk.blank_file.get()?));
+        let mut members = self.membership.borrow().members.clone();
+        // Of two members with one path, the one in service counts.
+        members.sort_by_key(|it| {
+            self.disk_with(it.device).is_some_and(|it| it.is_working() && !it.is_draining.get())
+        });
+        Mounts {
+            of_members: members.iter().filter_map(of_member).collect(),
+            of_blank_files: self.disks().iter().filter_map(of_blank_file).collect(),
         }
     }
 

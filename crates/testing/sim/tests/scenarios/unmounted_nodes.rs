@@ -13,6 +13,7 @@ use crate::{SECOND, replicated};
 
 const BLOCKS: u32 = 4096;
 const ALL: [usize; 4] = [0, 1, 2, 3];
+const WAYS_TO_HIDE: [fn(&Drive); 2] = [Drive::unmount, Drive::displace];
 
 fn cluster_with_data(seed: u64, copies: u8, blocks: u32) -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
@@ -48,10 +49,12 @@ fn write_and_mount(cluster: &Cluster, volume: &Rc<Volume>, nodes: &[usize]) {
 #[test]
 fn nodes_that_start_on_blank_files_together_acknowledge_nothing_that_their_mounts_will_hide() {
     for (seed, (copies, nodes)) in (0..).zip([(2, &ALL[..]), (3, &ALL), (2, &[0, 1, 2])]) {
-        let (cluster, volume) = cluster_with_data(seed, copies, BLOCKS);
-        restart_with(&cluster, nodes, Drive::unmount);
-        write_and_mount(&cluster, &volume, nodes);
-        cluster.attach(&volume, 1).write(0..16);
+        for hide in WAYS_TO_HIDE {
+            let (cluster, volume) = cluster_with_data(seed, copies, BLOCKS);
+            restart_with(&cluster, nodes, hide);
+            write_and_mount(&cluster, &volume, nodes);
+            cluster.attach(&volume, 1).write(0..16);
+        }
     }
 }
 
@@ -93,23 +96,27 @@ fn nodes_on_blank_disks_take_no_data_after_a_failover_either_until_an_operator_r
 
 #[test]
 fn nodes_that_held_nothing_and_start_on_blank_files_acknowledge_nothing_that_their_mounts_will_hide() {
-    let (cluster, volume) = cluster_with_data(1, 2, 0);
-    restart_with(&cluster, &ALL, Drive::unmount);
-    write_and_mount(&cluster, &volume, &ALL);
+    for hide in WAYS_TO_HIDE {
+        let (cluster, volume) = cluster_with_data(1, 2, 0);
+        restart_with(&cluster, &ALL, hide);
+        write_and_mount(&cluster, &volume, &ALL);
+    }
 }
 
 #[test]
 fn nodes_that_held_nothing_stay_in_doubt_through_failovers_and_however_far_apart_they_start() {
-    let (cluster, volume) = cluster_with_data(1, 2, 0);
-    ALL.into_iter().for_each(|node| cluster.process(Node(node)).lose_power());
-    for node in ALL {
-        restart_with(&cluster, &[node], Drive::unmount);
-        cluster.world.run_for(60 * SECOND);
+    for hide in WAYS_TO_HIDE {
+        let (cluster, volume) = cluster_with_data(1, 2, 0);
+        ALL.into_iter().for_each(|node| cluster.process(Node(node)).lose_power());
+        for node in ALL {
+            restart_with(&cluster, &[node], hide);
+            cluster.world.run_for(60 * SECOND);
+        }
+        cluster.restart(cluster.active_controller());
+        cluster.world.run_for(30 * SECOND);
+        write_and_mount(&cluster, &volume, &ALL);
+        cluster.attach(&volume, 1).write(0..16);
     }
-    cluster.restart(cluster.active_controller());
-    cluster.world.run_for(30 * SECOND);
-    write_and_mount(&cluster, &volume, &ALL);
-    cluster.attach(&volume, 1).write(0..16);
 }
 
 #[test]
@@ -119,11 +126,34 @@ fn nodes_that_are_emptied_one_after_another_are_not_doubted() {
     cluster.attach(&volume, 0).write(0..16);
 }
 
-/// L3: until the mounts come, this cannot be told from the story above, in which the nodes must take writes.
+/// Only the mounts that the files lie on tell this from the story above, in which the nodes must take writes.
 #[test]
-#[should_panic(expected = "waited 120s for a read")]
 fn nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_their_mounts_will_hide() {
     let (cluster, volume) = cluster_with_data(1, 2, 0);
     ALL.into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::unmount));
+    write_and_mount(&cluster, &volume, &ALL);
+}
+
+#[test]
+fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed() {
+    let (cluster, volume) = cluster_with_data(1, 2, BLOCKS);
+    let is_in_doubt =
+        || cluster.status().warnings.iter().any(|it| it.starts_with("n0 came back on other disks"));
+    restart_with(&cluster, &[0], Drive::unmount);
+    cluster.restart(cluster.active_controller());
+    cluster.world.run_for(30 * SECOND);
+    assert!(is_in_doubt());
+    cluster.ask(&ResumeNode { name: Node(0).to_string() }).unwrap();
+    cluster.world.run_for(30 * SECOND);
+    assert!(!is_in_doubt());
+    cluster.read_back(&volume, 1);
+}
+
+/// L3: until the second mounts come, this cannot be told from nodes that get new disks, which must take writes.
+#[test]
+#[should_panic(expected = "waited 120s for a read")]
+fn nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide() {
+    let (cluster, volume) = cluster_with_data(1, 2, 0);
+    ALL.into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::displace));
     write_and_mount(&cluster, &volume, &ALL);
 }

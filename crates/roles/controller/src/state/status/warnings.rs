@@ -73,9 +73,9 @@ impl ControllerState {
         // No command is taken before the store is validated, and another warning says what ends that wait.
         if !in_doubt.is_empty() && self.is_validated() {
             warnings.push(format!(
-                "{in_doubt} came back on other disks, with more nodes doing so than a policy survives. They take \
-                 no new data, which a late mount would hide. Start them on their own disks, or if those are gone \
-                 for good, give `weir node resume` for each."
+                "{in_doubt} came back on other disks, which are not mounted as before, or with more nodes doing so \
+                 than a policy survives. They take no new data, which a late mount would hide. Start them on their \
+                 own disks, or if those are gone for good, give `weir node resume` for each."
             ));
         }
         let inconsistent = self.scrubbing.inconsistent();
