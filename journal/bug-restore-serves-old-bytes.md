@@ -28,3 +28,7 @@ Heartbeats' replies, deletions and fences carry it. A node whose last deletion i
 
 **What it cost.** Version 9 has a new field in four messages, and up to 34 more bytes in a journal frame's header. The command is still needed for an empty extent
 at version 8, after two restores, or if its nodes have restarted and have deleted anything or met another term since the backup.
+
+An independent review found that a node whose flash was late after the restore went on from the older account in its tables, which then replaced the journal's. It vouched for a piece that it had deleted
+(`nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late`). No older bytes were seen in a simulated cell. A node that starts without its latest records now begins its account afresh, so it may need the command too.
+The review also read the fix against races of heartbeats with deletions, deletions at version 8 and the smallest journals, and found no fault there.

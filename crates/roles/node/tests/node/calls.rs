@@ -2,8 +2,8 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{ClusterVersion, Gate};
-use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, slot};
+use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, Restoration, StoreId, slot};
 use weir_wire::node::*;
 
 use crate::rig::*;
@@ -260,4 +260,30 @@ fn a_node_does_not_claim_to_recall_a_deletion_that_later_ones_have_pushed_out() 
     let recalls_deletion =
         |piece| rig.fence(piece, rig.incarnation()).unwrap().recalls_deletion.get().copied();
     assert_eq!([1, 30_000].map(recalls_deletion), [Some(false), Some(true)]);
+}
+
+/// Only the journal knows of the deletion, and the node meets the restored store without it.
+#[test]
+fn nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
+    let mut rig = Rig::small(1);
+    rig.switch_on_this_version();
+    let incarnation = rig.incarnation();
+    rig.append(1, 10, 0..4).unwrap();
+    rig.world.run_for(10 * SECOND);
+    let (seal, delete, restoration) = (vec![], vec![PieceId(1)], Added::default());
+    rig.call(&SealAndDelete { metadata_version: metadata_version(2), seal, delete, restoration }).unwrap();
+    rig.process.lose_power();
+
+    rig.flash().unmount();
+    rig.start();
+    for changes in 100..110 {
+        rig.controller.changes.set(changes);
+        rig.next_heartbeat();
+    }
+    rig.flash().revive();
+    rig.world.run_for(30 * SECOND);
+    let restoration = Restoration { backup: metadata_version(1), first: metadata_version(100) };
+    let restoration = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, restoration);
+    let fenced = rig.call(&Fence { piece: PieceId(1), incarnation, restoration }).unwrap();
+    assert_eq!((fenced.slots, fenced.intact, fenced.recalls_deletion.get()), (0, true, Some(&false)));
 }

@@ -64,6 +64,8 @@ pub struct Controller {
     pub last_heartbeat: RefCell<Option<Heartbeat>>,
     pub holds_back: Cell<bool>,
     pub cluster_version: Cell<ClusterVersion>,
+    /// How far its store has come beyond the first revision.
+    pub changes: Cell<u64>,
 }
 
 pub struct Rig {
@@ -95,7 +97,7 @@ impl Rig {
             };
             responder.reply(Ok(Ok(HeartbeatReply {
                 restoration: Default::default(),
-                metadata_version: metadata_version(1),
+                metadata_version: metadata_version(1 + heard.changes.get()),
                 settings,
                 reconciled: !heard.holds_back.get(),
                 is_provisional: Default::default(),
