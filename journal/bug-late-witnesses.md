@@ -34,10 +34,18 @@ Take three nodes and 2 copies. C is down, and a write is acknowledged on A and B
 Every byte that the controller, A, C and a restarted gateway hold is now what they would hold had the write never been made, and had B died for good. The policy promises service in that second case, so the first is served too.
 
 Counting a node's starts does not help, since its image and the store's are of one instant, and any other memory of it would have to be on B. Waiting for B would let one dead node stop every failover.
-So only more witnesses help, and the expected failure has none: the controller reaches two nodes at the last write. With three nodes, refusing that write would break the same promise.
+So only more witnesses help, and `nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach` has none. Refusing that write would break the same promise.
+The same holds for 3 copies in up to six domains: two may be down at the write, two of the rest may go back, and the other two may be late.
 
 Nor can a new leader go on while as many domains are away as a volume has copies. They may have been the only ones at hand at the last write, which a store that has gone back would not show.
 `nodes_that_take_over_five_minutes_to_boot_do_not_let_old_data_be_served` is that case, and an expected failure shows the wait.
 
-An independent review found the proof sound for three nodes, and no more than a choice for the two expected failures, which have seven. Five nodes out of reach are beyond any policy's tolerance, so that write could wait for a quorum.
-With five or more domains a new leader could then also leave two unheard. The price is that no write goes on while fewer than three domains are at hand. This has not been tried.
+## What is left by choice
+
+An independent review found the proof sound for three nodes, and no more than a choice for seven, of which five were silent. [Such a write now waits](bug-unsaved-extents.md).
+
+It does not wait for nodes that are in maintenance or have been declared lost, so those can make a large cell as weak as a small one. `nor_if_all_other_nodes_had_been_declared_lost` shows that:
+five of seven nodes stay out of reach for `rebuild_after`, the write goes ahead on the other two, one of those goes back with the store, and the other is late.
+Counting a lost node until a quorum has saved its loss would close that. The price is that a cell which loses most of its nodes at once writes nothing until they are forgotten. This has not been tried.
+
+The wait of a new leader is a choice too in such a cell. It could leave two of seven domains unheard only if no write ever went ahead on two.

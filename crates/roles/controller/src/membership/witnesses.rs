@@ -5,7 +5,8 @@
 //! command.
 //!
 //! An extent, and a change of writer, are saved too before any write relies on them. Writes must go on where a command
-//! may wait, so the number of witnesses for those follows how many are at hand.
+//! may wait, so the number of witnesses for those allows for the failures that the policy survives. Further silence does
+//! not lower it.
 //!
 //! A term knows only the witnesses that its store names. So a change of witnesses is itself saved by a quorum of the old
 //! ones first. Until then a node that is new, or back after it was lost, counts for nothing, and no extent is
@@ -51,6 +52,16 @@ pub struct SavesForWrites {
     saved: SaveTicket,
 }
 
+/// How many failure domains have a witness of each kind.
+struct Domains {
+    /// It is not lost.
+    left: usize,
+    /// Nor is it in maintenance.
+    in_service: usize,
+    at_hand: usize,
+    prompt: usize,
+}
+
 /// One node's part in witnessing.
 pub struct Seat {
     pub(super) standing: Standing,
@@ -86,6 +97,15 @@ impl Node {
         self.is_witness() && self.seat.changes_with.is_none()
     }
 
+    fn is_at_hand(&self, now: Instant) -> bool {
+        self.answers(now) && self.trouble.is_none()
+    }
+
+    /// Whether it is at hand, and not overdue with a save.
+    fn is_prompt(&self, now: Instant) -> bool {
+        self.is_at_hand(now) && self.seat.owes_since.is_none_or(|since| now - since < SUSPECT_AFTER)
+    }
+
     pub fn is_waiting_for_seat(&self) -> bool {
         self.is_up() && !self.record.draining && !self.is_seated()
     }
@@ -103,14 +123,15 @@ fn quorum_of(domains: usize) -> usize {
 ///
 /// A term serves such a volume only if fewer domains are unheard than it has copies, and than a quorum, so that many
 /// are the least. Twice the failures that it survives, and one more, expose a rollback even if as many again are heard
-/// with disks that have gone back. Beyond a quorum, those failures are not waited for. Nor are they within one, if they
-/// are at hand and yet `overdue` with a save.
+/// with disks that have gone back. A cell with too few domains in service for that needs all of them but those failures,
+/// however many are silent. Within a quorum all that are at hand are waited for, but for as many that are overdue.
 ///
-/// With fewer domains `left` than copies no write can be placed, and it must not wait here for its refusal.
-fn savers_for_writes(copies: u8, at_hand: usize, overdue: usize, left: usize, quorum: usize) -> usize {
+/// With fewer domains left than copies no write can be placed, and it must not wait here for its refusal.
+fn savers_for_writes(copies: u8, domains: &Domains, quorum: usize) -> usize {
+    let &Domains { left, in_service, at_hand, prompt } = domains;
     let failures = usize::from(copies) - 1;
-    let least = (at_hand - overdue.min(failures)).max(left.min(copies.into())).min(quorum);
-    at_hand.saturating_sub(failures).min(2 * failures + 1).max(least)
+    let least = prompt.max(at_hand.saturating_sub(failures)).max(left.min(copies.into())).min(quorum);
+    in_service.max(at_hand).saturating_sub(failures).min(2 * failures + 1).max(least)
 }
 
 impl Membership {
@@ -163,12 +184,27 @@ impl Membership {
         self.saves_for_writes.values().any(|saves| saves.saved < saves.wanted)
     }
 
+    /// Returns the witnesses that are away or do not save, if writes wait because the others are too few.
+    pub fn witnesses_that_writes_lack(&self, now: Instant) -> impl Iterator<Item = &Node> {
+        let prompt = self.witness_domains(now).prompt;
+        let do_writes_wait = self.saves_for_writes.iter().any(|(&copies, saves)| {
+            saves.saved < saves.wanted && prompt < self.savers_for_writes(now, copies)
+        });
+        self.witnesses().filter(move |node| do_writes_wait && !node.is_prompt(now))
+    }
+
     fn savers_for_writes(&self, now: Instant, copies: u8) -> usize {
-        let at_hand = || self.witnesses().filter(|node| node.answers(now) && node.trouble.is_none());
-        let is_prompt = |node: &&Node| node.seat.owes_since.is_none_or(|since| now - since < SUSPECT_AFTER);
-        let (all, prompt) = (count_domains(at_hand()), count_domains(at_hand().filter(is_prompt)));
-        let left = self.witnesses().filter(|node| !node.record.lost);
-        savers_for_writes(copies, all, all - prompt, count_domains(left), self.witness_quorum())
+        savers_for_writes(copies, &self.witness_domains(now), self.witness_quorum())
+    }
+
+    fn witness_domains(&self, now: Instant) -> Domains {
+        let left = || self.witnesses().filter(|node| !node.record.lost);
+        Domains {
+            left: count_domains(left()),
+            in_service: count_domains(left().filter(|node| node.record.maintenance.is_none())),
+            at_hand: count_domains(self.witnesses().filter(|node| node.is_at_hand(now))),
+            prompt: count_domains(self.witnesses().filter(|node| node.is_prompt(now))),
+        }
     }
 
     /// Asks one node in each of `most` failure domains. Without a limit it asks every node, since the first of a domain

@@ -7,7 +7,7 @@ use weir_core::Policy;
 use weir_metastore::store::Image;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, Shape, Volume};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{ChangePolicy, CreateVolumes, ExtentReport, MaintainNode, ResumeNode};
 use weir_wire::disk::DiskAction;
 use weir_world::Drive;
@@ -50,7 +50,8 @@ fn holders_of_new_extents(cluster: &Cluster, known: &[ExtentReport]) -> Vec<usiz
 }
 
 /// Overwrites the volume in a new extent that the store then forgets, and returns the nodes that have it. Those are
-/// the only two that the controller reaches, so no other knows of it.
+/// the only two that the controller reaches, so no other knows of it. The write waits until the others have been
+/// declared lost, which the store forgets too.
 fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: impl FnOnce()) -> Vec<usize> {
     let guest = cluster.attach(volume, 0);
     guest.write(0..8);
@@ -59,7 +60,8 @@ fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: imp
     let (old, known) = (cluster.stores[0].image(), cluster.extents());
     just_before();
     cluster.world.run_for(2 * SECOND);
-    guest.write(0..8);
+    let limit = cluster.shape.rebuild_after + 10 * SECOND;
+    assert_eq!(cluster.world.try_block_on(limit, guest.begin_write(0..8)), Some(Outcome::Done));
     let holders = holders_of_new_extents(cluster, &known);
     assert_eq!(holders, [0, 1]);
     black_out_and_roll_back(cluster, old);
@@ -253,10 +255,50 @@ fn a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old
     }
 }
 
-// M3: nothing tells such a node from one that never had the extent, and nobody else could be told.
+/// The controller reaches only the first `reached` nodes at the last write. Then as many of those as the policy survives
+/// go back with the store, and as many again are late.
+fn go_back_after_a_write_that_reached(reached: usize, nodes: usize, copies: u8, seed: u64) {
+    let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
+    let volume = replicated(&cluster, copies, 8);
+    let guest = cluster.attach(&volume, 0);
+    guest.write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    (reached..nodes).for_each(|node| cut_off(&cluster, Node(node)));
+    let old = cluster.stores[0].image();
+    let images: Vec<_> = (0..nodes).map(|node| cluster.image_of(node)).collect();
+    cluster.world.run_for(2 * SECOND);
+    cluster.world.try_block_on(20 * SECOND, guest.begin_write(0..8));
+    black_out_and_roll_back(&cluster, old);
+
+    let failures = usize::from(copies) - 1;
+    (0..failures).for_each(|node| cluster.roll_back(node, &images[node]));
+    power_on_all_but(&cluster, &Vec::from_iter(failures..2 * failures));
+    is_read_within(&cluster, &volume, 1, 15 * SECOND);
+}
+
+#[test]
+fn nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write() {
+    for (seed, nodes) in (1..9).zip([NODES, 4].into_iter().cycle()) {
+        go_back_after_a_write_that_reached(2, nodes, 2, seed);
+    }
+}
+
+#[test]
+fn nor_with_three_copies_if_only_four_nodes_were_within_reach() {
+    (0..4).for_each(|seed| go_back_after_a_write_that_reached(4, NODES, 3, seed));
+}
+
+// M3: nothing tells such a node from one that never had the extent, and the policy promises that write.
 #[test]
 #[should_panic(expected = "not linearizable")]
-fn nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write() {
+fn nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
+    go_back_after_a_write_that_reached(2, 3, 2, 1);
+}
+
+// M3: writes do not wait for nodes that have been declared lost, so the cell has become as small.
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn nor_if_all_other_nodes_had_been_declared_lost() {
     let (cluster, volume) = cluster_with_a_volume(1);
     let mut images = Vec::new();
     let holders = lose_the_last_extent(&cluster, &volume, || {
@@ -265,4 +307,60 @@ fn nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write() {
     cluster.roll_back(holders[0], &images[holders[0]]);
     power_on_all_but(&cluster, &holders[1..2]);
     is_read_within(&cluster, &volume, 1, 15 * SECOND);
+}
+
+#[test]
+fn writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so() {
+    for (nodes, copies, silent) in [(4, 2, 2), (NODES, 2, 5), (NODES, 3, 3)] {
+        for do_they_return in [true, false] {
+            let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
+            let volume = replicated(&cluster, copies, 8);
+            let guest = cluster.attach(&volume, 0);
+            guest.write(0..8);
+            cluster.world.run_for(30 * SECOND);
+            (0..silent).for_each(|node| cut_off(&cluster, Node(node)));
+            cluster.world.run_for(2 * SECOND);
+            let mut write = Box::pin(guest.begin_write(0..8));
+            assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut write), None);
+            let warnings = cluster.status().warnings;
+            assert!(
+                warnings.iter().any(|it| it.contains("writes wait. Bring back some of n")),
+                "{warnings:?}"
+            );
+
+            if do_they_return {
+                cluster.world.heal();
+            }
+            let limit = if do_they_return { 10 * SECOND } else { 60 * SECOND };
+            assert_eq!(cluster.world.try_block_on(limit, write), Some(Outcome::Done));
+        }
+    }
+}
+
+// M3: four witnesses are too few if two of them go back with the store and two are late.
+#[test]
+#[should_panic(expected = "the write waits")]
+fn three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
+    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+    guest.write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    (0..3).for_each(|node| cut_off(&cluster, Node(node)));
+    let outcome = cluster.world.try_block_on(20 * SECOND, guest.begin_write(0..8));
+    assert!(outcome.is_some(), "the write waits");
+}
+
+#[test]
+fn writes_go_on_with_a_node_in_maintenance_and_as_many_dead_as_the_policy_survives() {
+    for (nodes, copies) in [(4, 2), (5, 2), (6, 3), (NODES, 3)] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
+        let volume = replicated(&cluster, copies, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        cluster.ask(&MaintainNode { name: Node(0).to_string(), period: 3600 * SECOND }).unwrap();
+        (0..copies.into()).for_each(|node| cluster.process(Node(node)).lose_power());
+        let outcome = cluster.world.try_block_on(10 * SECOND, guest.begin_write(0..8));
+        assert_eq!(outcome, Some(Outcome::Done), "{nodes} nodes");
+    }
 }

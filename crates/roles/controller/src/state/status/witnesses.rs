@@ -23,6 +23,13 @@ impl ControllerState {
                  Bring back some of {missing}, or forget those that are gone for good."
             ));
         }
+        let lacking = list(self.nodes.witnesses_that_writes_lack(self.cx.now).map(Node::name));
+        if missing.is_empty() && !lacking.is_empty() && self.is_validated() {
+            warnings.push(format!(
+                "Too few nodes can save a new extent or writer, so writes wait. Bring back some of {lacking}, \
+                 or forget those that are gone for good. Otherwise the wait ends when they are declared lost."
+            ));
+        }
         warnings
     }
 
