@@ -1,9 +1,10 @@
 //! A role's log. One thread writes it, so that a reader that has stalled costs lines, and holds up no client.
 
+use std::cell::Cell;
 use std::collections::VecDeque;
 use std::io::{self, IsTerminal, Write};
 use std::sync::{Condvar, Mutex, MutexGuard};
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, Result};
 use tracing_subscriber::filter::Targets;
@@ -12,8 +13,10 @@ use tracing_subscriber::prelude::*;
 use crate::terminal::Output;
 
 const MAX_WAITING_BYTES: usize = 4 << 20;
-/// A line is waited for this long if no other is ahead of it, so that a kill seldom takes the last lines with it.
-const PATIENCE: Duration = Duration::from_millis(2);
+/// Lines are waited for, so that the log has each before anybody sees what follows it. That may take this long in all,
+/// in each period.
+const PATIENCE: Duration = Duration::from_millis(500);
+const PERIOD: Duration = Duration::from_secs(10);
 const PATIENCE_AT_THE_END: Duration = Duration::from_secs(3);
 
 struct Queue {
@@ -21,11 +24,15 @@ struct Queue {
     /// The size of those lines, and of the one that is being written.
     waiting_bytes: usize,
     dropped_lines: u64,
+    /// When this period began, and how long lines have been waited for since.
+    waited: Option<(Instant, Duration)>,
 }
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { lines: VecDeque::new(), waiting_bytes: 0, dropped_lines: 0 });
+static QUEUE: Mutex<Queue> =
+    Mutex::new(Queue { lines: VecDeque::new(), waiting_bytes: 0, dropped_lines: 0, waited: None });
 static QUEUED: Condvar = Condvar::new();
 static EMPTIED: Condvar = Condvar::new();
+thread_local!(static IS_WRITER: Cell<bool> = const { Cell::new(false) });
 const UNPOISONED: &str = "nothing panics while the log is locked";
 
 /// `WEIR_LOG` chooses what is logged, like `info,weir_gateway=debug`.
@@ -48,13 +55,13 @@ pub fn start(output: Output) -> Result<()> {
 
 /// Waits for a while until all lines have been written, and returns whether they have.
 pub fn flush() -> bool {
-    wait_until_written(QUEUE.lock().expect(UNPOISONED), PATIENCE_AT_THE_END)
+    wait_until_written(QUEUE.lock().expect(UNPOISONED), PATIENCE_AT_THE_END).waiting_bytes == 0
 }
 
-fn wait_until_written(queue: MutexGuard<Queue>, limit: Duration) -> bool {
+fn wait_until_written(queue: MutexGuard<Queue>, limit: Duration) -> MutexGuard<Queue> {
     let (queue, _) =
         EMPTIED.wait_timeout_while(queue, limit, |queue| queue.waiting_bytes > 0).expect(UNPOISONED);
-    queue.waiting_bytes == 0
+    queue
 }
 
 /// Takes one whole line in each write.
@@ -70,8 +77,12 @@ impl Write for Line {
         queue.lines.push_back(line.to_vec());
         queue.waiting_bytes += line.len();
         QUEUED.notify_one();
-        if queue.waiting_bytes == line.len() {
-            wait_until_written(queue, PATIENCE);
+        let now = Instant::now();
+        queue.waited.take_if(|(since, _)| now - *since >= PERIOD);
+        let (_, waited) = *queue.waited.get_or_insert((now, Duration::ZERO));
+        if waited < PATIENCE && !IS_WRITER.get() {
+            let mut queue = wait_until_written(queue, PATIENCE - waited);
+            queue.waited.iter_mut().for_each(|(_, waited)| *waited += now.elapsed());
         }
         Ok(line.len())
     }
@@ -82,6 +93,7 @@ impl Write for Line {
 }
 
 fn write_lines() {
+    IS_WRITER.set(true);
     loop {
         let queue = QUEUED.wait_while(QUEUE.lock().expect(UNPOISONED), |queue| queue.lines.is_empty());
         let line = queue.expect(UNPOISONED).lines.pop_front().unwrap_or_default();
