@@ -24,3 +24,6 @@ When an absent node returns, a rebuild can use its written-off room only once it
 It had writes refused in flight in 77 seeds, around cuts, pauses, failovers and blackouts, and none appeared later. In the 43 other seeds a new leader could save nothing, and the writes waited until the nodes were back, which is [open](open-bugs.md) (P21).
 Redundancy returned in all of 8 seeds in which the largest node died just as an absent one returned to a full cell.
 The guests of random seeds took the refusal of a trim for a bug, even with two of four nodes destroyed. They now accept it during faults, if two losses would leave fewer failure domains than the volume has copies.
+
+**What the simulated guests excuse.** An independent review found their rule for refused trims too lenient in one case. In a cell of four failure domains they excuse any refusal on a volume with 3 copies
+while random faults go on, whether or not two domains have been lost.

@@ -26,3 +26,5 @@ less the failures that the policy survives, up to 3, or 5 with 3 copies.
 A controller that reaches gateways and no nodes gives out no extent. If a node freezes that a quorum needs, a new extent may wait 1.5 s, until it is no longer counted.
 Beyond the policy's tolerance writes now wait where they used to go on: with 2 copies while only two of four or more domains are at hand, and with 3 copies while only three of six are, or fewer than five of seven or more.
 That lasts until nodes are back, forgotten or lost, which is 10 minutes by default, and status names them. Whatever else needs a new extent waits too, such as a takeover that must write the log's end again.
+
+A second review failed and hung the disks of more nodes than the policy survives, in cells of four, six and seven. Every write was acknowledged. With hung disks that came up to 70 s later than `rebuild_after` after the fault.
