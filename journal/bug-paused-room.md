@@ -19,3 +19,7 @@ maintenance to end (`a_drain_puts_no_last_copies_on_nodes_that_have_been_told_th
 
 It also found that with two or more such nodes, up to a quarter of what was offered was not taken, since nodes are chosen as if those would take their share later. Status then offers only what fits
 however the nodes are chosen, which can be half of what does (`what_is_offered_while_some_nodes_are_in_maintenance_is_taken_in_any_shape`).
+
+**The check of the promises** found that status still counted on a suspect node's return (P19). With one of three nodes suspect it offered 157 MB, and after the loss a write was refused, since no domain was left to rebuild on.
+Status now offers no more than it would if the suspect nodes were lost (`what_is_offered_while_a_node_is_suspect_is_taken_once_it_is_lost`). So a cell with just one domain more than copies shows nothing free while a node is away,
+even for maintenance, although it takes writes. Admission, the checks of commands, the directory's choice of a cell and the estimate for stripes are as they were.

@@ -1,7 +1,7 @@
 //! Works out how much can really be written, and where the rest of the free space goes.
 
 use serde::{Deserialize, Serialize};
-use weir_core::{Scheme, Stripe};
+use weir_core::{NodeId, Scheme, Stripe};
 
 use crate::bound::{bound_without_headroom_bytes, water_level};
 use crate::headroom::{Headroom, WhatIf, clamp};
@@ -37,7 +37,12 @@ impl SpaceMap {
     /// A proven ceiling on the data that new extents of `scheme` can hold, which [`Self::place`] reaches.
     /// Reserves are not taken off: see [`Reserves::user_bytes`].
     pub fn free_bytes(&self, scheme: Scheme) -> u64 {
-        let headroom = Headroom::now(self);
+        self.free_bytes_without(&[], scheme)
+    }
+
+    /// What [`Self::free_bytes`] would be if these members were lost.
+    pub fn free_bytes_without(&self, without: &[NodeId], scheme: Scheme) -> u64 {
+        let headroom = Headroom::new(self, WhatIf { without, ..WhatIf::default() });
         // The level looks only at sets as wide as the scheme. Wider extents may be short of room already.
         if self.widest() > scheme.width() && headroom.deficit_bytes() > 0 {
             return 0;

@@ -92,6 +92,23 @@ fn nothing_is_offered_with_three_copies_while_only_two_nodes_are_up() {
 }
 
 #[test]
+fn what_is_offered_while_a_node_is_suspect_is_taken_once_it_is_lost() {
+    for (mebibytes, copies) in [(&[16; 3][..], 2), (&[16; 4], 3), (&[16; 5], 2), (&[32, 16, 16, 8, 8], 3)] {
+        let shape = Shape { rebuild_after: 60 * SECOND, ..Shape::of_mebibytes(mebibytes) };
+        let cluster = Cluster::new(1, Shape { max_extent_slots: 32, ..shape });
+        let volume = replicated(&cluster, copies, PLENTY_OF_BLOCKS);
+        cluster.attach(&cluster.create_volume("old", 256, volume.policy, false), 0).write(0..256);
+        cluster.process(Node(0)).lose_power();
+        cluster.world.run_for(30 * SECOND);
+        let offered_bytes = cluster.status().free_bytes[&copies.to_string()];
+        assert!(offered_bytes > 0 || mebibytes.len() == usize::from(copies) + 1, "{mebibytes:?}");
+        cluster.world.run_for(120 * SECOND);
+        let (taken_bytes, _) = fill(&cluster, &volume);
+        assert!(taken_bytes >= offered_bytes, "{mebibytes:?} took {taken_bytes} bytes of {offered_bytes}");
+    }
+}
+
+#[test]
 fn a_cell_whose_spindles_can_list_no_more_pieces_refuses_writes() {
     // Many volumes or snapshots with little in each make extents as small as these.
     let shape = Shape { max_extent_slots: 2, throttle: false, ..Shape::of_mebibytes(&[64; 4]) };
