@@ -23,3 +23,14 @@ A request that an owner turns away is sent again whole, after a question to the 
 
 **An independent review** added the tests of the refused write, the half-read write and the outbox's buffers, and saw each fail without its fix.
 It had four gateways forward 512 MiB to a capped owner at once, and every write was answered and read back.
+
+## What is left (P57)
+
+The audit's `greedy-3` grew an owner by 1.28 GB while another gateway was flooded with large reads. With the same seed it did so again, by 1,355 and 1,546 MiB. The memory came back afterwards. There are three causes.
+
+- **A forwarded read is held twice.** The owner copies its blocks into one buffer to add the checksum, and it counts once.
+- **The allocator keeps what is freed for ten seconds.** With `MIMALLOC_PURGE_DELAY=0` the same two builds grew by 921 and 948 MiB, and passed.
+- **A reply gives its room back when it is queued.** So each gateway that freezes leaves the owner with all that it had asked for. The expected failure shows this one.
+
+No fix has been tried. The blocks could be sent as they are, with a checksum that is worked out in parts. A reply could keep its room until it has left, but a link that is not read must then be closed in time, or frozen
+gateways would shut out the others.

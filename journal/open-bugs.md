@@ -13,14 +13,17 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
+| P22 | Pieces of which the store has no record are never deleted, since [a later backup may need them](bug-drain-after-restore.md). No fix has been tried. | [`nothing_stays_in_use_after_a_restore_from_before_the_only_volume`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
+| P25 | What is left of it: stand-ins are taken in time only from version 9. See [the rest](bug-late-disks.md). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. One node is also believed about the last append of a log. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs), [`one_node_s_word_does_not_cut_off_the_last_append`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | What is left of it: a node cannot tell whether a job has asked for a piece that another node writes to it. See [the rest](bug-rogue-node.md#what-a-second-review-found). | [`a_node_cannot_use_up_the_room_of_another`](../crates/weir/tests/real/security/rogue_node.rs) |
 | S5 | What is left of it: a segment from before the secret is searched by the old mark if it has no summary. See [the rest](bug-forged-frames.md). | [`frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it`](../crates/roles/node/tests/node/formats.rs) |
 | S7 | What is left of it: etcd, and a role that starts, have only the file to go by. See [the rest](bug-revocation-lists.md). | [`an_older_list_lets_no_revoked_key_back_in_after_a_restart`](../crates/weir/tests/real/security/revocation.rs) |
 | S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
+| P57 | What is left of S3: a forwarded read is held twice, the allocator keeps what is freed, and a reply that is queued counts as nothing. The test shows only the last. See [the rest](bug-gateway-memory.md#what-is-left-p57). | [`an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread`](../crates/testing/sim/tests/scenarios/memory.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 2 more there |
 | P21 | A new leader gives no answer until enough witnesses have saved its term, so it neither seals an extent nor refuses a write. | [`a_write_is_answered_when_two_of_four_nodes_have_died_and_the_controller_has_restarted`](../crates/testing/sim/tests/scenarios/endless_waits.rs) |
-| P20 | A trim needs room for its record, and repair leaves none, since keeping the data comes first. See [the rest](bug-full-cell-hangs.md). | [`trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| P20 | A trim needs room for its record, and repair leaves none, since keeping the data comes first. See [the rest](bug-full-cell-hangs.md). Seed 70000612 met it at 6c1cd59. | [`trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P5 | The bound is worked out before the repairs of suspect nodes have been given their room. | [`no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
 | H1 | What is left of it: the start of a term, and the commands on one node or one volume, still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_given_a_new_policy_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |

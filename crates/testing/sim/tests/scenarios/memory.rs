@@ -286,6 +286,32 @@ fn an_owner_holds_no_more_for_a_volume_however_many_gateways_forward_to_it() {
     assert!(mib < 450, "the owner holds {mib} MiB for other gateways");
 }
 
+// P57: a forwarded read gives its room back when its reply is queued, and not when that has left.
+#[test]
+#[should_panic(expected = "for replies to other gateways")]
+fn an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread() {
+    let cluster = Cluster::new(1, Shape { gateways: 5, throttle: false, ..Shape::roomy(4) });
+    cluster.create_volume("disk", 32 * 256, copies(2), true);
+    let owner = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", owner.write(0, vec![1; 4096].into())).unwrap();
+    let before = held_in_large_blocks();
+    let mut kept = Vec::new();
+    for gateway in 1..5 {
+        let clients = [(); 4].map(|()| plain_client(&cluster, gateway, "disk"));
+        cluster.wait("a read", clients[0].read(0, 4096)).unwrap();
+        cluster.process(Gateway(0)).pause();
+        let reads = Vec::from_iter(clients.iter().map(|client| client.read(0, 32 << 20)));
+        cluster.world.run_for(SECOND / 50);
+        cluster.process(Gateway(gateway)).pause();
+        cluster.process(Gateway(0)).resume();
+        cluster.world.run_for(SECOND / 5);
+        kept.push((clients, reads));
+    }
+    // The bound is 256 MiB, and one request more.
+    let mib = (held_in_large_blocks() - before) >> 20;
+    assert!(mib < 320, "the owner holds {mib} MiB for replies to other gateways");
+}
+
 /// Each pins its leaves, and those that the log acknowledges together are applied in one step.
 #[test]
 fn only_a_few_long_trims_of_a_volume_are_under_way_at_once() {

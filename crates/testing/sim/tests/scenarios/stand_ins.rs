@@ -8,7 +8,7 @@ use weir_wire::admin::ResumeNode;
 use weir_wire::disk::DiskState;
 use weir_world::Drive;
 
-use crate::{SECOND, replicated};
+use crate::{SECOND, replicated, set_back_to_version_8};
 
 const BLOCKS: u32 = 1024;
 const PARTS: [&str; 3] = ["slow", "slow/spindle-1", "flash"];
@@ -53,6 +53,30 @@ fn nodes_whose_disks_are_blank_in_part_rejoin_by_themselves() {
         cluster.settle_and_scrub();
         cluster.read_back(&volume, 1);
     }
+}
+
+fn rejoins_with_blank_flash(is_at_version_8: bool) -> bool {
+    let cluster = Cluster::new(1, Shape { spindles: 2, rebuild_after: 20 * SECOND, ..Shape::roomy(4) });
+    if is_at_version_8 {
+        cluster.black_out();
+        set_back_to_version_8(&cluster, 0);
+        cluster.heal();
+        cluster.world.run_for(15 * SECOND);
+    }
+    cluster.attach(&replicated(&cluster, 2, BLOCKS), 0).write(0..BLOCKS);
+    let node = cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap();
+    cluster.black_out();
+    power_on_with(&cluster, &[node], "flash", Drive::wipe);
+    cluster.world.run_for(120 * SECOND);
+    is_whole(&cluster, node)
+}
+
+// P25: until version 9 is on, a blank disk is not taken in time.
+#[test]
+#[should_panic(expected = "the blank disk has not been taken")]
+fn a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished() {
+    assert!(rejoins_with_blank_flash(false));
+    assert!(rejoins_with_blank_flash(true), "the blank disk has not been taken");
 }
 
 #[test]

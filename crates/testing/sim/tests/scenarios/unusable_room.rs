@@ -174,3 +174,18 @@ fn a_disk_is_drained_and_removed_after_a_restore() {
     cluster.world.run_for(600 * SECOND);
     assert_eq!(cluster.command_disk(node, &path, DiskAction::Remove), Ok(()), "whether the disk is removed");
 }
+
+// P22: pieces of which the store has no record are never deleted, since a later backup may need them.
+#[test]
+#[should_panic(expected = "bytes in use with no volumes")]
+fn nothing_stays_in_use_after_a_restore_from_before_the_only_volume() {
+    let (cluster, _) = restored_from_before_its_volume();
+    cluster.world.run_for(600 * SECOND);
+    let status = cluster.status();
+    assert_eq!(status.volumes, 0);
+    assert_eq!(
+        status.nodes.iter().map(|node| node.used_bytes).sum::<u64>(),
+        0,
+        "bytes in use with no volumes"
+    );
+}
