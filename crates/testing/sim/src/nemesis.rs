@@ -199,7 +199,6 @@ impl<'a> Nemesis<'a> {
     }
 
     pub fn inject_faults(&mut self, count: u32) {
-        self.allow_for_two_losses();
         for _ in 0..count {
             let node = self.any_node();
             self.old_images.insert(node, self.cluster.image_of(node));
@@ -243,14 +242,16 @@ impl<'a> Nemesis<'a> {
         self.cluster.timeline.fewest_domains.set(None);
     }
 
-    fn allow_for_two_losses(&self) {
+    /// Tells the guests how few failure domains a cell may have once the harmed ones are gone.
+    fn allow_for_losses(&self) {
         let shape = &self.cluster.shape;
-        self.cluster.timeline.fewest_domains.set(Some((shape.domains() / shape.cells).saturating_sub(2)));
+        let lost = BTreeSet::from_iter(self.harmed.iter().map(|&node| shape.domain_of(node))).len();
+        self.cluster.timeline.fewest_domains.set(Some((shape.domains() / shape.cells).saturating_sub(lost)));
     }
 
     /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.
     pub fn destroy_and_read_back(&mut self) {
-        self.allow_for_two_losses();
+        self.allow_for_losses();
         self.black_out();
         self.heals.clear();
         self.cluster.heal();

@@ -8,7 +8,7 @@ use crate::check::history::Moment;
 
 pub struct Timeline {
     pub host: Host,
-    /// While random faults go on, the failure domains that two losses leave a cell.
+    /// While nodes that were destroyed are away, the fewest failure domains that a cell has left.
     pub fewest_domains: Cell<Option<usize>>,
     events: Cell<u64>,
     /// How many more blocks can be changed before the cluster may be full.
