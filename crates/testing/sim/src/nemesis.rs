@@ -251,8 +251,8 @@ impl<'a> Nemesis<'a> {
 
     /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.
     pub fn destroy_and_read_back(&mut self) {
-        self.allow_for_losses();
         self.black_out();
+        self.allow_for_losses();
         self.heals.clear();
         self.cluster.heal();
         self.cluster.resume_all();
