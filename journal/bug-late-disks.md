@@ -92,3 +92,14 @@ The record also stands in for a membership that has no mount. Seed 177 had shown
 
 **What is left.** A blank file system that the real one will be mounted over, at the same point, looks just like a new disk, with which a node must rejoin by itself. So does any blank file until version 9 is on.
 Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted.
+
+## A node with nowhere to commit
+
+This is open, and no fix has been tried.
+
+**How it showed.** An independent review found that seed 7710068 waited for ever for a blank disk to be taken.
+
+**The cause.** The node had lost its only slow disk, and its flash was then drained. A start ends with a commit, which needs a journal or a table, so the node never counted as recovered.
+Until then it gives no inventory and takes no disk. What it held was rebuilt elsewhere, and nothing was lost.
+
+**The test.** `a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one` is an expected failure.

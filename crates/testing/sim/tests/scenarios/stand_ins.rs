@@ -5,7 +5,7 @@ use std::rc::Rc;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::ResumeNode;
-use weir_wire::disk::DiskState;
+use weir_wire::disk::{DiskAction, DiskState};
 use weir_world::Drive;
 
 use crate::{SECOND, replicated, set_back_to_version_8};
@@ -77,6 +77,30 @@ fn rejoins_with_blank_flash(is_at_version_8: bool) -> bool {
 fn a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished() {
     assert!(rejoins_with_blank_flash(false));
     assert!(rejoins_with_blank_flash(true), "the blank disk has not been taken");
+}
+
+/// The node loses its only slow disk, has its flash drained, and restarts. It then has nowhere to commit to.
+fn rejoins_with_drained_flash(is_flash_wiped: bool) -> bool {
+    let cluster = Cluster::new(1, Shape { spindles: 1, rebuild_after: 20 * SECOND, ..Shape::roomy(6) });
+    let volume = replicated(&cluster, 2, BLOCKS);
+    cluster.black_out();
+    power_on_with(&cluster, &[0], "slow", Drive::wipe);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.command_disk(0, "flash/journal", DiskAction::Drain).unwrap();
+    cluster.world.run_for(2 * SECOND);
+    cluster.black_out();
+    power_on_with(&cluster, if is_flash_wiped { &[0] } else { &[] }, "flash", Drive::wipe);
+    cluster.world.run_for(120 * SECOND);
+    cluster.read_back(&volume, 1);
+    cluster.disks_of(0).iter().all(|disk| disk.state != DiskState::Missing)
+}
+
+// P25: such a node never finishes its recovery, and so takes no disk.
+#[test]
+#[should_panic(expected = "the blank disk has not been taken")]
+fn a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one() {
+    assert!(rejoins_with_drained_flash(true));
+    assert!(rejoins_with_drained_flash(false), "the blank disk has not been taken");
 }
 
 #[test]
