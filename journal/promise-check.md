@@ -1,3 +1,32 @@
+# The check of the promises, at 29591a4
+
+Somebody who wrote none of Weir's code repeated [the check below](#the-check-of-the-promises-at-2683c00) on a release build of 29591a4, made without link-time optimization, and with a new seed.
+**No acknowledged write was lost, and no process panicked. Eleven promises are broken, 48 held, and P59 to P61 were not judged.**
+The only wrong read was one late write between two VMs on a shared volume. Each of the eleven was broken at 2683c00 too.
+
+    audit/audit all --jobs 9 --seed 2811 --weir weir-29591a4 --last-release weir-6ad5a2e
+
+All 75 trials ran once, unchanged, in 15 minutes on a busy machine. 56 broke nothing, 18 broke a promise, and one did not finish. They had 1,308 recorded faults, 8,475 commands and
+3,646,155 requests, of which 1,059,718 were acknowledged writes, trims and zeroings.
+
+**`slip-3` stopped after 32 s, in its second round, at a bug of the audit:** `Load.take` can choose three volumes, and that trial gives it two. It had broken nothing by then, and was not run again.
+
+| Promise | Trial | Evidence | [Known issue](../README.md#known-issues) |
+|---|---|---|---|
+| P3, P8 | `sharing-3` | Once, a write that one VM had given up on replaced a later one through another attachment | W1 |
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings of volumes with snapshots, and of clones, got ENOSPC | **None at 29591a4.** The runbook and the changelog give it as [a cost of the fix for H3](bug-trims-of-shared-blocks.md) |
+| P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or when the disks of many nodes took no writes | P20, which does not name disks that refuse writes |
+| P57 | `greedy-3` | A gateway grew by 1.18 GB while others were flooded | P57 |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, and status gave no bound | P16 |
+| P15 | `owners-2`, `owners-3` | Once in each, an attached client of a healthy gateway was disconnected when another gateway was killed | P15 |
+| P52 | `cells-2`, `cells-3` | With one cell down and the directory restarted, no volume could be created in the other | P52 |
+| P22 | `backup-2`, `backup-3` | After a restore, 2 to 3 MB stayed in use with no volumes | P22 |
+| P25 | `upgrade-3` | Before `upgrade finish`, a node did not take its two blank spindles in time | P25 |
+| P5 | `full-twice-3` | A bound of 25 s was withdrawn for lack of room | P5 |
+
+**What differs from 2683c00.** Five more promises held. Both upgrades went forward, back, forward again and through `upgrade finish` (P53, P17). Both `killed-store` trials were restored
+with no error (P49, P13). All 77 offers of room that were taken up were kept (P19). `late-disks-2` no longer broke P20, and `owners-2` now broke P15 too. The seed differs, so one trial's change may be chance.
+
 # The check of the promises, at 2683c00
 
 Somebody who wrote none of Weir's code checked a release build of 2683c00 against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md).
