@@ -9,13 +9,13 @@ The only wrong read was one late write between two VMs on a shared volume. Each 
 All 75 trials ran once, unchanged, in 15 minutes on a busy machine. 56 broke nothing, 18 broke a promise, and one did not finish. They had 1,308 recorded faults, 8,475 commands and
 3,646,155 requests, of which 1,059,718 were acknowledged writes, trims and zeroings.
 
-**`slip-3` stopped after 32 s, in its second round, at a bug of the audit:** `Load.take` can choose three volumes, and that trial gives it two. It had broken nothing by then, and was not run again.
+**`slip-3` stopped after 32 s, in its second round, at a bug of the audit:** `Load.take` can choose three volumes, and that trial gives it two. It had broken nothing by then, and was not run again. `Load.take` has since been made to choose no more than there are.
 
 | Promise | Trial | Evidence | [Known issue](../README.md#known-issues) |
 |---|---|---|---|
 | P3, P8 | `sharing-3` | Once, a write that one VM had given up on replaced a later one through another attachment | W1 |
-| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings of volumes with snapshots, and of clones, got ENOSPC | **None at 29591a4.** The runbook and the changelog give it as [a cost of the fix for H3](bug-trims-of-shared-blocks.md) |
-| P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or when the disks of many nodes took no writes | P20, which does not name disks that refuse writes |
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings of volumes with snapshots, and of clones, got ENOSPC | P20, added after this check. The runbook and the changelog give it as [a cost of the fix for H3](bug-trims-of-shared-blocks.md) |
+| P20 | `small-3`, `full-twice-3`, `outage-2` and `-3` | They got ENOSPC after two losses, or when the disks of many nodes took no writes | P20, which has named disks that refuse writes since this check |
 | P57 | `greedy-3` | A gateway grew by 1.18 GB while others were flooded | P57 |
 | P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, and status gave no bound | P16 |
 | P15 | `owners-2`, `owners-3` | Once in each, an attached client of a healthy gateway was disconnected when another gateway was killed | P15 |

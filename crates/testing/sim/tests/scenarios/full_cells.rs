@@ -236,6 +236,26 @@ fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
     );
 }
 
+// P20: such a trim takes room and frees none.
+#[test]
+#[should_panic(expected = "a trim was refused")]
+fn a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds() {
+    const BLOCKS: u32 = 2048;
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let disk = create(&cluster, "disk", BLOCKS);
+    cluster.attach(&disk, 0).write(0..BLOCKS);
+    cluster.snapshot(&disk, "nightly");
+    fill_with_another_volume(&cluster);
+
+    let client = plain_client(&cluster, 0, "disk");
+    for block in 0..u64::from(BLOCKS) {
+        match cluster.world.try_block_on(200 * SECOND, client.trim(block * 4096, 512)) {
+            Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })) => panic!("a trim was refused"),
+            answer => assert_eq!(answer, Some(Ok(()))),
+        }
+    }
+}
+
 #[test]
 fn trims_of_whole_blocks_in_many_clones_leave_a_full_cell_its_overwrites() {
     const BLOCKS: u32 = 2048;
