@@ -103,3 +103,12 @@ This is open, and no fix has been tried.
 Until then it gives no inventory and takes no disk. What it held was rebuilt elsewhere, and nothing was lost.
 
 **The test.** `a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one` is an expected failure.
+
+## Two seeds that are not traced
+
+These are open, and no fix has been tried. Of 623 seeds at d0416a7, two waited for 120 s for a blank disk to be taken. Neither had had a wrong answer by then, and neither reached its last reading of the data.
+
+- In 71100011, a node of four was destroyed and later had its slow disks wiped. Its flash counts as missing, and three volumes cannot tell where their logs end without it.
+- In 71400116 with `--checked`, a node is in doubt after late mounts, and one of its spindles counts as missing.
+
+Both are expected failures in `seeds.rs`. Any change to the simulator can move a seed, so each needs a scenario once it is traced.
