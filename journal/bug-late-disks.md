@@ -95,14 +95,16 @@ Each mount that then comes while its node is off is the failure of that node, an
 
 ## A node with nowhere to commit
 
-This is open, and no fix has been tried.
-
 **How it showed.** An independent review found that seed 7710068 waited for ever for a blank disk to be taken.
 
 **The cause.** The node had lost its only slow disk, and its flash was then drained. A start ends with a commit, which needs a journal or a table, so the node never counted as recovered.
 Until then it gives no inventory and takes no disk. What it held was rebuilt elsewhere, and nothing was lost.
 
-**The test.** `a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one` is an expected failure.
+**The fix.** A journal stays on a draining device while there is neither other flash nor a slow disk that can be written.
+
+**The test.** `a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one`.
+
+**The cost.** The drain of such a node's flash ends only once it has another disk.
 
 ## Two seeds that are not traced
 

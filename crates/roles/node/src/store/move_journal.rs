@@ -77,6 +77,10 @@ impl Store {
 
     fn is_move_due(&self) -> bool {
         let Some(journal) = self.journal() else { return self.spare_flash().is_some() };
+        if self.spare_flash().is_none() && self.metadata_versions_device().is_none() {
+            // With no table either, the node could commit nothing any more, not even the addition of a disk.
+            return false;
+        }
         let has_failed_for_long = self.host.now() - journal.failed_at.get() >= MOVE_AFTER;
         self.may_leave(&journal) && (journal.is_working() || has_failed_for_long)
     }

@@ -95,9 +95,7 @@ fn rejoins_with_drained_flash(is_flash_wiped: bool) -> bool {
     cluster.disks_of(0).iter().all(|disk| disk.state != DiskState::Missing)
 }
 
-// P25: such a node never finishes its recovery, and so takes no disk.
 #[test]
-#[should_panic(expected = "the blank disk has not been taken")]
 fn a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one() {
     assert!(rejoins_with_drained_flash(true));
     assert!(rejoins_with_drained_flash(false), "the blank disk has not been taken");
