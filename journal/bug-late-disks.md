@@ -106,11 +106,20 @@ Until then it gives no inventory and takes no disk. What it held was rebuilt els
 
 **The cost.** The drain of such a node's flash ends only once it has another disk.
 
-## Two seeds that are not traced
+## A mount that only the controller knew
 
-These are open, and no fix has been tried. Of 623 seeds at d0416a7, two waited for 120 s for a blank disk to be taken. Neither had had a wrong answer by then, and neither reached its last reading of the data.
+**How it showed.** Of 623 seeds at d0416a7, two never took a blank disk. In both, a node had begun anew on blank disks, and then lost one of those.
 
-- In 71100011, a node of four was destroyed and later had its slow disks wiped. Its flash counts as missing, and three volumes cannot tell where their logs end without it.
-- In 71400116 with `--checked`, a node is in doubt after late mounts, and one of its spindles counts as missing.
+- In 71100011 the new disks had not yet heard that version 9 is on, so the node had no mount for its flash. The controller took the blank file for a stand-in, and waited for the node's open extents to be sealed.
+  The node did not, and so never answered the fences that would have sealed them.
+- In 71400116 with `--checked`, one of the new disks was a file beneath a late mount. The mount brought a blank disk, which the node refused since it lay elsewhere than that file. The controller was never told of it.
 
-Both are expected failures in `seeds.rs`. Any change to the simulator can move a seed, so each needs a scenario once it is traced.
+**The cause.** The node and the controller each decided by themselves what a stand-in is.
+
+**The fix.** A node reports every blank file that is at a missing disk's path, and the reply says whether those lie on the mounts in its record. Only the node then decides, by its own memory or by that reply.
+
+**The tests.** `logs_stop_waiting_for_blank_flash_whose_mount_only_the_controller_knows` and `a_node_that_began_anew_beneath_a_late_mount_takes_the_blank_disk_that_is_then_mounted`.
+
+**The cost.** The reply to a heartbeat has a new field from version 9.
+
+**What was rejected.** The node could answer fences for any blank file. But a disk that is only not mounted would then be passed over, and a log could end on the word of a copy that has gone back.

@@ -15,7 +15,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M14 | What is left of it: a disk is drained when it is empty, and pieces of which the store has no record never go. See [the rest](bug-drain-after-restore.md). | [`a_disk_is_drained_and_removed_after_a_restore`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | P22 | Pieces of which the store has no record are never deleted, since [a later backup may need them](bug-drain-after-restore.md). No fix has been tried. | [`nothing_stays_in_use_after_a_restore_from_before_the_only_volume`](../crates/testing/sim/tests/scenarios/unusable_room.rs) |
 | P25 | What is left of it: stand-ins are taken in time only from version 9. See [the rest](bug-late-disks.md). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
-| P25 | Two seeds never take a blank disk. See [the rest](bug-late-disks.md#two-seeds-that-are-not-traced). | [`a_node_that_logs_wait_for_takes_its_blank_flash`](../crates/testing/sim/tests/seeds.rs), [`a_node_in_doubt_takes_its_blank_disk`](../crates/testing/sim/tests/seeds.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. One node is also believed about the last append of a log. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs), [`one_node_s_word_does_not_cut_off_the_last_append`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | What is left of it: a node cannot tell whether a job has asked for a piece that another node writes to it. See [the rest](bug-rogue-node.md#what-a-second-review-found). | [`a_node_cannot_use_up_the_room_of_another`](../crates/weir/tests/real/security/rogue_node.rs) |
 | S5 | What is left of it: a segment from before the secret is searched by the old mark if it has no summary. See [the rest](bug-forged-frames.md). | [`frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it`](../crates/roles/node/tests/node/formats.rs) |

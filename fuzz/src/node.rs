@@ -68,6 +68,7 @@ pub fn start_alone(
                 settings,
                 reconciled: true,
                 is_provisional: Default::default(),
+                confirms_blank_files: Default::default(),
             })));
         }
     }));

@@ -169,6 +169,8 @@ pub struct HeartbeatReply {
     /// version back as the next heartbeat's [`echo`](Heartbeat::echo).
     pub is_provisional: Added<9, ()>,
     pub restoration: Added<9, Restoration>,
+    /// The blank files in the heartbeat lie on the mounts that the node's record has for their paths.
+    pub confirms_blank_files: Added<9, ()>,
 }
 
 // Sessions

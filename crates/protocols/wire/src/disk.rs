@@ -78,8 +78,8 @@ pub struct Disks {
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Mounts {
     pub of_members: BTreeMap<String, u32>,
-    /// Each of these is at the path of a missing disk whose mount the node does not remember, and comes with its opening.
-    pub of_blank_files: BTreeMap<String, (u32, u64)>,
+    /// Each of these is at the path of a missing disk.
+    pub of_blank_files: BTreeMap<String, u32>,
 }
 
 /// A command from the controller to a node. Repeating one does no harm.

@@ -28,20 +28,6 @@ fn the_same_seed_gives_the_same_run() {
     assert_ne!(run(0).digest, run(1).digest);
 }
 
-// P25: volumes wait for a node's lost flash, whose blank replacement is never taken.
-#[test]
-#[should_panic(expected = "for the blank disks to be added")]
-fn a_node_that_logs_wait_for_takes_its_blank_flash() {
-    run(71_100_011);
-}
-
-// P25: a node that is in doubt after late mounts never takes a blank disk.
-#[test]
-#[should_panic(expected = "for the blank disks to be added")]
-fn a_node_in_doubt_takes_its_blank_disk() {
-    run_with_checked_jobs(71_400_116);
-}
-
 #[test]
 fn clusters_of_several_cells_keep_every_promise() {
     for seed in drawn(0..20) {

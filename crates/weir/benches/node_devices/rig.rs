@@ -58,6 +58,7 @@ impl Rig {
                     settings,
                     reconciled: true,
                     is_provisional: Default::default(),
+                    confirms_blank_files: Default::default(),
                 })));
             }
         };

@@ -12,7 +12,7 @@ use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{DiskId, NodeId, Piece, PieceId};
 use weir_host::Instant;
 use weir_wire::control::Extent;
-use weir_wire::disk::{DiskReport, DiskState, Disks};
+use weir_wire::disk::{DiskReport, Disks};
 use weir_wire::node::Holding;
 
 use super::witnesses::count_domains;
@@ -73,6 +73,15 @@ impl Node {
             .is_some_and(|known| known.disks != self.record.disk && !known.by_path.is_empty())
     }
 
+    /// Whether it reports blank files, and each lies on the mount that is on record for its path.
+    pub fn has_blank_files_in_place(&self, disks: &Disks) -> bool {
+        let (Some(known), Some(reported)) = (self.record.mounts.get(), disks.mounts.get()) else {
+            return false;
+        };
+        let is_in_place = |(path, mount)| known.by_path.get(path) == Some(mount);
+        !reported.of_blank_files.is_empty() && reported.of_blank_files.iter().all(is_in_place)
+    }
+
     pub(super) fn accept_its_mounts(&mut self) {
         if self.is_off_its_mounts() {
             self.record.mounts = Added::default();
@@ -106,14 +115,14 @@ impl Membership {
         node.record.left_disks = Added::if_switched_on(version, node.swap.left_disks);
     }
 
-    /// Records the mounts of a node's files, unless they are new files that lie elsewhere than the former ones. A blank file
-    /// on a recorded mount is marked as a stand-in. Returns whether the doubts must be reviewed.
+    /// Records the mounts of a node's files, unless they are new files that lie elsewhere than the former ones. Returns
+    /// whether the doubts must be reviewed.
     pub fn note_mounts(
         &mut self,
         cx: &mut Context,
         version: ClusterVersion,
         id: NodeId,
-        disks: &mut Disks,
+        disks: &Disks,
     ) -> bool {
         let Some(mounts) = disks.mounts.get() else { return false };
         let node = self.node_mut(id);
@@ -127,13 +136,6 @@ impl Membership {
             |path: &String| disks.each.iter().any(|disk| disk.path == *path && disk.state.is_lost());
         by_path.retain(|path, _| is_absent(path));
         by_path.extend(mounts.of_members.clone());
-        for disk in disks.each.iter_mut().filter(|disk| disk.state == DiskState::Missing) {
-            if let Some((mount, opening)) = mounts.of_blank_files.get(&disk.path)
-                && by_path.get(&disk.path) == Some(mount)
-            {
-                disk.opening = *opening;
-            }
-        }
         let known = Added::if_switched_on(version, KnownMounts { disks: node.record.disk, by_path });
         if node.record.mounts != known {
             node.record.mounts = known;

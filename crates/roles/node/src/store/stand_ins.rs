@@ -1,7 +1,7 @@
 //! What a node does about a **stand-in**, which is another disk at the path of a member that is missing.
 //!
 //! A blank file is one only if it lies on the mount that the member was on. Any other may be beneath a mount that is late,
-//! which would hide what it is given. If the node does not remember that mount, the controller may.
+//! which would hide what it is given. The controller may know that mount where the node does not.
 //!
 //! The member may still come back, so the node gives nothing up for a stand-in. But once that has been there for as long
 //! as it takes for a node to be lost, a takeover need no longer wait for the member. The controller has the stand-in put
@@ -25,6 +25,8 @@ use crate::format::Member;
 #[derive(Clone, Copy)]
 pub struct StandIn {
     pub opening: u64,
+    /// This is set for a blank file, which must be in the member's place to count.
+    mount: Option<u32>,
     first_seen: Instant,
     last_seen: Instant,
 }
@@ -54,18 +56,28 @@ impl Store {
         }
         let (disks, now) = (self.disks_with_path(path), self.host.now());
         let in_service = disks.iter().filter(|disk| disk.is_working()).find_map(|disk| disk.device.as_ref());
+        let blank = blank.filter(|it| *it.site() != Site::Unknown);
+        let found =
+            in_service.map(|it| (it.opening(), None)).or(blank.map(|it| (it.opening(), mount_of(&it))));
         for disk in disks.iter().filter(|disk| *disk.condition.borrow() == Condition::Missing) {
-            let recorded = self.recorded_mount(disk);
-            let is_in_its_place =
-                |it: &&Device| *it.site() == Site::Device || recorded.is_some() && recorded == mount_of(it);
-            let replacement = blank.as_ref().filter(is_in_its_place);
-            let unproven = blank.as_ref().filter(|_| recorded.is_none());
-            disk.blank_file.set(unproven.and_then(|it| Some((mount_of(it)?, it.opening()))));
-            let opening = in_service.or(replacement).map(Device::opening);
-            let first_seen = disk.stand_in.get().map_or(now, |known| known.first_seen);
-            disk.stand_in.set(opening.map(|opening| StandIn { opening, first_seen, last_seen: now }));
+            disk.stand_in.set(found.map(|(opening, mount)| {
+                let known = disk.stand_in.get().filter(|known| mount.is_none() || known.mount == mount);
+                StandIn { opening, mount, first_seen: known.map_or(now, |it| it.first_seen), last_seen: now }
+            }));
         }
         Ok(())
+    }
+
+    pub(super) fn stand_in_of(&self, disk: &Disk) -> Option<StandIn> {
+        let places = [None, self.recorded_mount(disk), disk.confirmed_mount.get()];
+        disk.stand_in.get().filter(|it| places.contains(&it.mount))
+    }
+
+    /// The controller has found the blank files in this report to lie where the missing disks did.
+    pub(super) fn confirm_blank_files(&self, reported: &Mounts) {
+        for (path, &mount) in &reported.of_blank_files {
+            self.disks_with_path(path).iter().for_each(|disk| disk.confirmed_mount.set(Some(mount)));
+        }
     }
 
     fn recorded_mount(&self, disk: &Disk) -> Option<u32> {
@@ -96,7 +108,7 @@ impl Store {
 
     pub fn mounts(&self) -> Mounts {
         let of_member = |member: &Member| Some((member.path.clone(), self.latest_mount(member)?));
-        let of_blank_file = |disk: &Rc<Disk>| Some((disk.path.clone(), disk.blank_file.get()?));
+        let of_blank_file = |disk: &Rc<Disk>| Some((disk.path.clone(), disk.stand_in.get()?.mount?));
         let mut members = self.membership.borrow().members.clone();
         // Of two members with one path, the one in service counts.
         members.sort_by_key(|it| {
@@ -122,7 +134,7 @@ impl Store {
         let is_overdue = |it: StandIn| it.last_seen - it.first_seen >= self.rebuild_after();
         let disks = self.disks.borrow();
         let mut absent = disks.iter().filter(|disk| !disk.is_readable() && self.is_member(disk)).peekable();
-        absent.peek().is_some() && absent.all(|disk| disk.stand_in.get().is_some_and(is_overdue))
+        absent.peek().is_some() && absent.all(|disk| self.stand_in_of(disk).is_some_and(is_overdue))
     }
 
     /// Until version 9 is switched on, the controller does not say what it is.

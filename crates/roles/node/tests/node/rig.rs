@@ -101,6 +101,7 @@ impl Rig {
                 settings,
                 reconciled: !heard.holds_back.get(),
                 is_provisional: Default::default(),
+                confirms_blank_files: Default::default(),
             })));
         }));
         let (link, process) = (Link::new(&host, "node:1"), world.start("node"));

@@ -101,6 +101,42 @@ fn a_node_with_drained_flash_takes_a_blank_disk_for_its_only_slow_one() {
     assert!(rejoins_with_drained_flash(false), "the blank disk has not been taken");
 }
 
+/// The node's new disks have never heard that version 9 is on, so only the controller knows where its flash was mounted.
+#[test]
+fn logs_stop_waiting_for_blank_flash_whose_mount_only_the_controller_knows() {
+    for (hide, is_taken) in [(Drive::wipe as Change, true), (Drive::unmount, false)] {
+        let (cluster, volume, _) = black_out_with_data(1, 4, 2);
+        cluster.heal();
+        cluster.attach(&volume, 0).write(0..16);
+        let node = cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap();
+        cluster.black_out();
+        cluster.destroy(node);
+        cluster.ensure_running(Node(node));
+        cluster.world.run_for(5 * SECOND);
+        cluster.process(Node(node)).lose_power();
+        power_on_with(&cluster, &[node], "flash", hide);
+        let guest = cluster.attach(&volume, 1);
+        let outcome = cluster.world.try_block_on(60 * SECOND, guest.begin_read(0..16));
+        assert_eq!(outcome, is_taken.then_some(Outcome::Done));
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(is_whole(&cluster, node), is_taken);
+    }
+}
+
+/// The node remembers the file beneath the mount as its own, and only the controller knows better.
+#[test]
+fn a_node_that_began_anew_beneath_a_late_mount_takes_the_blank_disk_that_is_then_mounted() {
+    let (cluster, volume, homes) = black_out_with_data(1, 4, 2);
+    cluster.destroy(homes[0]);
+    power_on_with(&cluster, &homes[..1], "slow/spindle-1", Drive::unmount);
+    cluster.process(Node(homes[0])).lose_power();
+    power_on_with(&cluster, &homes[..1], "slow/spindle-1", Drive::revive);
+    cluster.wait_until("the blank disk to be taken", || is_whole(&cluster, homes[0]));
+    let is_in_doubt = || cluster.status().warnings.iter().any(|it| it.contains("came back on other disks"));
+    cluster.wait_until("the doubt to end", || !is_in_doubt());
+    cluster.read_back(&volume, 1);
+}
+
 #[test]
 fn no_blank_file_is_taken_while_more_nodes_have_one_than_the_policy_survives() {
     for (seed, part, hide) in (0..).zip(PARTS).flat_map(with_each_way_to_hide) {
