@@ -194,3 +194,6 @@ async def backup(cluster, load, faults, rounds):
     await check_restore(cluster, load, faults, *held)
     for name in "plain", "shared", "cold":
         await load.probe(49, load.volumes[name], 20, "after a restore")
+    # The pieces of the later volume are kept until the operator gives them up, and must then go like any others.
+    await cluster.insist("metadata finish-restore --yes")
+    await load.read_everything()

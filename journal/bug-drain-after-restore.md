@@ -1,10 +1,23 @@
-# After a restore, a drain never ended (M14)
+# After a restore, a drain never ended (M14, P22)
 
 An independent review drained a node after a restore, as status advised. The command waited until the node used nothing, but pieces from after the backup are unknown to the store, and are neither moved nor deleted.
 
 Status now leaves those out of what a draining node uses, and goes on warning of them. `a_drain_ends_after_a_restore` shows it. The fix costs nothing.
 
-The drain of one disk is [still open](open-bugs.md), since the node itself counts what is left. Deleting such pieces would end it, but a later backup may need them, and a drain can be called off.
+## The drain of one disk, and the room
 
-An independent review found no other way than for the node to move such pieces between its own spindles, which was not tried: its recovery would have to settle a piece that two tables list.
-A node that has been drained still has those pieces, and a later backup loses them if it is emptied.
+The node itself counts what is left on a disk, so that drain still never ended. The promise check also found that such pieces kept their room with no volumes left.
+Nothing in a cell can show that no later backup exists, so they cannot be deleted unasked.
+
+`weir metadata finish-restore` is the operator's word for that. Status and the refusal of `weir disk remove` name it, and so does `weir disk drain --wait`, which fails once nothing else is left to move.
+
+- The word is one number in the cell's record, below which any piece that nothing refers to is deleted. So it outlasts failovers, and reaches a node whenever that returns.
+- The number lies above all such pieces that nodes have listed. They may be above the store's own, if it has gone back past an earlier restore.
+- The store then issues only identifiers above it. A flag would also have covered whatever this store writes and then forgets.
+- A restore clears the number. The call names the term that the operator saw, so a late repeat cannot finish a second restore.
+
+The tests are in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/finished_restores.rs). The two that showed the bugs now give that word, and first check that nothing is deleted without it.
+`the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_is_finished` runs the commands.
+
+**What it cost.** Version 9 has a new call, and a new field in the cell's record. Before `weir upgrade finish` the pieces stay, and status says so.
+Having nodes move such pieces between their own spindles was not tried: it would give no room back, and recovery would have to settle a piece that two tables list.

@@ -8,7 +8,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
-use weir_core::{CellId, ExtentId, Identity, Policy, Role, VolumeId, is_plain_name};
+use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
@@ -72,6 +72,7 @@ crate::service! {
         460: DismissObjection by Operator => Outcome<bool>,
         475: FindBearers by Operator => Outcome<Vec<Bearer>>,
         471: AcceptLoss by Operator => Outcome<()>,
+        664: FinishRestore by Operator => Outcome<()>,
     }
 }
 
@@ -349,6 +350,16 @@ pub struct ForgetNode {
 pub struct DismissObjection {
     pub gate: Gate<9>,
     pub name: String,
+}
+
+/// Says that no other backup will be restored in place of the last, so that the pieces of which the store has no record
+/// are deleted.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FinishRestore {
+    pub gate: Gate<9>,
+    pub cell: CellId,
+    /// The term that status showed. Any other refuses the call, so that a late repeat does not finish another restore.
+    pub term: Term,
 }
 
 /// Starts a full scrub at full speed. The reply is the number of the pass, as status will show it.

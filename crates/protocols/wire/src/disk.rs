@@ -166,3 +166,9 @@ impl fmt::Display for ErrorCounts {
         f.write_str(&seen.map(|(kind, count)| format!("{count} {kind}")).collect::<Vec<_>>().join(", "))
     }
 }
+
+/// Returns the start of the warning that a node's drained disks will not become empty. Those who wait for a drain look
+/// for it, since a status of version 8 has no field that says so.
+pub fn stuck_drain(node: &str) -> String {
+    format!("What is left on the draining disks of {node} cannot be moved")
+}

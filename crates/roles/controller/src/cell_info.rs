@@ -9,7 +9,7 @@ mod directory;
 use std::time::Duration;
 
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
-use weir_core::{CellId, MetadataVersion, SessionId, VolumeId};
+use weir_core::{CellId, MetadataVersion, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::directory::Permit;
@@ -89,6 +89,20 @@ impl CellInfo {
 
     pub fn save(&self, cx: &mut Context) {
         cx.put(Key::Cell, &self.record);
+    }
+
+    pub fn has_been_restored(&self) -> bool {
+        self.record.piece_floor > PieceId(0)
+    }
+
+    /// Pieces below this are deleted if nothing refers to them, whoever issued them.
+    pub fn given_up_below(&self) -> PieceId {
+        self.record.given_up_below.get().copied().unwrap_or_default()
+    }
+
+    pub fn give_up_pieces(&mut self, cx: &mut Context, gate: Gate<9>, below: PieceId) {
+        (self.record.piece_floor, self.record.given_up_below) = (below, Added::new(gate, below));
+        self.save(cx);
     }
 
     pub fn take_session_id(&mut self, cx: &mut Context) -> SessionId {

@@ -4,7 +4,7 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use weir_core::size::Size;
 use weir_wire::admin::CommandDisk;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier, stuck_drain};
 use weir_wire::status::Status;
 
 use super::node::find;
@@ -143,12 +143,15 @@ impl<'a> NodeDisk<'a> {
     }
 
     pub async fn until_empty(&self) -> Result<()> {
-        let mut disk = self.until_reported(|disk| disk.state != DiskState::Active).await?;
+        let (mut disk, mut warnings) = self.until_reported(|disk| disk.state != DiskState::Active).await?;
         let (progress, total) = (Progress::default(), disk.used_bytes);
         loop {
             ensure!(disk.state == DiskState::Draining, "{} is {} now", self.path, disk.state.name());
             if disk.used_bytes == 0 {
                 return Ok(());
+            }
+            if let Some(why) = warnings.iter().find(|warning| warning.contains(&stuck_drain(self.node))) {
+                bail!("{} is not empty. {}", self.path, why.trim_end_matches('.'));
             }
             let done = total.saturating_sub(disk.used_bytes);
             progress.show(ProgressUpdate {
@@ -157,17 +160,20 @@ impl<'a> NodeDisk<'a> {
                 total,
                 unit: Unit::Bytes,
             });
-            disk = self.until_reported(|_| true).await?;
+            (disk, warnings) = self.until_reported(|_| true).await?;
         }
     }
 
-    /// A node tells the controller of a change with its next heartbeat.
-    async fn until_reported(&self, is_as_ordered: impl Fn(&DiskReport) -> bool) -> Result<DiskReport> {
+    /// A node tells the controller of a change with its next heartbeat. Returns the cell's warnings too.
+    async fn until_reported(
+        &self,
+        is_as_ordered: impl Fn(&DiskReport) -> bool,
+    ) -> Result<(DiskReport, Vec<String>)> {
         for _ in 0..MAX_POLLS {
             let status = self.cell.next_status().await?;
             let mut disks = find(&status, self.node)?.disks.iter();
             if let Some(disk) = disks.find(|disk| disk.path == self.path && is_as_ordered(disk)) {
-                return Ok(disk.clone());
+                return Ok((disk.clone(), status.warnings));
             }
         }
         bail!("{} has not reported the change to {}: see `weir disk list`", self.node, self.path)

@@ -124,6 +124,34 @@ fn a_backup_of_etcd_brings_back_what_it_knew() {
 }
 
 #[test]
+fn the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_is_finished() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let backup = cluster.path("backup").display().to_string();
+    cluster.run(&format!("metadata backup {backup}"));
+    cluster.store("late", 8, "--copies 3");
+    let node = cluster.json("extents")[0]["nodes"][0].as_str().unwrap().to_owned();
+    cluster.run("down");
+    cluster.run(&format!("metadata restore {backup} --overwrite --yes"));
+    cluster.ensure_running();
+    cluster.await_redundancy(&[]);
+    let listed = cluster.json(&format!("disk list {node}"));
+    let slow = items(&listed[0]["disks"]).iter().filter(|disk| disk["tier"] == "slow");
+    let path = slow.max_by_key(|disk| disk["used_bytes"].as_u64()).unwrap()["path"].as_str().unwrap();
+
+    let (drain, remove) = (format!("disk drain {node} {path} --wait"), format!("disk remove {node} {path}"));
+    for line in [&drain, &remove] {
+        assert!(refuse(&mut cluster.command(line)).contains("`weir metadata finish-restore`"));
+    }
+    assert!(refuse(&mut cluster.command("metadata finish-restore")).contains("--yes"));
+    assert!(
+        refuse(&mut cluster.command("metadata finish-restore --yes --cell 1")).contains("this is cell 0")
+    );
+    cluster.run("metadata finish-restore --yes");
+    cluster.run(&drain);
+    cluster.run(&remove);
+}
+
+#[test]
 fn a_damaged_backup_is_refused_before_the_store_is_touched() {
     let cluster = start("");
     let backup = cluster.path("backup");

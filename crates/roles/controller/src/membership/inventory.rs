@@ -105,6 +105,10 @@ impl Membership {
         self.left_to_compare = self.left_to_compare.saturating_sub(TICK);
     }
 
+    pub fn retake_inventories(&mut self) {
+        self.all.iter_mut().for_each(|node| node.inventory.retake());
+    }
+
     pub fn start_inventories(&mut self, cx: &mut Context, cell: &CellInfo) {
         self.ids().for_each(|id| self.start_inventory(cx, cell, id));
     }

@@ -228,6 +228,10 @@ impl SpaceAccounts {
         self.piece_ids.next()
     }
 
+    pub fn skip_piece_ids(&mut self, cx: &mut Context, floor: PieceId) {
+        self.piece_ids.skip_to(cx, floor);
+    }
+
     /// Records how far pieces have been issued. That must be committed together with whatever uses them.
     pub fn save_piece_ids(&mut self, cx: &mut Context) {
         self.piece_ids.save(cx);

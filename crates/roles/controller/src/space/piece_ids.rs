@@ -39,6 +39,13 @@ impl PieceIds {
         self.next
     }
 
+    /// Ends this term's run, and begins another above `floor`.
+    pub fn skip_to(&mut self, cx: &mut Context, floor: PieceId) {
+        self.save(cx);
+        self.earlier.insert(self.first, self.next);
+        *self = Self::new(std::mem::take(&mut self.earlier), floor, &mut cx.rng);
+    }
+
     pub fn was_issued(&self, piece: PieceId) -> bool {
         (self.first..self.next).contains(&piece)
             || self.earlier.range(..=piece).next_back().is_some_and(|(_, &end)| piece < end)

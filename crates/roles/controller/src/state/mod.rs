@@ -13,6 +13,7 @@ mod log;
 mod new_policy;
 mod nodes;
 mod rescue;
+mod restore;
 mod sessions;
 mod snapshots;
 mod space;

@@ -121,14 +121,14 @@ fn busy_volume(seed: u64) -> Cluster {
     cluster
 }
 
-fn back_up(cluster: &Cluster) -> Backup {
+pub fn back_up(cluster: &Cluster) -> Backup {
     let host = cluster.world.host();
     let backup = weir_metastore::backup(&host, cluster.stores[0].connect(&host, "test"));
     cluster.wait("a backup", backup).unwrap().unwrap()
 }
 
 /// Every process is left down.
-fn restore(cluster: &Cluster, mut backup: Backup) {
+pub fn restore(cluster: &Cluster, mut backup: Backup) {
     cluster.black_out();
     let host = cluster.world.host();
     let store = cluster.stores[0].connect(&host, "test");
@@ -137,7 +137,7 @@ fn restore(cluster: &Cluster, mut backup: Backup) {
     cluster.wait("a restore", restored).unwrap();
 }
 
-fn run_all_for(cluster: &Cluster, time: Duration) {
+pub fn run_all_for(cluster: &Cluster, time: Duration) {
     cluster.heal();
     cluster.world.run_for(time);
 }

@@ -5,7 +5,7 @@ use std::rc::Rc;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{DrainNode, MaintainNode};
+use weir_wire::admin::MaintainNode;
 use weir_wire::disk::DiskAction;
 
 use crate::{SECOND, replicated};
@@ -136,56 +136,4 @@ fn a_cell_that_is_full_of_small_pieces_says_so_takes_overwrites_and_can_rebuild_
     (0..1024).step_by(16).for_each(|first| guest.write(first..first + 16));
     lose_a_node_and_expect_its_repair(&cluster);
     guest.verify(0..2048);
-}
-
-/// Returns a node that has pieces of which the restored store has no record.
-fn restored_from_before_its_volume() -> (Cluster, usize) {
-    let cluster = Cluster::new(1, Shape::roomy(5));
-    let backup = cluster.stores[0].image();
-    cluster.attach(&replicated(&cluster, 3, 1024), 0).write(0..1024);
-    cluster.stop_gateway(0);
-    let node = cluster.first_extent_nodes()[0];
-    cluster.black_out();
-    cluster.stores[0].replace(backup);
-    cluster.restore_store_from_itself();
-    cluster.heal();
-    cluster.world.run_for(30 * SECOND);
-    (cluster, node)
-}
-
-#[test]
-fn a_drain_ends_after_a_restore() {
-    let (cluster, node) = restored_from_before_its_volume();
-    let name = Node(node).to_string();
-    cluster.ask(&DrainNode { name: name.clone() }).unwrap();
-    cluster.world.run_for(600 * SECOND);
-    let node = cluster.status().nodes.into_iter().find(|node| node.name == name).unwrap();
-    assert_eq!(node.used_bytes, 0, "bytes that the drain still waits for");
-}
-
-// M14: a disk is drained when it is empty, and pieces of which the store has no record never go.
-#[test]
-#[should_panic(expected = "whether the disk is removed")]
-fn a_disk_is_drained_and_removed_after_a_restore() {
-    let (cluster, node) = restored_from_before_its_volume();
-    let spindles = cluster.disks_of(node).into_iter().filter(|disk| disk.path.starts_with("slow/"));
-    let path = spindles.max_by_key(|disk| disk.used_bytes).unwrap().path;
-    cluster.command_disk(node, &path, DiskAction::Drain).unwrap();
-    cluster.world.run_for(600 * SECOND);
-    assert_eq!(cluster.command_disk(node, &path, DiskAction::Remove), Ok(()), "whether the disk is removed");
-}
-
-// P22: pieces of which the store has no record are never deleted, since a later backup may need them.
-#[test]
-#[should_panic(expected = "bytes in use with no volumes")]
-fn nothing_stays_in_use_after_a_restore_from_before_the_only_volume() {
-    let (cluster, _) = restored_from_before_its_volume();
-    cluster.world.run_for(600 * SECOND);
-    let status = cluster.status();
-    assert_eq!(status.volumes, 0);
-    assert_eq!(
-        status.nodes.iter().map(|node| node.used_bytes).sum::<u64>(),
-        0,
-        "bytes in use with no volumes"
-    );
 }

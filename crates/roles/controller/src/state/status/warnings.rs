@@ -282,11 +282,13 @@ impl ControllerState {
             if self.space.foreign_bytes_on(id) > 0 {
                 warnings.push(format!(
                     "{} holds {} that this metadata store has no record of, as after a restore. \
-                     It is never deleted. To get the room back, drain the node and empty it.",
+                     {}.",
                     node.name(),
-                    Size(self.space.foreign_bytes_on(id))
+                    Size(self.space.foreign_bytes_on(id)),
+                    self.advice_on_foreign_pieces()
                 ));
             }
+            warnings.extend(self.stuck_drain_on(id).map(|why| why + "."));
         }
     }
 

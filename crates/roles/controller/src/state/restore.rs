@@ -1,0 +1,73 @@
+//! Pieces from after a backup that has been restored. A later backup may name them, so only an operator gives them up.
+//!
+//! That word covers a range of identifiers, and the store issues none in it afterwards. So it holds for a node that
+//! returns at any time, but not for what this store goes on to write and might forget in turn.
+
+use weir_core::compat::Gate;
+use weir_core::{NodeId, PieceId};
+use weir_wire::admin::FinishRestore;
+use weir_wire::disk::stuck_drain;
+
+use super::ControllerState;
+use crate::records::{MAX_NUMBER, SKIPPED_PIECES};
+
+/// Nodes that are away may have newer pieces than any that has been seen. This covers at least 256 terms of them.
+const MARGIN: u64 = 1 << 48;
+/// A node must not be able to use up the identifiers by listing a high one.
+const MAX_SKIPPED: u64 = 16 * SKIPPED_PIECES;
+
+impl ControllerState {
+    pub fn finish_restore(
+        &mut self,
+        FinishRestore { gate, cell, term }: FinishRestore,
+    ) -> Result<(), String> {
+        self.cell.check_store(self.cx.now)?;
+        if cell != self.cell.id() {
+            return Err(format!("this is cell {0}, and not cell {cell}: give --cell {0}", self.cell.id()));
+        }
+        if term != self.cx.term {
+            return Err(
+                "another controller has taken over: see `weir status`, and repeat this command".into()
+            );
+        }
+        let next = self.space.next_piece_id();
+        let seen =
+            self.space.newest_foreign_pieces().filter(|&piece| self.space.is_foreign(&self.cell, piece));
+        let newest = match seen.filter(|piece| piece.0 <= next.0.saturating_add(MAX_SKIPPED)).max() {
+            Some(newest) => newest.max(next),
+            None if !self.cell.has_been_restored() => return Err("this cell has never been restored".into()),
+            None if self.cell.given_up_below() > PieceId(0) => return Ok(()),
+            None => next,
+        };
+        let below = newest.0.checked_add(MARGIN).filter(|&below| below <= MAX_NUMBER - MARGIN);
+        let below = PieceId(below.ok_or("the cell has run out of piece identifiers")?);
+        tracing::warn!("the pieces of which the store has no record have been given up");
+        self.cell.give_up_pieces(&mut self.cx, gate, below);
+        self.space.skip_piece_ids(&mut self.cx, below);
+        self.nodes.retake_inventories();
+        self.dispatch();
+        Ok(())
+    }
+
+    /// Returns what to do about pieces of which the store has no record.
+    pub(super) fn advice_on_foreign_pieces(&self) -> String {
+        let first =
+            if Gate::<9>::open(self.cell.cluster_version()).is_ok() { "" } else { "finish the upgrade and " };
+        let cell =
+            if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
+        format!(
+            "A later backup may need it. If none will be restored, {first}run `weir metadata finish-restore{cell}` to delete it"
+        )
+    }
+
+    /// Returns a warning if the node's draining disks have nothing left but such pieces.
+    pub fn stuck_drain_on(&self, id: NodeId) -> Option<String> {
+        let node = &self.nodes[id];
+        let stays =
+            |piece: &PieceId| !node.pieces.contains_key(piece) && self.space.is_foreign(&self.cell, *piece);
+        (!node.disks.evacuating.is_empty() && node.disks.evacuating.iter().all(stays)).then(|| {
+            let (start, advice) = (stuck_drain(node.name()), self.advice_on_foreign_pieces());
+            format!("{start}, since this metadata store has no record of it. {advice}")
+        })
+    }
+}
