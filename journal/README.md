@@ -136,6 +136,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-empty-backup](bug-empty-backup.md) (M8): a backup of a lost store replaced the last good one
 - [bug-right-store-refused](bug-right-store-refused.md) (M9): after a wrong store, the right one was refused
 - [bug-unsaved-extents](bug-unsaved-extents.md) (M3, M9): writes relied on an extent or a claim that no node had saved
+- [bug-refusals-without-witnesses](bug-refusals-without-witnesses.md) (P21): a write that no witnesses could save was never refused
 - [bug-stray-node](bug-stray-node.md) (M10): one stray node of another cell stopped all writes and repairs
 - [bug-controller-on-empty-store](bug-controller-on-empty-store.md) (M11): one controller on the wrong store answered for the cell
 - [bug-restore-hangs-the-volume](bug-restore-hangs-the-volume.md) (M12): after a restore, one encoded extent hung its whole volume

@@ -28,6 +28,20 @@ A node whose disks had gone back with the store also counted as heard. [More nod
 Small cells can need an operator within their volumes' tolerance. A cell of four domains with a 3-copy volume goes on counting a node that was lost long ago, and one that is down to three domains waits for two of them.
 Status names the nodes, and forgetting them ends the wait.
 
+## Nodes that had been declared lost
+
+**How it showed.** Five of seven nodes stayed out of reach for `rebuild_after`, and a write went ahead on the other two. One of those went back with the store, the other was late, and older bytes were served.
+
+**Cause.** A loss lowered the number of witnesses for a write at once, though the store that came back knew of no loss. So did maintenance, and a drain once a quorum had saved it.
+
+**Fix.** Such a node is counted until its absence has been saved by as many domains as a write needs, and is not excused before. A new term counts it again until then. A command's quorum would not do,
+since three witnesses are too few for 3 copies. Losses within the tolerance are saved at once, however many follow each other.
+
+**Tests.** `nor_if_all_other_nodes_had_been_declared_lost` and the two after it, and `writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_and_again`.
+
+**Cost.** If more nodes go at once than the policy survives, and fewer than 3 domains are left, or 5 with 3 copies, nothing is written until some return or are forgotten. Writes used to go on after `rebuild_after`, and
+[are now refused](bug-refusals-without-witnesses.md). Those nodes also stay witnesses, so a failover meanwhile holds up reads too.
+
 ## What cannot be fixed
 
 Take three nodes and 2 copies. C is down, and a write is acknowledged on A and B, as the policy promises. The power fails, the store and A's disks go back to just before that write, and A and C start.
@@ -43,9 +57,5 @@ Nor can a new leader go on while as many domains are away as a volume has copies
 ## What is left by choice
 
 An independent review found the proof sound for three nodes, and no more than a choice for seven, of which five were silent. [Such a write now waits](bug-unsaved-extents.md).
-
-It does not wait for nodes that are in maintenance or have been declared lost, so those can make a large cell as weak as a small one. `nor_if_all_other_nodes_had_been_declared_lost` shows that:
-five of seven nodes stay out of reach for `rebuild_after`, the write goes ahead on the other two, one of those goes back with the store, and the other is late.
-Counting a lost node until a quorum has saved its loss would close that. The price is that a cell which loses most of its nodes at once writes nothing until they are forgotten. This has not been tried.
 
 The wait of a new leader is a choice too in such a cell. It could leave two of seven domains unheard only if no write ever went ahead on two.

@@ -9,7 +9,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L8 | What is left of it: a process that starts has only addresses, and takes the cluster that answers there for its own. See [the rest](bug-foreign-cell.md). | [`a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given`](../crates/weir/tests/real/identities.rs) |
 | W1 | What is left of it: attachments overwrite each other freely, and nothing shows that one has given up on a write. See [the rest](bug-late-write-on-shared-volume.md). | [`an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | W2 | What is left of it: the target of a migration may take over whatever has been written since it connected. See [the rest](bug-older-connection.md). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
-| M3 | What is left of it: a node whose disks have gone back counts as heard, which matters in a small cell, or one that losses or maintenance have made small. [Its entry](bug-late-witnesses.md#what-cannot-be-fixed) shows why nothing can tell in the first, and what is left to try in the second. | [`nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_declared_lost`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
+| M3 | What is left of it: a node whose disks have gone back counts as heard, which matters in a small cell. See [its entry](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: only one checkpoint is kept, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P25 | What is left of it: stand-ins are taken in time only from version 9. See [the rest](bug-late-disks.md). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
@@ -20,7 +20,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
 | P57 | What is left of S3: a forwarded read is held twice, the allocator keeps what is freed, and a reply that is queued counts as nothing. The test shows only the last. See [the rest](bug-gateway-memory.md#what-is-left-p57). | [`an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread`](../crates/testing/sim/tests/scenarios/memory.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 2 more there |
-| P21 | A new leader gives no answer until enough witnesses have saved its term, so it neither seals an extent nor refuses a write. | [`a_write_is_answered_when_two_of_four_nodes_have_died_and_the_controller_has_restarted`](../crates/testing/sim/tests/scenarios/endless_waits.rs) |
 | P20 | A trim needs room for its record, and repair leaves none, since keeping the data comes first. See [the rest](bug-full-cell-hangs.md). Seed 70000612 met it at 6c1cd59. | [`trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | A trim of shared blocks takes room and frees none. Taking all of them [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P5 | The bound is worked out before the repairs of suspect nodes have been given their room. | [`no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep`](../crates/testing/sim/tests/scenarios/full_cells.rs) |

@@ -6,7 +6,7 @@
 //!
 //! An extent, and a change of writer, are saved too before any write relies on them. Writes must go on where a command
 //! may wait, so the number of witnesses for those allows for the failures that the policy survives. Further silence does
-//! not lower it.
+//! not lower it. Nor does a node's loss, maintenance or drain, until that **absence** has itself been saved by as many.
 //!
 //! A term knows only the witnesses that its store names. So a change of witnesses is itself saved by a quorum of the old
 //! ones first. Until then a node that is new, or back after it was lost, counts for nothing, and no extent is
@@ -16,7 +16,7 @@ use std::collections::BTreeSet;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
-use weir_core::{DiskId, NodeId};
+use weir_core::{DiskId, NodeId, Policy};
 use weir_host::Instant;
 
 use super::{Membership, Node, SUSPECT_AFTER};
@@ -56,8 +56,8 @@ pub struct SavesForWrites {
 struct Domains {
     /// It is not lost.
     left: usize,
-    /// Nor is it in maintenance.
-    in_service: usize,
+    /// It is in service, or a store that has gone back may say so.
+    counted: usize,
     at_hand: usize,
     prompt: usize,
 }
@@ -67,6 +67,8 @@ pub struct Seat {
     pub(super) standing: Standing,
     /// It has just become a witness, or ceased to be one. That takes effect when this ticket has been saved.
     changes_with: Option<SaveTicket>,
+    /// The ticket that was taken when this term found it out of service.
+    absent_with: Option<SaveTicket>,
     saved: SaveTicket,
     /// The ticket of the call that is under way, or else of the last one that succeeded.
     asked: SaveTicket,
@@ -82,7 +84,8 @@ impl Seat {
     }
 
     pub fn new(standing: Standing) -> Self {
-        Self { standing, changes_with: None, saved: SaveTicket(0), asked: SaveTicket(0), owes_since: None }
+        let none = SaveTicket(0);
+        Self { standing, changes_with: None, absent_with: None, saved: none, asked: none, owes_since: None }
     }
 }
 
@@ -95,6 +98,11 @@ impl Node {
     /// Whether every term that might follow would wait for it, so that it may hold the last writes.
     fn is_seated(&self) -> bool {
         self.is_witness() && self.seat.changes_with.is_none()
+    }
+
+    pub(super) fn is_in_service(&self) -> bool {
+        let is_drained = self.record.draining && self.pieces.is_empty();
+        !self.record.lost && self.record.maintenance.is_none() && !is_drained
     }
 
     fn is_at_hand(&self, now: Instant) -> bool {
@@ -125,13 +133,11 @@ fn quorum_of(domains: usize) -> usize {
 /// are the least. Twice the failures that it survives, and one more, expose a rollback even if as many again are heard
 /// with disks that have gone back. A cell with too few domains in service for that needs all of them but those failures,
 /// however many are silent. Within a quorum all that are at hand are waited for, but for as many that are overdue.
-///
-/// With fewer domains left than copies no write can be placed, and it must not wait here for its refusal.
 fn savers_for_writes(copies: u8, domains: &Domains, quorum: usize) -> usize {
-    let &Domains { left, in_service, at_hand, prompt } = domains;
+    let &Domains { left, counted, at_hand, prompt } = domains;
     let failures = usize::from(copies) - 1;
     let least = prompt.max(at_hand.saturating_sub(failures)).max(left.min(copies.into())).min(quorum);
-    in_service.max(at_hand).saturating_sub(failures).min(2 * failures + 1).max(least)
+    counted.max(at_hand).saturating_sub(failures).min(2 * failures + 1).max(least)
 }
 
 impl Membership {
@@ -180,13 +186,60 @@ impl Membership {
         self.saves_for_writes.get(&copies).is_some_and(|saves| ticket <= saves.saved)
     }
 
+    /// Counts the failure domains with a witness that can save, or that will soon be back or lost.
+    fn expected_domains(&self, now: Instant) -> usize {
+        count_domains(self.witnesses().filter(|node| node.is_in_service() || node.is_at_hand(now)))
+    }
+
+    pub fn expects_quorum(&self, now: Instant) -> bool {
+        self.expected_domains(now) >= self.witness_quorum()
+    }
+
+    pub fn expects_savers_for_writes(&self, now: Instant, copies: u8) -> bool {
+        self.expected_domains(now) >= self.savers_for_writes(now, copies)
+    }
+
+    /// Whether a writer can be told of its claim. If no write can be placed it must not wait here for its refusal, so
+    /// the nodes that are left are then enough.
+    pub fn is_saved_for_claim(&self, now: Instant, ticket: SaveTicket, copies: u8) -> bool {
+        self.is_saved_for_writes(ticket, copies)
+            || count_domains(self.all.iter().filter(|node| node.is_in_service())) < copies.into() && {
+                let domains = Domains { counted: 0, ..self.witness_domains(now, copies) };
+                count_domains(self.witnesses().filter(|node| node.seat.saved >= ticket))
+                    >= savers_for_writes(copies, &domains, self.witness_quorum())
+            }
+    }
+
+    /// Whether writes with this many copies must still allow for a store in which the node is in service.
+    fn is_counted(&self, node: &Node, copies: u8) -> bool {
+        node.seat.absent_with.is_none_or(|ticket| !self.is_saved_for_writes(ticket, copies))
+    }
+
+    /// Has it saved that a witness is out of service, or counts the witness again. An earlier term's record may be one
+    /// that nobody has saved.
+    pub fn note_service(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+        if self[id].is_in_service() {
+            self.node_mut(id).seat.absent_with = None;
+        } else if self[id].is_witness() && self[id].seat.absent_with.is_none() {
+            for copies in Policy::COPIES {
+                self.saves_for_writes.entry(copies).or_default();
+            }
+            self.node_mut(id).seat.absent_with = Some(self.ask_to_save(cx, cell));
+        }
+    }
+
+    fn has_unsaved_absences(&self) -> bool {
+        let mut absences = self.witnesses().filter_map(|node| node.seat.absent_with);
+        absences.any(|ticket| Policy::COPIES.iter().any(|&copies| !self.is_saved_for_writes(ticket, copies)))
+    }
+
     pub fn do_writes_wait_for_saves(&self) -> bool {
         self.saves_for_writes.values().any(|saves| saves.saved < saves.wanted)
     }
 
     /// Returns the witnesses that are away or do not save, if writes wait because the others are too few.
     pub fn witnesses_that_writes_lack(&self, now: Instant) -> impl Iterator<Item = &Node> {
-        let prompt = self.witness_domains(now).prompt;
+        let prompt = count_domains(self.witnesses().filter(|node| node.is_prompt(now)));
         let do_writes_wait = self.saves_for_writes.iter().any(|(&copies, saves)| {
             saves.saved < saves.wanted && prompt < self.savers_for_writes(now, copies)
         });
@@ -194,14 +247,13 @@ impl Membership {
     }
 
     fn savers_for_writes(&self, now: Instant, copies: u8) -> usize {
-        savers_for_writes(copies, &self.witness_domains(now), self.witness_quorum())
+        savers_for_writes(copies, &self.witness_domains(now, copies), self.witness_quorum())
     }
 
-    fn witness_domains(&self, now: Instant) -> Domains {
-        let left = || self.witnesses().filter(|node| !node.record.lost);
+    fn witness_domains(&self, now: Instant, copies: u8) -> Domains {
         Domains {
-            left: count_domains(left()),
-            in_service: count_domains(left().filter(|node| node.record.maintenance.is_none())),
+            left: count_domains(self.witnesses().filter(|node| !node.record.lost)),
+            counted: count_domains(self.witnesses().filter(|node| self.is_counted(node, copies))),
             at_hand: count_domains(self.witnesses().filter(|node| node.is_at_hand(now))),
             prompt: count_domains(self.witnesses().filter(|node| node.is_prompt(now))),
         }
@@ -210,7 +262,9 @@ impl Membership {
     /// Asks one node in each of `most` failure domains. Without a limit it asks every node, since the first of a domain
     /// may be one that cannot save.
     fn call_witnesses(&mut self, cx: &mut Context, cell: &CellInfo, most: Option<usize>) {
-        let is_all_saved = self.is_saved(self.last_ticket) && !self.do_writes_wait_for_saves();
+        let is_all_saved = self.is_saved(self.last_ticket)
+            && !self.do_writes_wait_for_saves()
+            && !self.has_unsaved_absences();
         if is_all_saved || !self.is_store_validated(cx.now, cell) {
             return;
         }
@@ -263,6 +317,7 @@ impl Membership {
 
     /// Asks again for what is not saved, and lets nodes become witnesses.
     pub fn watch_witnesses(&mut self, cx: &mut Context, cell: &CellInfo) {
+        self.ids().for_each(|id| self.note_service(cx, cell, id));
         self.call_witnesses(cx, cell, None);
         self.ids().for_each(|id| self.seat_if_back(cx, cell, id));
         self.ids().for_each(|id| self.record_standing(cx, cell, id));
@@ -298,7 +353,9 @@ impl Membership {
             node.record.lost && (!node.answers(cx.now) || node.trouble.is_some())
                 || node.record.draining && node.pieces.is_empty()
         };
-        let is_due = |node: &Node| has_left(node) && node.is_witness() && !node.is_awaited;
+        let is_counted = |node: &Node| volumes.copies_in_use().any(|copies| self.is_counted(node, copies));
+        let is_due =
+            |node: &Node| has_left(node) && node.is_witness() && !node.is_awaited && !is_counted(node);
         let Some((id, _)) = self.iter().find(|(_, node)| is_due(node)) else { return };
         let is_one_leaving = self.witnesses().any(|node| !node.is_seated());
         // A smaller quorum would make a new term wait for nodes whose loss the volumes survive.

@@ -109,8 +109,8 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             let (volume, epoch) = (call.volume, call.epoch);
             let is_ready = move |state: &ControllerState| {
                 state.answers_owner(volume, epoch)
-                    && state.may_open_extents()
-                    && state.is_volume_saved(volume)
+                    && (state.may_open_extents() && state.is_volume_saved(volume)
+                        || state.is_denied_extents(volume))
             };
             dispatcher.answer(to, |leader| once(leader, is_ready, |leader| open(leader, call)));
         }
@@ -315,7 +315,7 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
         let mut reply = leader.confirmed(reply).await?;
         let has_writer =
             claim.writer.is_some() && matches!(reply, Ok(Claimed::Kept | Claimed::Elsewhere { .. }));
-        if has_writer && !is_saved_in_time(&leader, ticket).await {
+        if has_writer && !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_claim).await {
             return Ok(Ok(Claimed::Wait));
         }
         if let Ok(Claimed::Granted(attachment)) = &mut reply {
@@ -349,7 +349,7 @@ fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Op
     async move {
         let mut reply = reply.await?;
         if let Ok(Opened::Extent { metadata_version, .. }) = &mut reply {
-            if !is_saved_in_time(&leader, ticket).await {
+            if !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_writes).await {
                 return Err(NotActive);
             }
             *metadata_version = leader.leadership.metadata_version();
@@ -359,7 +359,11 @@ fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Op
 }
 
 /// A caller that asks again waits for the same ticket, so witnesses that are slow to save hold nothing up for ever.
-async fn is_saved_in_time(leader: &Leader, ticket: Option<WriteTicket>) -> bool {
-    let is_saved = || ticket.is_none_or(|ticket| leader.look(|state| state.is_saved_for_writes(ticket)));
+async fn is_saved_in_time(
+    leader: &Leader,
+    ticket: Option<WriteTicket>,
+    is_saved: fn(&ControllerState, WriteTicket) -> bool,
+) -> bool {
+    let is_saved = || ticket.is_none_or(|ticket| leader.look(|state| is_saved(state, ticket)));
     leader.host.timeout(HOLD_UNTIL_READY, leader.wake.until(is_saved)).await.is_ok()
 }

@@ -93,6 +93,19 @@ impl ControllerState {
         self.nodes.is_saved_for_writes(ticket, copies)
     }
 
+    pub fn is_saved_for_claim(&self, WriteTicket(ticket, copies): WriteTicket) -> bool {
+        self.nodes.is_saved_for_claim(self.cx.now, ticket, copies)
+    }
+
+    /// Whether no extent of the volume can be saved without nodes that are not expected back. Its owner is then told
+    /// that there is no room, so that it goes on with reads, and in the end refuses writes.
+    pub fn is_denied_extents(&self, volume: VolumeId) -> bool {
+        let (now, nodes) = (self.cx.now, &self.nodes);
+        let unsaved = self.ticket_for_writes(volume).filter(|&ticket| !self.is_saved_for_writes(ticket));
+        unsaved.is_some_and(|WriteTicket(_, copies)| !nodes.expects_savers_for_writes(now, copies))
+            || !self.may_open_extents() && !nodes.expects_quorum(now)
+    }
+
     pub fn ask_to_save(&mut self) -> SaveTicket {
         self.nodes.ask_to_save(&mut self.cx, &self.cell)
     }

@@ -281,18 +281,33 @@ fn a_write_that_was_in_flight_when_two_of_four_nodes_died_is_refused_and_never_a
     cluster.attach(&volume, 1).verify(0..1);
 }
 
-// P21: a new leader can save nothing without these nodes, so it neither seals the write's extent nor refuses the write.
+/// A new leader can save nothing without these nodes.
 #[test]
-#[should_panic(expected = "a write had no answer")]
 fn a_write_is_answered_when_two_of_four_nodes_have_died_and_the_controller_has_restarted() {
-    let cluster = Cluster::new(1, Shape::roomy(4));
-    let guest = cluster.attach(&replicated(&cluster, 3, 16), 0);
-    guest.write(0..1);
-    let homes = cluster.first_extent_nodes();
-    let controller = cluster.active_controller();
-    kill(&cluster, &[Node(homes[0]), Node(homes[1])]);
-    cluster.restart(controller);
-    answer(&cluster, "a write", guest.begin_write(0..1));
+    for seed in 1..9 {
+        let cluster = Cluster::new(seed, Shape::roomy(4));
+        let volume = replicated(&cluster, 3, 16);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1);
+        let homes = cluster.first_extent_nodes();
+        let controller = cluster.active_controller();
+        kill(&cluster, &[Node(homes[0]), Node(homes[1])]);
+        cluster.restart(controller);
+        assert_eq!(answer(&cluster, "a write", guest.begin_write(0..1)), Outcome::NoSpace);
+        guest.verify(0..1);
+        let newer = cluster.attach(&volume, seed as usize % 2);
+        assert_eq!(answer(&cluster, "a new writer", newer.begin_write(1..2)), Outcome::NoSpace);
+
+        // The refused writes never appear, whoever ends the log.
+        match seed / 2 % 2 {
+            0 => kill(&cluster, &[Gateway(0)]),
+            _ => cluster.black_out(),
+        }
+        cluster.heal();
+        let guest = cluster.attach(&volume, 1);
+        guest.verify(0..2);
+        cluster.wait_until("writes to be taken", || guest.try_write(0..2) == Outcome::Done);
+    }
 }
 
 /// Repair expects these nodes back for six times `rebuild_after`, and a refusal would pause the VMs.

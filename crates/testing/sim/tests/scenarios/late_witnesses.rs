@@ -2,6 +2,7 @@
 //! Requests may wait, but old data must not be served.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::Policy;
 use weir_metastore::store::Image;
@@ -12,7 +13,7 @@ use weir_wire::admin::{ChangePolicy, CreateVolumes, ExtentReport, MaintainNode, 
 use weir_wire::disk::DiskAction;
 use weir_world::Drive;
 
-use crate::{SECOND, cut_off, is_read_within, replicated};
+use crate::{SECOND, cut_off, give_up, is_read_within, replicated, write_by_giving_up};
 
 const NODES: usize = 7;
 
@@ -51,7 +52,7 @@ fn holders_of_new_extents(cluster: &Cluster, known: &[ExtentReport]) -> Vec<usiz
 
 /// Overwrites the volume in a new extent that the store then forgets, and returns the nodes that have it. Those are
 /// the only two that the controller reaches, so no other knows of it. The write waits until the others have been
-/// declared lost, which the store forgets too.
+/// forgotten, which the store loses too.
 fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: impl FnOnce()) -> Vec<usize> {
     let guest = cluster.attach(volume, 0);
     guest.write(0..8);
@@ -60,8 +61,7 @@ fn lose_the_last_extent(cluster: &Cluster, volume: &Rc<Volume>, just_before: imp
     let (old, known) = (cluster.stores[0].image(), cluster.extents());
     just_before();
     cluster.world.run_for(2 * SECOND);
-    let limit = cluster.shape.rebuild_after + 10 * SECOND;
-    assert_eq!(cluster.world.try_block_on(limit, guest.begin_write(0..8)), Some(Outcome::Done));
+    write_by_giving_up(cluster, &guest, 2..NODES);
     let holders = holders_of_new_extents(cluster, &known);
     assert_eq!(holders, [0, 1]);
     black_out_and_roll_back(cluster, old);
@@ -258,6 +258,18 @@ fn a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old
 /// The controller reaches only the first `reached` nodes at the last write. Then as many of those as the policy survives
 /// go back with the store, and as many again are late.
 fn go_back_after_a_write_that_reached(reached: usize, nodes: usize, copies: u8, seed: u64) {
+    go_back_after_a_write_that_waited(20 * SECOND, reached, nodes, copies, seed, |_| ());
+}
+
+/// `meanwhile` runs just after the moment to which the store goes back.
+fn go_back_after_a_write_that_waited(
+    wait: Duration,
+    reached: usize,
+    nodes: usize,
+    copies: u8,
+    seed: u64,
+    meanwhile: fn(&Cluster),
+) {
     let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
     let volume = replicated(&cluster, copies, 8);
     let guest = cluster.attach(&volume, 0);
@@ -266,8 +278,9 @@ fn go_back_after_a_write_that_reached(reached: usize, nodes: usize, copies: u8, 
     (reached..nodes).for_each(|node| cut_off(&cluster, Node(node)));
     let old = cluster.stores[0].image();
     let images: Vec<_> = (0..nodes).map(|node| cluster.image_of(node)).collect();
+    meanwhile(&cluster);
     cluster.world.run_for(2 * SECOND);
-    cluster.world.try_block_on(20 * SECOND, guest.begin_write(0..8));
+    cluster.world.try_block_on(wait, guest.begin_write(0..8));
     black_out_and_roll_back(&cluster, old);
 
     let failures = usize::from(copies) - 1;
@@ -295,18 +308,23 @@ fn nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
     go_back_after_a_write_that_reached(2, 3, 2, 1);
 }
 
-// M3: writes do not wait for nodes that have been declared lost, so the cell has become as small.
 #[test]
-#[should_panic(expected = "not linearizable")]
 fn nor_if_all_other_nodes_had_been_declared_lost() {
-    let (cluster, volume) = cluster_with_a_volume(1);
-    let mut images = Vec::new();
-    let holders = lose_the_last_extent(&cluster, &volume, || {
-        images.extend((0..NODES).map(|node| cluster.image_of(node)))
+    go_back_after_a_write_that_waited(700 * SECOND, 2, NODES, 2, 1, |_| ());
+}
+
+/// Four nodes are a quorum, but too few for 3 copies.
+#[test]
+fn nor_with_three_copies_if_three_of_seven_had_been_declared_lost() {
+    go_back_after_a_write_that_waited(700 * SECOND, 4, NODES, 3, 1, |_| ());
+}
+
+/// The leader does not know yet that they are out of reach, so the commands take effect.
+#[test]
+fn nor_if_nodes_had_been_put_in_maintenance_that_too_few_had_heard_of() {
+    go_back_after_a_write_that_waited(20 * SECOND, 2, 4, 2, 1, |cluster| {
+        cluster.try_ask(&MaintainNode { name: Node(3).to_string(), period: 3600 * SECOND });
     });
-    cluster.roll_back(holders[0], &images[holders[0]]);
-    power_on_all_but(&cluster, &holders[1..2]);
-    is_read_within(&cluster, &volume, 1, 15 * SECOND);
 }
 
 #[test]
@@ -328,11 +346,67 @@ fn writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so() {
                 "{warnings:?}"
             );
 
-            if do_they_return {
-                cluster.world.heal();
+            match do_they_return {
+                true => cluster.world.heal(),
+                false => (0..silent).for_each(|node| give_up(&cluster, node)),
             }
-            let limit = if do_they_return { 10 * SECOND } else { 60 * SECOND };
-            assert_eq!(cluster.world.try_block_on(limit, write), Some(Outcome::Done));
+            assert_eq!(cluster.world.try_block_on(10 * SECOND, write), Some(Outcome::Done));
+        }
+    }
+}
+
+#[test]
+fn once_those_nodes_are_lost_writes_are_refused_and_reads_go_on_until_they_return_or_are_forgotten() {
+    for (nodes, copies, silent) in [(5, 2, 3), (NODES, 2, 5), (NODES, 3, 3)] {
+        for do_they_return in [true, false] {
+            let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
+            let volume = replicated(&cluster, copies, 8);
+            let guest = cluster.attach(&volume, 0);
+            guest.write(0..8);
+            cluster.world.run_for(30 * SECOND);
+            let homes = cluster.first_extent_nodes();
+            let away = Vec::from_iter((0..nodes).filter(|node| !homes.contains(node)).take(silent));
+            away.iter().for_each(|&node| cut_off(&cluster, Node(node)));
+            cluster.world.run_for(2 * SECOND);
+            let outcome = cluster.world.try_block_on(600 * SECOND, guest.begin_write(0..8));
+            assert_eq!(outcome, Some(Outcome::NoSpace), "{nodes} nodes, {copies} copies");
+            let warnings = cluster.status().warnings;
+            assert!(warnings.iter().any(|it| it.contains("forget those that are gone")), "{warnings:?}");
+            guest.verify(0..8);
+
+            match do_they_return {
+                true => cluster.world.heal(),
+                false => away.iter().for_each(|&node| cluster.forget(node)),
+            }
+            // Writes need a failure domain to spare.
+            if do_they_return || nodes - silent > copies.into() {
+                cluster.wait_until("writes to be taken", || guest.try_write(0..4) == Outcome::Done);
+            }
+            cluster.process(Gateway(0)).lose_power();
+            cluster.attach(&volume, 1).verify(0..8);
+        }
+    }
+}
+
+#[test]
+fn writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_and_again() {
+    for (nodes, copies) in [(NODES, 2), (NODES, 3), (9, 3)] {
+        for does_fail_over in [false, true] {
+            let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
+            let volume = replicated(&cluster, copies, 8);
+            let doomed = Vec::from_iter(usize::from(copies) + 1..nodes);
+            for batch in doomed.chunks(usize::from(copies) - 1) {
+                batch.iter().for_each(|&node| cluster.process(Node(node)).lose_power());
+                let guest = cluster.attach(&volume, 0);
+                let outcome = cluster.world.try_block_on(20 * SECOND, guest.begin_write(0..8));
+                assert_eq!(outcome, Some(Outcome::Done), "{nodes} nodes, {copies} copies, without {batch:?}");
+                cluster.world.run_for(120 * SECOND);
+                if does_fail_over {
+                    cluster.restart(Controller(0));
+                    cluster.world.run_for(20 * SECOND);
+                }
+            }
+            cluster.attach(&volume, 0).write(0..8);
         }
     }
 }

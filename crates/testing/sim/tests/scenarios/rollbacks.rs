@@ -13,7 +13,7 @@ use weir_wire::control::LEASE;
 use weir_wire::status::NodeState;
 use weir_world::DiskFaults;
 
-use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated, write_by_giving_up};
 
 #[test]
 fn an_empty_or_rolled_back_store_is_refused_and_deletes_nothing() {
@@ -76,7 +76,7 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         (2..7).for_each(|node| cut_off(&cluster, Node(node)));
         let (old, known) = (cluster.stores[0].image(), cluster.extents());
         cluster.world.run_for(2 * SECOND);
-        guest.write(0..8);
+        write_by_giving_up(&cluster, &guest, 2..7);
         let mut holders = cluster.extents();
         holders.retain(|extent| known.iter().all(|old| old.id != extent.id));
         cluster.black_out();

@@ -175,8 +175,15 @@ impl ControllerState {
         let is_at_risk = |copies: u8| {
             domains <= usize::from(copies) + 1 || !self.space.map().keeps_headroom_after_largest_loss()
         };
-        let unplaced =
-            self.volumes.copies_in_use().filter(|&copies| self.space.has_given_up(self.cx.now, copies));
+        let refused =
+            || self.volumes.copies_in_use().filter(|&copies| self.space.has_given_up(self.cx.now, copies));
+        let lacks_witnesses = |&copies: &u8| {
+            domains > copies.into() && !self.nodes.expects_savers_for_writes(self.cx.now, copies)
+        };
+        warnings.extend(either(refused().filter(lacks_witnesses)).map(|copies| {
+            format!("Writes to volumes with {copies} copies are refused, since too few nodes can save a new extent.")
+        }));
+        let unplaced = refused().filter(|copies| !lacks_witnesses(copies));
         warnings.extend(either(unplaced).map(|copies| {
             format!(
                 "Writes or trims of volumes with {copies} copies are refused, since too few nodes have had the room and \

@@ -27,7 +27,7 @@ impl ControllerState {
         if missing.is_empty() && !lacking.is_empty() && self.is_validated() {
             warnings.push(format!(
                 "Too few nodes can save a new extent or writer, so writes wait. Bring back some of {lacking}, \
-                 or forget those that are gone for good. Otherwise the wait ends when they are declared lost."
+                 or forget those that are gone for good."
             ));
         }
         warnings
