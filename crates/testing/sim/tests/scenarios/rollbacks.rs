@@ -67,7 +67,7 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
 #[test]
 fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
     for are_holders_late in [false, true] {
-        let cluster = Cluster::new(1, Shape::roomy(7));
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(7) });
         let volume = replicated(&cluster, 2, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);
