@@ -5,7 +5,7 @@ The abandoned write arrived, made its connection the writer, and replaced the ac
 
 **The cause.** The controller refused only a connection that was older than the writer. A newer one kept its right to take over for ever, since it looks just like the target of a migration.
 
-**The fix.** A connection takes over only if no other has written since it was opened, unless its attachment was made with `--migrate`. Its handshake tells the owner, whose writer must
+**The fix.** A connection takes over only if no other has written since it was opened. Its handshake tells the owner, whose writer must
 claim again before its next write. Each claim is recorded, and shuts out all other connections so far. [The rule](../docs/one-writer.md#how-weir-knows).
 
 **The tests.** The two that begin `a_first_write` in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/one_writer.rs)
@@ -13,7 +13,7 @@ claim again before its next write. Each claim is recorded, and shuts out all oth
 
 **What it cost.**
 
-- The target of a migration by plain URIs connects once more. A writer that never pauses can keep a new connection out, until `weir volume attach --force` or an eviction.
+- The target of a migration connects once more. A writer that never pauses can keep a new connection out, until `weir volume attach --force` or an eviction.
 - Each connection that is opened for writing costs the writer one claim and one commit. If the controller fails just then, that write waits for the next.
 - A handshake waits for a dead owner's lease, which the first request did before. The first write then needs a claim of its own, so reads get ahead of it: in the simulator,
   with 16 busy volumes behind a narrow link, the longest stall of a takeover rose from 7.7 s to between 8.2 and 9.7 s.
@@ -26,7 +26,19 @@ A handshake that waited without limit was hung up on after 60 s while the store 
 
 - A mere handshake at a gateway that reached only the controller made a healthy owner hand over. Its writer was disconnected, and the volume went to the gateway that could not serve it.
   A gateway now asks for that only if some node answers it: `a_handshake_at_a_gateway_that_reaches_only_the_controller_takes_nothing_from_the_writer`.
-- **Still open.** The held-up first write of a `--migrate` target lands on what a resumed source has written, unless the migration was aborted first. A gateway sees the same as in a migration
-  that succeeds: the target connects, the source writes, and the target writes. So the only cure is to close every target's connection once, which would give an I/O error to a QEMU with no `reconnect-delay`.
+- The target of a migration was exempt from the rule. See below.
 
 In the simulator, a client that reconnected without pause kept the writer waiting for at most 8 ms, and for 1.5 s when the leading controller lost power.
+
+## The target of a migration
+
+At first an attachment that was made with `--migrate` took over whatever had been written since it connected. So its held-up first write landed on what a resumed source had written.
+A gateway sees the same there as in a migration that succeeds: the target connects, the source writes, and the target writes.
+
+**The fix.** The target obeys the same rule as any connection, and so connects once more. Its source is paused by then, so the second try succeeds.
+Status and the log mention it only if the client has not come back after 2 s, and it does not count towards the warning that clients take turns.
+
+**The tests.** `the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`. The seeds no longer excuse such a write. A real Linux guest with the documented options migrates
+with no I/O error, in `a_guest_migrates_from_one_attachment_to_the_next_while_it_writes`, which is unchanged.
+
+**What it cost.** A target with no `reconnect-delay` gets an error for its first write, unless it was attached with `--accept-late-writes`, which keeps the old rule. The attachment has a field more for that.

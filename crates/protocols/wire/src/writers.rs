@@ -35,9 +35,16 @@ pub struct Attachment {
     pub gateway: String,
     /// Where clients reach that gateway. It is kept only to show the attachment's URI.
     pub address: String,
+    /// The operator has chosen that it is never disconnected for what another attachment has written. So a write that
+    /// its client has given up on may land on that.
+    pub accepts_late_writes: Added<9, ()>,
 }
 
 impl Attachment {
+    pub fn accepts_late_writes(&self) -> bool {
+        self.accepts_late_writes.get().is_some()
+    }
+
     /// The name under which a client opens `volume` with this attachment.
     pub fn export_name(&self, volume: &str) -> String {
         format!("{volume}/{}", self.id)
@@ -115,6 +122,12 @@ pub enum WriteRefusal {
     Outdated(Gate<9>),
     #[error("{}", Self::OVERWRITES)]
     Overwrites(Gate<9>),
+    /// This is no sign of trouble, unless the client stays away.
+    #[error(
+        "another may have written since it connected, so it must connect again to show that it still wants its write. \
+         It has not. Give QEMU a `reconnect-delay`"
+    )]
+    MustReconnect(Gate<9>),
 }
 
 impl WriteRefusal {

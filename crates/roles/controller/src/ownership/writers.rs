@@ -77,8 +77,12 @@ impl Writers {
         let last = self.last_claims().find(|claim| claim.sharer == sharer && claim.writer != writer);
         let migration = successors.iter().position(|successor| Some(successor.id) == attachment);
         match (migration, last.zip(gate)) {
-            // The operator has said which is the newer. The source of a migration writes, and may reconnect, after the
-            // target has connected.
+            // The migration may have failed, and its source have been resumed, while this write was held up.
+            (Some(place), Some((last, gate)))
+                if writer < last.next_fencing_token && !successors[place].accepts_late_writes() =>
+            {
+                return Err(WriteRefusal::MustReconnect(gate));
+            }
             (Some(place), _) => *holder = successors.drain(..=place).next_back(),
             _ if sharer.is_none() && writer < self.lowest_fencing_token => {
                 return Err(WriteRefusal::Superseded);
@@ -220,7 +224,12 @@ mod tests {
 
     fn attach(id: u64, mode: AttachMode) -> AttachmentChange {
         AttachmentChange::Attach(
-            Attachment { id: AttachmentId(id), gateway: "g0".into(), address: "".into() },
+            Attachment {
+                id: AttachmentId(id),
+                gateway: "g0".into(),
+                address: "".into(),
+                accepts_late_writes: Added::default(),
+            },
             mode,
         )
     }
@@ -290,13 +299,15 @@ mod tests {
     }
 
     #[test]
-    fn a_migration_s_first_write_ends_all_older_attachments_whatever_its_fencing_token() {
+    fn a_migration_s_first_write_ends_all_older_attachments_unless_it_may_be_stale() {
         let migrations = [2, 3, 4].map(|id| attach(id, AttachMode::Migrate));
         let writers = after(&[&[attach(1, AttachMode::Exclusive)], &migrations[..]].concat());
-        let writers = write(&write(&writers, 20, Some(1)).unwrap(), 15, Some(3)).unwrap();
-        assert_eq!(write(&writers, 21, Some(1)), Err(WriteRefusal::AttachmentEnded));
-        assert_eq!(write(&writers, 21, Some(2)), Err(WriteRefusal::AttachmentEnded));
-        assert!(write(&writers, 11, Some(4)).is_ok());
+        let writers = write(&writers, 20, Some(1)).unwrap();
+        assert!(matches!(write(&writers, 15, Some(3)), Err(WriteRefusal::MustReconnect(_))));
+        let writers = write(&writers, 21, Some(3)).unwrap();
+        assert_eq!(write(&writers, 22, Some(1)), Err(WriteRefusal::AttachmentEnded));
+        assert_eq!(write(&writers, 22, Some(2)), Err(WriteRefusal::AttachmentEnded));
+        assert!(write(&writers, 22, Some(4)).is_ok());
     }
 
     #[test]

@@ -110,8 +110,6 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
             return Err(OpenError::Attachment(reason));
         }
     };
-    // The target of a migration takes over whatever has been written since, so the writer need not hear of it.
-    let is_successor = attachments.successors.iter().any(|successor| Some(successor.id) == attachment);
     Ok(Export {
         guard,
         session,
@@ -121,7 +119,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         is_read_only,
         quota,
         opened_at: front.host.now(),
-        standing: standing.get().copied().filter(|_| !is_successor),
+        standing: standing.get().copied(),
         opened: None,
     })
 }

@@ -168,6 +168,7 @@ impl Route {
         self.owned().is_none()
             && self.clients.borrow().is_empty()
             && self.shut_outs(self.host.now()).is_none()
+            && self.shut_outs.borrow().awaits_nobody()
             && self.cell.session().is_none_or(|session| self.claims.get().are_over(session))
     }
 

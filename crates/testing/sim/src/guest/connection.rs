@@ -56,6 +56,7 @@ impl Connection {
                     gateway,
                     generation,
                     is_attached: uri.export != volume.name,
+                    accepts_late_writes: uri.accepts_late_writes,
                     opened,
                     established: volume.now(),
                     closed: None.into(),

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
@@ -21,6 +21,7 @@ pub struct Uri {
     pub export: String,
     /// Each attachment has a higher generation than all before it. So has the plain name, after each detach.
     pub(super) generation: u64,
+    pub(super) accepts_late_writes: bool,
 }
 
 pub struct Orchestrator {
@@ -39,15 +40,30 @@ impl Cluster {
 impl Orchestrator {
     /// Returns None if the controller refuses.
     pub async fn attach(&self, gateway: usize, mode: AttachMode) -> Option<Uri> {
-        let name = Machine::Gateway(gateway).to_string();
-        let attachment =
-            Attachment { id: AttachmentId(self.host.random()), gateway: name, address: String::new() };
+        self.attach_with(gateway, mode, false).await
+    }
+
+    pub async fn attach_with(
+        &self,
+        gateway: usize,
+        mode: AttachMode,
+        accepts_late_writes: bool,
+    ) -> Option<Uri> {
+        let attachment = Attachment {
+            id: AttachmentId(self.host.random()),
+            gateway: Machine::Gateway(gateway).to_string(),
+            address: String::new(),
+            accepts_late_writes: match accepts_late_writes {
+                true => Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, ()),
+                false => Added::default(),
+            },
+        };
         let export = attachment.export_name(&self.volume.name);
         let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;
         if mode != AttachMode::Migrate && !self.volume.shared {
             self.volume.end_generations_before(generation);
         }
-        Some(Uri { gateway, export, generation })
+        Some(Uri { gateway, export, generation, accepts_late_writes })
     }
 
     /// Returns None if the controller refuses, as it does if another change came in between.

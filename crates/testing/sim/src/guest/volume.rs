@@ -67,6 +67,7 @@ pub(super) struct Lifetime {
     pub gateway: usize,
     pub generation: u64,
     pub is_attached: bool,
+    pub accepts_late_writes: bool,
     /// The moments before and after its handshake.
     pub opened: Moment,
     pub established: Moment,
@@ -156,7 +157,12 @@ impl Volume {
     }
 
     pub(super) fn plain_uri(&self, gateway: usize) -> Uri {
-        Uri { gateway, export: self.name.clone(), generation: self.plain_generation.get() }
+        Uri {
+            gateway,
+            export: self.name.clone(),
+            generation: self.plain_generation.get(),
+            accepts_late_writes: false,
+        }
     }
 
     /// Notes that the operator has been told that all earlier generations are fenced.
@@ -235,6 +241,7 @@ impl Volume {
             gateway: 0,
             generation: u64::MAX,
             is_attached: false,
+            accepts_late_writes: false,
             opened: NEVER,
             established: NEVER,
             closed: None.into(),
@@ -314,14 +321,17 @@ impl Volume {
     ///
     /// It must not if its client had given up by then, however late the gateway hears of that. Among the connections of
     /// one writer, being older is enough. Only a different VM is not protected, as on any disk, until it is fenced: that
-    /// is another attachment of a shared volume, or the source of a migration whose target has begun to write.
+    /// is another attachment of a shared volume, or the source of a migration whose target accepts late writes.
     fn supersedes(&self, later: &Lifetime, sent: Moment, other: &Lifetime) -> bool {
         let was_given_up = other.closed.get().is_some_and(|closed| closed < sent);
         let is_older = (other.generation, other.established) < (later.generation, later.opened);
         match self.shared {
             true if !other.is_attached => was_given_up,
             true => later.is_attached && later.generation == other.generation && (is_older || was_given_up),
-            false => is_older || (was_given_up && other.generation <= later.generation),
+            false => {
+                is_older
+                    || (was_given_up && (!other.accepts_late_writes || other.generation <= later.generation))
+            }
         }
     }
 

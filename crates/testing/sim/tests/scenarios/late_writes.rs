@@ -206,9 +206,7 @@ fn the_first_write_of_a_migration_that_was_aborted_does_not_land_on_the_source_s
     resume_the_source_of_a_migration(true);
 }
 
-// W2: the target of a migration may take over whatever has been written since it connected.
 #[test]
-#[should_panic(expected = "the target's write has landed late")]
 fn the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s() {
     resume_the_source_of_a_migration(false);
 }

@@ -292,17 +292,29 @@ fn a_fence_is_completed_by_the_next_controller_though_the_operator_has_stopped_a
     cluster.wait_until("the fence", || zombie.try_write(0..1) == Outcome::Disconnected);
 }
 
+/// The target connects again, unless it accepts late writes.
 #[test]
 fn a_migration_hands_over_once_even_if_its_source_has_reconnected_since_the_target_connected() {
-    for gateway in 0..2 {
+    for (gateway, accepts_late_writes) in [(0, false), (1, false), (0, true), (1, true)] {
         let (cluster, volume) = one_volume(1);
         let from = attach(&cluster, &volume, 0, Exclusive).unwrap();
         cluster.connect(&volume, &from).unwrap().write(0..8);
-        let target = cluster.connect(&volume, &attach(&cluster, &volume, gateway, Migrate).unwrap()).unwrap();
+        let orchestrator = cluster.orchestrator_of(&volume);
+        let to = cluster
+            .wait("an attachment", orchestrator.attach_with(gateway, Migrate, accepts_late_writes))
+            .unwrap();
+        let mut target = cluster.connect(&volume, &to).unwrap();
         let source = cluster.connect(&volume, &from).unwrap();
         source.write(0..8);
         target.verify(0..8);
 
+        if !accepts_late_writes {
+            assert_eq!(target.try_write(0..4), Outcome::Disconnected);
+            let advises =
+                || cluster.status().warnings.iter().any(|warning| warning.contains("reconnect-delay"));
+            cluster.wait_until("status to explain", advises);
+            target = cluster.connect(&volume, &to).unwrap();
+        }
         target.write(0..4);
         assert_eq!(source.try_write(0..8), Outcome::Disconnected);
         assert!(cluster.connect(&volume, &from).is_none());

@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{
     AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, GetStatus, VolumeReport,
 };
@@ -31,6 +31,9 @@ pub struct Attach {
     /// End the present attachment now, even if its VM is still running
     #[arg(long)]
     force: bool,
+    /// Never make it connect again because another VM has written. A write that it gives up on may then replace that VM's
+    #[arg(long)]
+    accept_late_writes: bool,
     /// Where clients reach that gateway, as HOST:PORT or a socket's path [default: what the gateway says]
     #[arg(long)]
     address: Option<String>,
@@ -61,8 +64,12 @@ impl Attach {
             Some(address) => address,
             None => address_of(client, cell, &self.gateway).await?,
         };
-        let attachment =
-            Attachment { id: AttachmentId(client.host().random()), gateway: self.gateway, address };
+        let accepts_late_writes = match self.accept_late_writes {
+            true => Added::new(Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?, ()),
+            false => Added::default(),
+        };
+        let id = AttachmentId(client.host().random());
+        let attachment = Attachment { id, gateway: self.gateway, address, accepts_late_writes };
         let mode = match (self.migrate, self.force) {
             (true, _) => AttachMode::Migrate,
             (_, true) => AttachMode::Force,

@@ -41,6 +41,7 @@ fn clients_in_words(list: &ClientList) -> Vec<String> {
 struct Attachment {
     gateway: String,
     uri: String,
+    accepts_late_writes: bool,
 }
 
 #[derive(Serialize)]
@@ -80,6 +81,7 @@ impl Volume {
     fn new(client: &Client, report: VolumeReport) -> Self {
         let with_uri = |attachment: &writers::Attachment| Attachment {
             gateway: attachment.gateway.clone(),
+            accepts_late_writes: attachment.accepts_late_writes(),
             uri: client.nbd_uri(&attachment.address, &attachment.export_name(&report.info.name)),
         };
         Self {
