@@ -57,7 +57,7 @@ async def owners(cluster, load, faults, rounds):
         disk, load.guests[name] = await load.create(name, shared=True), []
         await Guest(cluster, disk).sweep("write")
         for index, gateway in enumerate(cluster.gateways):
-            export = (await cluster.insist(f"volume attach {name} --gateway {gateway}"))["out"]["export"]
+            export = (await cluster.insist(f"volume attach {name} --gateway {gateway} --accept-late-writes"))["out"]["export"]
             guest = Guest(cluster, disk, 30, export, [gateway])
             if name == "apart":
                 guest.draw = lambda guest=guest, base=index * MIB: (base + guest.random.randrange(64) * BLOCK, BLOCK)

@@ -195,7 +195,9 @@ async def sharing(cluster, load, faults, rounds):
     """Writers overwrite each other's blocks, each through an attachment of its own. Some are detached as they write."""
     async def join(disk, patience):
         gateway = cluster.random.choice(cluster.gateways)
-        export = (await cluster.insist(f"volume attach {disk['export']} --gateway {gateway}"))["out"]["export"]
+        # The patient ones must keep their connections, and the others must have no late write.
+        flags = " --accept-late-writes" * (disk["export"] == "team")
+        export = (await cluster.insist(f"volume attach {disk['export']} --gateway {gateway}{flags}"))["out"]["export"]
         return Guest(cluster, disk, patience, export, [gateway]).run(rate=60)
 
     async def replace_writers(disk):

@@ -29,5 +29,36 @@ Asking the owner in every handshake made a mere opening claim a volume that nobo
 **An independent review** read the rules against forwarding, moves between threads, unaligned writes, a lookup that finds no owner, and an owner of the old release, and found no write that breaks them.
 The rule for an attachment assumes that two gateways of one name do not serve at once.
 
-**Still open.** One attachment's abandoned write can land on a later write of *another* attachment, as the audit has seen. The owner cannot tell it from an overwrite that is meant.
-The only cure is the rule of the plain URI, which closes a connection at each such overwrite. The test is `an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment`.
+## Between two attachments
+
+At first attachments overwrote each other freely. So one's abandoned write could land on a later write of *another*, as the audit saw in `sharing-3`.
+
+**Only a new connection can show that a write is still wanted.** Take a client with one write under way, of bytes that another has just written. In one run it sent that write afterwards, and waits.
+In the other it sent it before, has given up, and its hang-up is held up. The gateway has received the same bytes in both, and NBD gives it no question to ask. To apply the write is wrong in the second run,
+and to confirm it without applying it is wrong in the first. So the gateway can only refuse. To act on a hang-up sooner, or on a newer connection of the attachment, would make the case rarer, and leave the second run as it is.
+
+**The fix.** An attachment obeys the rule of the plain URI too. Two things keep that from starving it:
+
+- The owner holds a place for a write that it has refused, for up to 2 s, and other writes of those bytes wait (`gateway/volume/held_places.rs`).
+- The connection's other writes that were accepted are answered before it is closed, so that they are not sent, and applied, a second time.
+
+`weir volume attach --accept-late-writes` keeps the old rule, for a client that cannot connect again.
+
+**What was measured.** Two `qemu-io` at two gateways each wrote the same 64 KiB 1,000 times, with a debug build on a busy machine.
+
+| Attached | `reconnect-delay` | Writes that failed | Time |
+|---|---|---|---|
+| With no flag | 120 | None | 9.9 and 10.0 s |
+| With no flag | None | 999 and 247 | |
+| With `--accept-late-writes` | None | None | 1.5 and 1.7 s |
+
+**The tests.** The last three in `late_writes.rs`, and `two_qemus_that_connect_again_overwrite_each_other_s_blocks_with_no_error`. The seeds excuse a late write only on an attachment that accepts them.
+The scenarios and the real test in which attachments overwrite each other and must keep their connections now give the flag. So do the audit's patient guests, while its hasty ones do not.
+
+**What it cost.**
+
+- A client with no `reconnect-delay` gets I/O errors when it overwrites another's blocks. Status says why.
+- Each such overwrite costs a handshake and a claim, which the controller commits.
+- A change of the volume's gateway costs every attachment without the flag one connection, so [the fix for P15](bug-owner-dies-under-a-write.md) serves only those with it.
+- A client that does not come back holds up others' writes of its bytes for 2 s.
+- A forwarded write has a field more.

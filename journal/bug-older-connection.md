@@ -36,7 +36,7 @@ At first an attachment that was made with `--migrate` took over whatever had bee
 A gateway sees the same there as in a migration that succeeds: the target connects, the source writes, and the target writes.
 
 **The fix.** The target obeys the same rule as any connection, and so connects once more. Its source is paused by then, so the second try succeeds.
-Status and the log mention it only if the client has not come back after 2 s, and it does not count towards the warning that clients take turns.
+Status and the log mention it only if the client has not repeated its write after 2 s, and it does not count towards the warning that clients take turns.
 
 **The tests.** `the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`. The seeds no longer excuse such a write. A real Linux guest with the documented options migrates
 with no I/O error, in `a_guest_migrates_from_one_attachment_to_the_next_while_it_writes`, which is unchanged.

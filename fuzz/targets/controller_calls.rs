@@ -53,7 +53,12 @@ fuzz_target!(|steps: Vec<Step>| {
     let extent = ExtentId { volume, number };
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
     let cursor = Some(Cursor { term: weir_core::Term(1), notifications: 0, nodes: 0 });
-    let attachment = Attachment { id: AttachmentId(1), gateway: "g".into(), address: String::new() };
+    let attachment = Attachment {
+        id: AttachmentId(1),
+        gateway: "g".into(),
+        address: String::new(),
+        accepts_late_writes: Default::default(),
+    };
     let holding = Holding::default();
     let commit = Commit {
         volume,

@@ -122,9 +122,9 @@ pub enum WriteRefusal {
     Outdated(Gate<9>),
     #[error("{}", Self::OVERWRITES)]
     Overwrites(Gate<9>),
-    /// This is no sign of trouble, unless the client stays away.
+    /// This is no sign of trouble, unless the client fails the write.
     #[error(
-        "another may have written since it connected, so it must connect again to show that it still wants its write. \
+        "another may have written since it connected, so it must connect again and repeat its write. \
          It has not. Give QEMU a `reconnect-delay`"
     )]
     MustReconnect(Gate<9>),
@@ -133,7 +133,7 @@ pub enum WriteRefusal {
 impl WriteRefusal {
     /// The reason of [`Self::Overwrites`], which also has to be given before that variant can be sent.
     pub const OVERWRITES: &str = "another connection may have written the same bytes since this one was opened. If clients \
-        are meant to overwrite each other's blocks, give each a URI of its own with `weir volume attach`";
+        are meant to overwrite each other's blocks, give each a `reconnect-delay`, and a URI of its own with `weir volume attach`";
 }
 
 /// The clients of one volume that a gateway has lately disconnected for trying to write.

@@ -190,8 +190,13 @@ fn fio_verifies_deep_random_writes_of_mixed_sizes_on_one_connection_and_on_sever
 #[test]
 fn two_qemus_overwrite_each_other_s_blocks_through_attachments_until_one_is_detached() {
     let setting = Setting::new("--size 64MiB --shared");
-    let attach =
-        |gateway| setting.cluster.run(&format!("volume attach disk --gateway {gateway}")).trim().to_owned();
+    let attach = |gateway| {
+        setting
+            .cluster
+            .run(&format!("volume attach disk --gateway {gateway} --accept-late-writes"))
+            .trim()
+            .to_owned()
+    };
     let uris = ["g0", "g1"].map(attach);
     // Neither is told to reconnect, so a lost connection would be an error.
     let overwrite = |uri: &str| {
@@ -204,6 +209,24 @@ fn two_qemus_overwrite_each_other_s_blocks_through_attachments_until_one_is_deta
     assert_eq!(setting.cluster.json("volume show disk")["sharers"][0]["uri"], uris[1]);
     assert!(!setting.client().args(["nbdinfo", &uris[0]]).output().unwrap().status.success());
     overwrite(&uris[1]);
+}
+
+#[test]
+fn two_qemus_that_connect_again_overwrite_each_other_s_blocks_with_no_error() {
+    let setting = Setting::new("--size 64MiB --shared");
+    let uris =
+        ["g0", "g1"].map(|gateway| setting.cluster.run(&format!("volume attach disk --gateway {gateway}")));
+    let overwrite = |uri: &str| {
+        let (host, rest) = uri.trim().trim_start_matches("nbd://").split_once(':').unwrap();
+        let (port, export) = rest.split_once('/').unwrap();
+        let image = format!("driver=nbd,host={host},port={port},export={export},reconnect-delay=120");
+        let several = ["aio_write 0 64k", "aio_write 64k 64k", "aio_write 128k 4k", "aio_flush"];
+        let commands = ["write 0 64k"].repeat(100).into_iter().chain(several.repeat(50));
+        let mut qemu = setting.client();
+        qemu.args(["qemu-io", "--image-opts", &image]).args(commands.flat_map(|command| ["-c", command]));
+        assert_eq!(succeed(&mut qemu).matches("wrote ").count(), 250);
+    };
+    std::thread::scope(|scope| uris.iter().for_each(|uri| drop(scope.spawn(|| overwrite(uri)))));
 }
 
 #[test]

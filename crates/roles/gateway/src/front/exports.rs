@@ -25,6 +25,7 @@ pub struct Export {
     pub connecting: Connecting,
     pub info: VolumeInfo,
     pub connection: ConnectionId,
+    pub accepts_late_writes: bool,
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
@@ -116,6 +117,9 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         connecting,
         info,
         connection: ConnectionId { fencing_token, attachment },
+        accepts_late_writes: attachments
+            .all()
+            .any(|one| Some(one.id) == attachment && one.accepts_late_writes()),
         is_read_only,
         quota,
         opened_at: front.host.now(),

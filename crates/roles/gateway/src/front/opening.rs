@@ -24,11 +24,12 @@ pub async fn open_for_writes(front: &Front, export: &mut Export) {
 
 async fn open(front: &Front, export: &Export) -> Option<Opened> {
     let (cell, id, standing) = (export.guard.cell.shared.id, export.connection, export.standing);
+    let accepts_late_writes = export.accepts_late_writes;
     loop {
         let (done, outcome) = oneshot::channel();
         front.locator.dispatcher.with_route(cell, export.info.clone(), move |route| {
             route.host.clone().spawn(async move {
-                let opened = route.open_for_writes(id, standing, &done).await;
+                let opened = route.open_for_writes(id, accepts_late_writes, standing, &done).await;
                 let _unless_abandoned = done.send(opened);
             })
         });

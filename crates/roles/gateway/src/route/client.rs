@@ -34,6 +34,11 @@ pub trait Client: Caller {
     /// Whether the connection has been ended. Unlike [`Caller::has_hung_up`], this is cheap enough for every write.
     fn is_disconnected(&self) -> bool;
 
+    /// Waits until the answers that have been given so far have left.
+    fn flushed(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
+
     /// Stops taking the client's requests, or goes on again.
     fn set_paused(&self, is_paused: bool);
 

@@ -22,10 +22,10 @@ use crate::volume::{Caller, IoError};
 const FAILURES_BEFORE_HAND_OVER: u32 = 2;
 
 /// Shows that a connection was opened in the proper way. Without it a connection cannot write.
-#[derive(Clone, Copy, Default)]
+#[derive(Clone, Copy)]
 pub struct Opened {
-    /// This means something only for the plain URI of a shared volume.
-    pub(super) sequence: WriteSequence,
+    /// Only a connection to a shared volume has one, unless its attachment accepts late writes.
+    pub(super) sequence: Option<WriteSequence>,
 }
 
 pub enum NotOpened {
@@ -36,38 +36,41 @@ pub enum NotOpened {
 }
 
 impl Route {
-    /// Learns the write sequence for the plain URI of a shared volume. Otherwise it makes sure that the present writer
-    /// claims again before its next write. The `standing` is from the connection's lookup.
+    /// Learns the write sequence of a shared volume, and makes sure that the writer that the connection might take over
+    /// from claims again before its next write. The `standing` is from the connection's lookup.
     pub async fn open_for_writes(
         &self,
         id: ConnectionId,
+        accepts_late_writes: bool,
         standing: Option<Standing>,
         caller: &dyn Caller,
     ) -> Result<Opened, NotOpened> {
-        let opened = self.try_to_open(id, standing, caller).await;
+        let opened = self.try_to_open(id, accepts_late_writes, standing, caller).await;
         opened.map_err(|_| if self.has_moved.get() { NotOpened::Moved } else { NotOpened::Closed })
     }
 
     async fn try_to_open(
         &self,
         id: ConnectionId,
+        accepts_late_writes: bool,
         standing: Option<Standing>,
         caller: &dyn Caller,
     ) -> Result<Opened, IoError> {
-        if self.info.shared && id.attachment.is_none() {
-            let sequence = match standing {
-                Some(Standing::NoWriterBefore(epoch)) => WriteSequence { epoch, writes: 0 },
-                Some(Standing::MayBeWrittenIn(_)) | None => self.tell_owner(id, None, caller).await?,
-            };
-            return Ok(Opened { sequence });
+        // The other connections of a shared volume's attachment are at this gateway too.
+        if !self.info.shared || id.attachment.is_some() {
+            self.routes()?;
+            self.permits.note_opening();
         }
-        // That is all for an attachment of a shared volume, since its other connections are at this gateway too.
-        self.routes()?;
-        self.permits.note_opening();
-        if let Some(Standing::MayBeWrittenIn(epoch)) = standing.filter(|_| !self.info.shared) {
-            self.tell_owner(id, Some(epoch), caller).await?;
-        }
-        Ok(Opened::default())
+        let sequence = match standing {
+            Some(Standing::MayBeWrittenIn(epoch)) if !self.info.shared => {
+                self.tell_owner(id, Some(epoch), caller).await?;
+                None
+            }
+            _ if !self.info.shared || accepts_late_writes => None,
+            Some(Standing::NoWriterBefore(epoch)) => Some(WriteSequence { epoch, writes: 0 }),
+            Some(Standing::MayBeWrittenIn(_)) | None => Some(self.tell_owner(id, None, caller).await?),
+        };
+        Ok(Opened { sequence })
     }
 
     /// Returns the owner's write sequence. Given a `writers_epoch`, it is enough to learn that this epoch is over, since

@@ -9,24 +9,29 @@ use weir_wire::writers::{AttachmentId, ShutOuts, WriteRefusal};
 
 /// A count beyond this tells an operator nothing more.
 const MAX_COUNTED: usize = 100;
-/// A client that only has to connect again is reported if it has not done so after this long.
+/// A client that only has to connect again is reported if it has not repeated its write after this long.
 const BACK_WITHIN: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ShutOutLog {
-    last: Option<(Instant, String, WriteRefusal)>,
+    last: Option<ShutOut>,
     superseded_at: VecDeque<Instant>,
-    /// The attachments that must connect again, and have not yet.
-    awaited: BTreeMap<AttachmentId, (Instant, String, WriteRefusal)>,
+    /// For each attachment that had to connect again, the offset of a write that it has not repeated yet. That it connects is
+    /// no good sign by itself, since a QEMU with no `reconnect-delay` does so too, after it has failed the write.
+    awaited: BTreeMap<AttachmentId, (u64, ShutOut)>,
 }
 
+type ShutOut = (Instant, String, WriteRefusal);
+
 impl ShutOutLog {
-    pub fn await_return(&mut self, now: Instant, of: AttachmentId, client: String, reason: WriteRefusal) {
-        self.awaited.insert(of, (now, client, reason));
+    pub fn await_repeat(&mut self, by: AttachmentId, offset: u64, shut_out: ShutOut) {
+        self.awaited.entry(by).or_insert((offset, shut_out));
     }
 
-    pub fn note_return(&mut self, of: AttachmentId) {
-        self.awaited.remove(&of);
+    pub fn note_write(&mut self, by: AttachmentId, offset: u64) {
+        if self.awaited.get(&by).is_some_and(|&(awaited, _)| awaited == offset) {
+            self.awaited.remove(&by);
+        }
     }
 
     pub fn awaits_nobody(&self) -> bool {
@@ -45,7 +50,9 @@ impl ShutOutLog {
 
     /// Forgets what is old, and returns the rest, if there is any.
     pub fn report(&mut self, volume: VolumeId, now: Instant) -> Option<ShutOuts> {
-        for (_, (at, client, reason)) in self.awaited.extract_if(.., |_, (at, ..)| now - *at > BACK_WITHIN) {
+        for (_, (_, (at, client, reason))) in
+            self.awaited.extract_if(.., |_, (_, (at, ..))| now - *at > BACK_WITHIN)
+        {
             tracing::warn!(%volume, client, "a client was disconnected at a write: {reason}");
             self.last = Some((at, client, reason));
         }

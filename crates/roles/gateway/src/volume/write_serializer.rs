@@ -1,10 +1,10 @@
 //! Orders the writes to a shared volume, so that a write whose client has gone cannot land on what that client wrote
 //! next. `docs/abandoned-writes.md` has the argument.
 //!
-//! Nothing tells when a write was sent, except that it was after its connection was opened. So a write through the
-//! plain URI is refused if another connection has written any of its bytes since then. A write for an attachment is
-//! dropped once a newer connection of that attachment has written. Writes of the same bytes are carried out in order
-//! of arrival, so one that has been accepted cannot be overtaken. No clock is involved.
+//! Nothing tells when a write was sent, except that it was after its connection was opened. So a write is refused if
+//! another connection has written any of its bytes since then, unless its attachment accepts late writes. A write for an
+//! attachment is also dropped once a newer connection of that attachment has written. Writes of the same bytes are
+//! carried out in the order in which they are accepted. None of this involves a clock.
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -13,10 +13,12 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::FencingToken;
+use weir_host::{Instant, Signal};
 use weir_wire::forward::{Conflict, WriteSequence, Writer};
 use weir_wire::writers::AttachmentId;
 
 use super::LastWriters;
+use super::held_places::HeldPlaces;
 use super::range_locks::{RangeLock, RangeLocks};
 use crate::caller::Caller;
 
@@ -26,6 +28,14 @@ pub struct WriteSerializer {
     /// The newest connection of each attachment that has written in this epoch. To end an attachment ends the epoch,
     /// so these are no more than the volume has.
     newest: RefCell<BTreeMap<AttachmentId, Rc<Cell<FencingToken>>>>,
+    places: RefCell<HeldPlaces>,
+    places_changed: Signal,
+}
+
+pub enum NotQueued {
+    Conflict(Conflict),
+    /// Its bytes are kept for another's write, until this time at most.
+    HeldUntil(Instant),
 }
 
 /// The caller of a write for an attachment. It counts as gone once a newer connection of the attachment has written.
@@ -43,7 +53,13 @@ impl Caller for AttachedCaller {
 
 impl WriteSerializer {
     pub fn new(last_writers: Rc<RefCell<LastWriters>>) -> Self {
-        Self { last_writers, locks: Rc::default(), newest: RefCell::default() }
+        Self {
+            last_writers,
+            locks: Rc::default(),
+            newest: RefCell::default(),
+            places: RefCell::default(),
+            places_changed: Signal::default(),
+        }
     }
 
     pub fn sequence(&self) -> WriteSequence {
@@ -65,15 +81,42 @@ impl WriteSerializer {
     }
 
     /// Queues a write. The lock must be waited for, and then held until the write is over.
-    pub fn enqueue(&self, bytes: Range<u64>, writer: Writer) -> Result<RangeLock, Conflict> {
-        let mut last_writers = self.last_writers.borrow_mut();
-        if writer.attachment.get().is_none()
-            && !last_writers.are_untouched(&bytes, writer.fencing_token, writer.sequence)
-        {
-            // With no age to its credit, a gateway of version 8 repeats only a write that it has had for under a second.
-            return Err(Conflict { sequence: last_writers.sequence(), age: Some(Duration::ZERO) });
+    pub fn enqueue(&self, bytes: Range<u64>, writer: Writer, now: Instant) -> Result<RangeLock, NotQueued> {
+        if let Some(until) = self.must_wait(&bytes, writer, now) {
+            return Err(NotQueued::HeldUntil(until));
         }
-        last_writers.note(&bytes, writer.fencing_token);
+        let mut places = self.places.borrow_mut();
+        if self.may_be_stale(&bytes, writer) || places.in_the_way(writer, &bytes, now).is_some() {
+            places.hold(writer, &bytes, now);
+            self.places_changed.raise();
+            // With no age to its credit, a gateway of version 8 repeats only a write that it has had for under a second.
+            return Err(NotQueued::Conflict(Conflict {
+                sequence: self.sequence(),
+                age: Some(Duration::ZERO),
+            }));
+        }
+        self.last_writers.borrow_mut().note(&bytes, writer.fencing_token);
+        if places.leave(writer, &bytes) {
+            self.places_changed.raise();
+        }
         Ok(self.locks.enqueue(bytes, true))
+    }
+
+    /// Returns once it is worth trying again to queue a write that was to wait `until` some time. It does not watch the clock.
+    pub async fn until_turn(&self, bytes: Range<u64>, writer: Writer, asked_at: Instant, until: Instant) {
+        self.places_changed.until(|| self.must_wait(&bytes, writer, asked_at) != Some(until)).await;
+    }
+
+    /// A write does not wait if it will be refused, nor if its connection is waiting for it in order to be closed.
+    fn must_wait(&self, bytes: &Range<u64>, writer: Writer, now: Instant) -> Option<Instant> {
+        let mut places = self.places.borrow_mut();
+        places
+            .in_the_way(writer, bytes, now)
+            .filter(|_| !places.has_refused(writer) && !self.may_be_stale(bytes, writer))
+    }
+
+    fn may_be_stale(&self, bytes: &Range<u64>, writer: Writer) -> bool {
+        writer.may_be_late.get().is_none()
+            && !self.last_writers.borrow().are_untouched(bytes, writer.fencing_token, writer.sequence)
     }
 }

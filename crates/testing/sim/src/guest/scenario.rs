@@ -39,10 +39,11 @@ impl Cluster {
         Some(Guest { cluster: self, connection })
     }
 
-    /// Gives a shared volume another attachment, and connects to that.
+    /// Gives a shared volume another attachment, and connects to that. It accepts late writes, so it overwrites the others'
+    /// blocks without having to connect again.
     #[track_caller]
     pub fn share(&self, volume: &Rc<Volume>, gateway: usize) -> Guest<'_> {
-        self.connect(volume, &self.uri_of_sharer(volume, gateway))
+        self.connect(volume, &self.uri_of_lenient_sharer(volume, gateway))
             .expect("the gateway takes a new attachment")
     }
 
@@ -50,6 +51,14 @@ impl Cluster {
     pub fn uri_of_sharer(&self, volume: &Rc<Volume>, gateway: usize) -> Uri {
         let orchestrator = self.orchestrator_of(volume);
         self.wait("an attachment", orchestrator.attach(gateway, AttachMode::Exclusive)).expect("it is made")
+    }
+
+    /// This one accepts late writes, so only the rule of one writer keeps its own connections apart.
+    #[track_caller]
+    pub fn uri_of_lenient_sharer(&self, volume: &Rc<Volume>, gateway: usize) -> Uri {
+        let orchestrator = self.orchestrator_of(volume);
+        self.wait("an attachment", orchestrator.attach_with(gateway, AttachMode::Exclusive, true))
+            .expect("it is made")
     }
 
     /// Reads a whole volume, over as many connections as it takes.

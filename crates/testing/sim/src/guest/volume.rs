@@ -320,18 +320,20 @@ impl Volume {
     /// Whether what is left in the `other` connection must not land on what `later` had `sent`.
     ///
     /// It must not if its client had given up by then, however late the gateway hears of that. Among the connections of
-    /// one writer, being older is enough. Only a different VM is not protected, as on any disk, until it is fenced: that
-    /// is another attachment of a shared volume, or the source of a migration whose target accepts late writes.
+    /// one writer, being older is enough. Only an attachment that accepts late writes may land them on those of another
+    /// VM, until it is fenced.
     fn supersedes(&self, later: &Lifetime, sent: Moment, other: &Lifetime) -> bool {
         let was_given_up = other.closed.get().is_some_and(|closed| closed < sent);
         let is_older = (other.generation, other.established) < (later.generation, later.opened);
         match self.shared {
-            true if !other.is_attached => was_given_up,
-            true => later.is_attached && later.generation == other.generation && (is_older || was_given_up),
-            false => {
-                is_older
-                    || (was_given_up && (!other.accepts_late_writes || other.generation <= later.generation))
+            _ if was_given_up && !other.accepts_late_writes => true,
+            true => {
+                other.is_attached
+                    && later.is_attached
+                    && later.generation == other.generation
+                    && (is_older || was_given_up)
             }
+            false => is_older || (was_given_up && other.generation <= later.generation),
         }
     }
 

@@ -194,7 +194,7 @@ impl Vm {
             if mode == AttachMode::Exclusive {
                 orchestrator.detach().await;
             }
-            if let Some(uri) = orchestrator.attach(gateway, mode).await {
+            if let Some(uri) = orchestrator.attach_with(gateway, mode, rng.random_bool(0.2)).await {
                 self.uris.borrow_mut().push(uri.clone());
                 return uri;
             }
@@ -217,7 +217,7 @@ impl Vm {
                 None => true,
             };
             if has_none {
-                *own = orchestrator.attach(gateway, AttachMode::Exclusive).await;
+                *own = orchestrator.attach_with(gateway, AttachMode::Exclusive, rng.random_bool(0.3)).await;
             }
         }
         own.clone().filter(|_| rng.random_bool(0.8)).unwrap_or_else(|| self.volume.plain_uri(gateway))

@@ -2,13 +2,16 @@
 //!
 //! A gateway may always drop a connection instead, so a write that is sent here may be answered with a disconnection.
 
+use std::cell::Cell;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use weir_core::Policy;
+use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
-use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Uri, Volume};
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments};
 use weir_world::{Conditions, Latency};
 
@@ -211,9 +214,7 @@ fn the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s() {
     resume_the_source_of_a_migration(false);
 }
 
-// W1: attachments overwrite each other freely, and nothing shows that one has given up on a write.
 #[test]
-#[should_panic(expected = "the other attachment's write has landed late")]
 fn an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment() {
     let (cluster, volume) = shared_volume(1);
     let connect = |gateway| plain_client(&cluster, gateway, &cluster.uri_of_sharer(&volume, gateway).export);
@@ -225,4 +226,60 @@ fn an_attachment_s_abandoned_write_does_not_land_on_that_of_another_attachment()
     cluster.world.run_for(15 * SECOND);
     let read = cluster.wait("a read", other.read(0, 1)).unwrap();
     assert_eq!(read[0], 2, "the other attachment's write has landed late");
+}
+
+/// Like QEMU, each connects again and repeats what has no answer. One takes much longer over that than the others.
+#[test]
+fn attachments_that_never_stop_overwriting_each_other_s_blocks_all_get_their_turns() {
+    const ROUNDS: usize = 20;
+    for depth in [1, 8] {
+        let (cluster, volume) = shared_volume(depth);
+        let (host, finished) = (cluster.world.host(), Cell::new(0));
+        let write_until_all_have_finished = async |uri: Uri| {
+            let (address, mut unanswered, mut rounds) = (Gateway(uri.gateway).nbd_address(), Vec::new(), 0);
+            loop {
+                let client = Client::connect(&host, &address, &uri.export).await.unwrap();
+                if uri.gateway == 2 {
+                    host.sleep(50 * MILLISECOND).await;
+                }
+                loop {
+                    if unanswered.is_empty() {
+                        rounds += 1;
+                        finished.update(|finished| finished + usize::from(rounds == ROUNDS));
+                        if finished.get() == 3 {
+                            return;
+                        }
+                        unanswered.extend((0..depth).map(|nth| (nth + uri.gateway as u64) % depth * 4096));
+                    }
+                    let writes = unanswered.iter().map(|&offset| client.write(offset, vec![1; 6000].into()));
+                    let mut answers = join_all(writes).await.into_iter();
+                    unanswered.retain(|_| answers.next().unwrap().is_err());
+                    if !unanswered.is_empty() {
+                        break;
+                    }
+                }
+            }
+        };
+        let uris = [0, 1, 2].map(|gateway| cluster.uri_of_sharer(&volume, gateway));
+        let writing = join_all(uris.map(write_until_all_have_finished));
+        assert!(cluster.world.try_block_on(20 * SECOND, writing).is_some(), "an attachment was kept out");
+        cluster.world.run_for(5 * SECOND);
+        assert!(!cluster.status().warnings.iter().any(|warning| warning.contains("volume disk")));
+    }
+}
+
+#[test]
+fn an_attachment_that_does_not_connect_again_holds_its_blocks_only_for_a_while_and_status_tells_of_it() {
+    let (cluster, volume) = shared_volume(1);
+    let connect = |gateway| cluster.connect(&volume, &cluster.uri_of_sharer(&volume, gateway)).unwrap();
+    let (gone, other) = (connect(1), connect(2));
+    other.write(0..8);
+    let (accepted, refused) = (gone.begin_write(8..16), gone.begin_write(0..8));
+    assert_eq!(cluster.wait("a write", refused), Outcome::Disconnected);
+    assert_eq!(cluster.wait("a write", accepted), Outcome::Done);
+
+    other.write(0..8);
+    let advises = || cluster.status().warnings.iter().any(|warning| warning.contains("reconnect-delay"));
+    cluster.wait_until("status to explain", advises);
+    other.verify(0..16);
 }

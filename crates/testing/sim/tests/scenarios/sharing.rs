@@ -326,7 +326,8 @@ fn the_plain_uri_closes_a_connection_only_for_bytes_that_another_has_written_sin
 fn one_connection_at_a_time_writes_for_an_attachment() {
     for gateway in 0..2 {
         let (cluster, volume) = shared_volume(1);
-        let (uri, neighbour) = (cluster.uri_of_sharer(&volume, gateway), cluster.share(&volume, gateway));
+        let (uri, neighbour) =
+            (cluster.uri_of_lenient_sharer(&volume, gateway), cluster.share(&volume, gateway));
         let connect = || cluster.connect(&volume, &uri).unwrap();
         let old = connect();
         old.write(0..8);
@@ -347,7 +348,7 @@ fn one_connection_at_a_time_writes_for_an_attachment() {
 #[test]
 fn what_an_attachment_s_older_connection_has_forwarded_is_dropped_once_a_newer_one_writes() {
     let (cluster, volume) = shared_volume(1);
-    let uri = cluster.uri_of_sharer(&volume, 1);
+    let uri = cluster.uri_of_lenient_sharer(&volume, 1);
     let old = cluster.connect(&volume, &uri).unwrap();
     old.write(0..1);
     cluster.world.adjust(|world| world.disk_latency = Latency::between(10 * MILLISECOND, 10 * MILLISECOND));
@@ -365,7 +366,7 @@ fn what_an_attachment_s_older_connection_has_forwarded_is_dropped_once_a_newer_o
 fn a_detach_fences_one_attachment_though_its_gateway_cannot_be_told_and_spares_the_others() {
     for gateway in 0..2 {
         let (cluster, volume) = shared_volume(1);
-        let (uri, other) = (cluster.uri_of_sharer(&volume, gateway), cluster.share(&volume, 2));
+        let (uri, other) = (cluster.uri_of_lenient_sharer(&volume, gateway), cluster.share(&volume, 2));
         let zombie = cluster.connect(&volume, &uri).unwrap();
         [&zombie, &other].into_iter().for_each(|guest| guest.write(0..8));
         cluster.partition(Gateway(gateway), Controller(0));

@@ -100,6 +100,10 @@ impl Client for Connection {
         self.replies.outbox.is_closed()
     }
 
+    fn flushed(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.replies.outbox.flushed())
+    }
+
     fn set_paused(&self, is_paused: bool) {
         self.pause.is_wanted.set(is_paused);
         self.pause.changed.raise();

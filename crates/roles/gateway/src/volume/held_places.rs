@@ -1,0 +1,72 @@
+//! Keeps bytes of a shared volume free for an attachment whose write of them was refused, while it connects again.
+//!
+//! Its repeat is accepted only if nobody else writes those bytes meanwhile, so a busy writer could keep it out for ever.
+//! A place only makes others wait, and safety rests neither on it nor on its clock. Nothing here does I/O.
+
+use std::ops::Range;
+use std::time::Duration;
+
+use weir_core::FencingToken;
+use weir_host::Instant;
+use weir_wire::forward::Writer;
+use weir_wire::writers::AttachmentId;
+
+/// Others wait this long for a client that does not come back.
+const HELD_FOR: Duration = Duration::from_secs(2);
+/// Beyond this, a refused write gets no place, and takes its chance.
+const MAX_PLACES: usize = 1024;
+
+/// The oldest place comes first. An attachment gives way only to those whose oldest is older than its own, so no two wait
+/// for each other.
+#[derive(Default)]
+pub struct HeldPlaces(Vec<Place>);
+
+struct Place {
+    attachment: AttachmentId,
+    refused: FencingToken,
+    bytes: Range<u64>,
+    until: Instant,
+}
+
+impl Place {
+    fn is_for(&self, writer: Writer) -> bool {
+        writer.attachment.get() == Some(&self.attachment)
+    }
+
+    fn overlaps(&self, bytes: &Range<u64>) -> bool {
+        self.bytes.start < bytes.end && bytes.start < self.bytes.end
+    }
+}
+
+impl HeldPlaces {
+    /// A write that is refused again keeps its place in line.
+    pub fn hold(&mut self, writer: Writer, bytes: &Range<u64>, now: Instant) {
+        let Some(&attachment) = writer.attachment.get() else { return };
+        let new =
+            Place { attachment, refused: writer.fencing_token, bytes: bytes.clone(), until: now + HELD_FOR };
+        match self.0.iter().position(|place| place.is_for(writer) && place.bytes == *bytes) {
+            Some(index) => self.0[index] = new,
+            None if self.0.len() < MAX_PLACES => self.0.push(new),
+            None => {}
+        }
+    }
+
+    /// Returns when the first place that is in the write's way lapses.
+    pub fn in_the_way(&mut self, writer: Writer, bytes: &Range<u64>, now: Instant) -> Option<Instant> {
+        self.0.retain(|place| now < place.until);
+        let mut ahead = self.0.iter().take_while(|place| !place.is_for(writer));
+        ahead.find(|place| place.overlaps(bytes)).map(|place| place.until)
+    }
+
+    /// Whether the connection has had a write refused, and so is about to be closed.
+    pub fn has_refused(&self, writer: Writer) -> bool {
+        self.0.iter().any(|place| place.refused == writer.fencing_token)
+    }
+
+    /// Gives up the places for a write that has been accepted. Returns whether there were any.
+    pub fn leave(&mut self, writer: Writer, bytes: &Range<u64>) -> bool {
+        let before = self.0.len();
+        self.0.retain(|place| !(place.is_for(writer) && place.overlaps(bytes)));
+        self.0.len() < before
+    }
+}
