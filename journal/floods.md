@@ -41,7 +41,14 @@ Measured from 3 to 5 s after the floods began, with one seed.
 The price is higher than it need be. The limit goes on falling while the first long queue drains, and then rises by only 4% a second.
 
 What the floods "had" must be seen in two steps running. Behind a long queue answers come in bursts, and one step once counted 899 MB/s on this link. Two thirds of
-that still filled it, so the limit was lifted as useless. The scenario then failed in 4 of 18 seeds. It now fails in 1 of 36, in which the limit comes down just too late.
+that still filled it, so the limit was lifted as useless. The scenario then failed in 4 of 18 seeds. It then failed in 1 of 36, in which the limit came down just too late.
+
+**That was the rest of the cause.** The limit begins at the heaviest flood's rate, which such a burst may have doubled, and fell by 12% a step. Nothing improves until it is below an even share, since the other floods
+take up what the heaviest gives up. A lull between bursts also passed for the floor, and cost a step. The scenario allows twelve steps, and over 60 seeds the queue lasted for 4 to 11.
+
+Now a limit that has not helped yet falls by 23% a step, but never so far that the floods would lose over a third, nor below two thirds of an even share. Over 45 seeds the queue lasted for 4 to 8 steps, and the
+floods moved as much as before. At 6ad5a2e the seeds 24, 27, 31 and 35 failed with a p99 of 72 to 92 ms. With both changes to the limit, and no other, they have 5 to 6 ms. The scenario is unchanged.
+The test of the second change is `floods_that_take_up_each_other_s_room_are_soon_held_back_and_keep_their_share`.
 
 On a shared, busy 32-core VM, quiet requests are delayed by other tenants of the machine, and the limit cannot tell. In `neighbours` the reading floods
 there fell from about 1,500 op/s to 830, and the quiet volumes gained nothing. That was before a useless limit was lifted. On a quiet VM they kept 1,465.

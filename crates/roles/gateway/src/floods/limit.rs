@@ -13,6 +13,9 @@ const BETWEEN_STEPS: Duration = Duration::from_millis(240);
 /// The path is congested if more than one quiet request in this many is delayed, and more than just one.
 const QUIET_PER_DELAYED: u32 = 20;
 const DECREASE: f64 = 0.88;
+/// The limit begins at the heaviest flood's rate, and the others take up what that one gives up. So while a limit has
+/// not helped yet, it falls twice as fast.
+const FAST_DECREASE: f64 = DECREASE * DECREASE;
 const INCREASE: f64 = 1.01;
 /// After this many steps in a row without congestion, the limit rises faster, since more room has probably appeared.
 const STEPS_UNTIL_FAST_INCREASE: u32 = 40;
@@ -108,12 +111,19 @@ impl RateLimit {
         // Behind a long queue answers come in bursts, so one step may count far more than the path carries.
         limit.best_total_rate = limit.best_total_rate.max(total_rate.min(limit.last_total_rate));
         limit.last_total_rate = total_rate;
+        let was_congested = self.in_force.is_some() && limit.calm_steps == 0;
         limit.calm_steps = if is_congested { 0 } else { limit.calm_steps + 1 };
-        let is_lowest = total_rate * DECREASE < LEAST_SHARE_KEPT * limit.best_total_rate;
+        let least_total_rate = LEAST_SHARE_KEPT * limit.best_total_rate;
+        let is_lowest = total_rate * DECREASE < least_total_rate;
         let has_helped = report.delayed_share() < limit.delayed_share_before / 2.0;
         limit.useless_steps = if has_helped { 0 } else { limit.useless_steps + u32::from(is_lowest) };
         limit.rate = match limit.calm_steps {
             0 if is_lowest => limit.rate,
+            0 if was_congested && !has_helped => {
+                let rate = limit.rate.min(heaviest_rate) * FAST_DECREASE.max(least_total_rate / total_rate);
+                // While a queue drains, the floods are answered faster than they may send.
+                rate.max(least_total_rate / f64::from(floods)).min(limit.rate)
+            }
             0 => limit.rate.min(heaviest_rate) * DECREASE,
             1..STEPS_UNTIL_FAST_INCREASE if quiet_requests > 0 => limit.rate * INCREASE,
             _ => limit.rate * FAST_INCREASE,
@@ -167,6 +177,23 @@ mod tests {
         limit.review(burst, Instant(0) + BETWEEN_STEPS * 2);
         let moved = run(limit, 2..8, |total| total > 800.0);
         assert!(moved.last() < Some(&800.0), "{moved:?}");
+    }
+
+    /// Four floods fill a path that carries 600. Answers come in bursts, so one of them always seems to have half of it.
+    #[test]
+    fn floods_that_take_up_each_other_s_room_are_soon_held_back_and_keep_their_share() {
+        let (limit, mut rate) = (&mut RateLimit::default(), f64::MAX);
+        for step in 1..=5 {
+            let report = Report {
+                floods: 4,
+                total_rate: f64::min(4.0 * rate, 600.0),
+                heaviest_rate: rate.min(300.0),
+                quiet_requests: 100,
+                delayed_requests: 100,
+            };
+            rate = limit.review(report, Instant(0) + BETWEEN_STEPS * step).unwrap();
+        }
+        assert!((399.0..480.0).contains(&(4.0 * rate)), "each may move {rate}");
     }
 
     #[test]
