@@ -223,6 +223,35 @@ fn a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_
     }
 }
 
+/// One of the volume's nodes has two spindles, and starts without the disk at `path`.
+fn is_served_within_fifteen_seconds_without(seed: u64, path: &str) -> bool {
+    let cluster = Cluster::new(seed, Shape { spindles: 2, ..shape_with_slow_loss(1) });
+    let (volume, homes) = black_out_under_load(&cluster, 3);
+    cluster.disks[homes[seed as usize % 3]].get(path).unwrap().unplug();
+    cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+    cluster.world.run_for(10 * MILLISECOND);
+    is_read_within(&cluster, &volume, 15 * SECOND)
+}
+
+/// The copy is on one of the two spindles, so the other is not waited for.
+#[test]
+fn a_volume_with_three_copies_serves_within_fifteen_seconds_without_a_spindle_that_has_none_of_its_last_writes()
+ {
+    for seed in 0..12 {
+        let is_served = |path| is_served_within_fifteen_seconds_without(seed, path);
+        assert!(is_served("slow/spindle-0") || is_served("slow/spindle-1"), "seed {seed}");
+    }
+}
+
+// P16: a copy whose disk is away is waited for like one whose node is.
+#[test]
+#[should_panic(expected = "it is not served within 15 s")]
+fn a_volume_with_three_copies_serves_within_fifteen_seconds_when_every_node_returns_but_one_disk_does_not() {
+    for path in ["slow/spindle-0", "slow/spindle-1", "flash/journal"] {
+        assert!(is_served_within_fifteen_seconds_without(0, path), "it is not served within 15 s");
+    }
+}
+
 #[test]
 fn two_copies_that_are_rolled_back_unnoticed_lose_nothing_if_the_third_returns_with_them() {
     for seed in 0..24 {

@@ -446,6 +446,19 @@ fn a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_
     assert_eq!(guest.try_write(0..4), Outcome::Done, "a client of the plain URI was disconnected");
 }
 
+// P15: the same, though nobody else has written and no write was under way. Release 0.1.0 kept this connection.
+#[test]
+#[should_panic(expected = "a client of the plain URI was disconnected")]
+fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
+    let (cluster, volume) = shared_volume(1);
+    let forwarded = cluster.attach(&volume, 1);
+    forwarded.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(forwarded.try_write(0..8), Outcome::Done, "a client of the plain URI was disconnected");
+}
+
 // P15: what is left of it. The write never arrived, but the log cannot show that.
 #[test]
 #[should_panic(expected = "an attachment was disconnected")]

@@ -106,14 +106,32 @@ fn the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices() {
     assert!(degraded.abs_diff(hit) < hit / 20, "status counts {degraded} of {hit} extents");
     settle_in_slices(&mut rig, 0, hit);
     assert_eq!(rig.cell.status().nodes[0].state, NodeState::Lost);
+    let exact = hit as u64 * slot::bytes_of(SLOTS);
+    assert_eq!(rig.cell.status().degraded_bytes, exact, "the estimate ends with the visit");
 
     rig.fail_over();
     settle_in_slices(&mut rig, 0, hit);
+    assert_eq!(rig.cell.status().degraded_bytes, exact);
     (0..2).for_each(|node| rig.restart(node));
     settle_in_slices(&mut rig, hit, 0);
     rig.hold_builds = false;
     rig.run(20.0);
     rig.assert_at_rest();
+}
+
+#[test]
+fn status_is_exact_at_once_in_a_cell_that_is_small_enough_to_be_scanned() {
+    let mut rig = Rig::new(&[96 << 10; 6]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(3));
+    let extents = rig.write(owned, 16_000);
+    let hit = extents.iter().filter(|extent| extent.layout.nodes().any(|node| node.0 < 2)).count();
+    (0..2).for_each(|node| rig.kill(node));
+    while rig.cell.repairs.pending_count() == 0 {
+        rig.run(0.1);
+    }
+    assert!(rig.cell.repairs.has_rechecks_left(), "the visit must still be under way");
+    assert_eq!(rig.cell.status().degraded_bytes, hit as u64 * slot::bytes_of(SLOTS));
 }
 
 #[test]
