@@ -17,11 +17,11 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S7 | What is left of it: etcd, and a role that starts, have only the file to go by. See [the rest](bug-revocation-lists.md). | [`an_older_list_lets_no_revoked_key_back_in_after_a_restart`](../crates/weir/tests/real/security/revocation.rs) |
 | S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
 | P57 | What is left of S3: a forwarded read is held twice, the allocator keeps what is freed, and a reply that is queued counts as nothing. The test shows only the last. See [the rest](bug-gateway-memory.md#what-is-left-p57). | [`an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread`](../crates/testing/sim/tests/scenarios/memory.rs) |
-| P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 2 more there |
+| P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 3 more there |
 | P20 | A trim needs room for its record, and repair leaves none, since keeping the data comes first. See [the rest](bug-full-cell-hangs.md). Seed 70000612 met it at 6c1cd59. | [`trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | A trim of shared blocks takes room and frees none. Taking all of them [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P5 | The bound is worked out before the repairs of suspect nodes have been given their room. | [`no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
-| P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs) |
+| P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
 | H1 | What is left of it: the start of a term, and the commands on one node or one volume, still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_given_a_new_policy_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |

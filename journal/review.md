@@ -76,7 +76,7 @@ A later round, again by someone who had changed none of them:
 | Change | As strict? | Now |
 |---|---|---|
 | The random histories let a claim wait while three nodes are dead and unheard | No. It counted nodes that were lost before the term, and took a grant for as good as a wait | It must wait exactly while three that took pieces as the term began are unheard, and be granted otherwise |
-| `once_the_silent_nodes_are_suspect…` became `nodes_that_were_lost_before_the_term_began…` | For its new name, yes. But no test was left of the majority lapsing once the silent are suspect | That has a test again. So has each end of the [wait for witnesses](rollbacks.md), which was unbounded |
+| `once_the_silent_nodes_are_suspect…` became a test of lost nodes, [since replaced](replaced-tests.md) | For its new name, yes. But no test was left of the majority lapsing once the silent are suspect | That has a test again. So has each end of the [wait for witnesses](rollbacks.md), which was unbounded |
 | `an_inventory_does_not_judge…` expects no wounds, not zero degraded bytes | Yes. The old figure was a sum over the wounds | Unchanged |
 | The scenario of a short rollback restores the store in its last step | Yes. The refusals are asserted before that, and a restore cannot bring back a write that was deleted | It also asserts that there are witnesses, and that they are a minority |
 | The stuck owner's scenario speeds up the network for the successor | Yes, but nothing showed that the owner was still recovering | That is asserted |
@@ -126,6 +126,8 @@ loses requests, a damaged copy on flash, the time for a disk to return, the seed
 
 It left two doubts. Random storms roll back only one failure domain between healings, so two rollbacks at once are checked only by the model and one scenario. And no planted bug covers the
 journal's copy of a page that is written again, because only the node's own tests noticed it.
+
+The tests that were changed while the bugs of 6ad5a2e were fixed have [an entry of their own](replaced-tests.md).
 
 ## An independent reading
 

@@ -43,7 +43,7 @@ overwrote full clusters and trimmed at the end. Seeds are as they were then; eac
 | 2693 | Repair after two losses filled the survivors. With the nodes back and empty, no checkpoint fitted, so trims hung. Pieces now move off full nodes | `survivors_that_a_repair_has_filled_are_relieved_when_the_lost_nodes_return_empty` |
 | 2116 | New blocks were let in against room returning to large nodes, which lifts no level, and stripes' padding took the rest of the reserve. My first guess, that encoding itself lowered the level, was wrong | `copies_that_await_deletion_on_large_nodes_are_not_taken_for_room_to_grow` |
 | 2013 | A two-copy volume grew into the reserves of three-copy ones, whose upkeep then broke the headroom | `a_volume_of_two_copies_does_not_grow_into_the_reserves_of_one_with_three` |
-| 2841 | The first write forwarded over a link to a long-restarted owner cost its client the connection | `an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection` |
+| 2841 | The first write forwarded over a link to a long-restarted owner cost its client the connection | `an_owner_that_restarted_long_ago_costs_an_attachment_no_connection`. The plain URI [loses it again](replaced-tests.md) |
 | 5847 | A shared volume held data again after a trim. A forwarded write could outlive its client, and be overtaken at the owner or on the way there | `a_forwarded_write_that_waits_at_the_owner_does_not_land_on_the_trim_of_a_new_connection` |
 | 183 | A takeover tried only once to even out its copies. With too few nodes to write on, reads hung beside a node that was up | `a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns` |
 
@@ -107,7 +107,7 @@ With that fix and the [metadata versions in appends](rollbacks.md), seeds 3,000,
 
 A trial of 2,000 seeds just before found one bug, in seed 4901647. When a round of a node's drain failed, the others
 were cancelled. Recovery waited for ever for a cancelled write to end, so the node stayed out until it was restarted.
-The test is `a_node_whose_disk_fails_under_several_rounds_of_draining_serves_again_once_it_works`.
+The test is `a_node_whose_disk_fails_under_several_rounds_of_destaging_serves_again_once_it_works`.
 
 With that fixed, on 28 eight-core VMs:
 

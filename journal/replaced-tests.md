@@ -1,0 +1,43 @@
+# Tests that were replaced or changed since 6ad5a2e
+
+An independent review compared every test of 6ad5a2e with what stands in its place, and ran the old scenarios unchanged on the new code.
+No check of an answer or of durability was given up to make a test pass. What was given up is availability: connections that used to be kept, and waits that used to end.
+Where that breaks a promise, the old test is now an expected failure.
+
+## Tests that are gone
+
+| Gone | In its place | Verdict |
+|---|---|---|
+| a peer acknowledges what it has not read but nothing once it has closed | Nothing | What it tested is gone: gateways no longer ask TCP whether a client is there |
+| a write conflicts only if another connection has written its bytes since its sequence | `it_agrees_with_a_record_of_every_byte_and_after_joining_errs_only_towards_refusing` | Stricter: the same rule, against a model |
+| a sequence from before what is remembered lets nothing through | `what_is_known_outlasts_an_epoch_only_if_no_other_came_between`, and the test above for joined ranges | As strict |
+| nodes that were lost before the term began hold up no grant but one must have spoken | `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken`, `nodes_whose_loss_no_quorum_has_saved_are_waited_for` | It asserted the bug: a grant on the word of one node of four |
+| nodes that do not return from a power cut hold up grants for five minutes and no longer | `nodes_that_do_not_return_from_a_power_cut_hold_up_grants_until_one_is_forgotten` | It asserted the bug |
+| a volume with three copies serves within fifteen seconds and loses nothing when the node returns | `a_volume_with_three_copies_serves_once_the_absent_node_is_lost_and_loses_nothing_when_it_returns`, `a_volume_with_three_copies_serves_within_fifteen_seconds_once_the_absent_node_is_forgotten` | As strict on data. The 15 s unaided are an expected failure, P16 |
+| a volume with three copies serves within fifteen seconds when every node returns but one disk does not | `a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_away_for_as_long` | **Weaker**: it allows 32 s even if the disk has no copy. That case has its 15 s again, and the old test is back as an expected failure, P16 |
+| a new connection does not overtake a write that is still being received on a shared volume | `a_write_that_is_still_being_received_does_not_land_on_that_of_a_new_connection_to_a_shared_volume` | As strict. The earlier write is dropped instead of awaited, and the bytes are compared |
+| a shared volume cannot be attached | `an_attachment_of_a_shared_volume_cannot_be_made_to_end_the_others` | Stricter. It has the old assertion, under a true name |
+| a leader that wakes waits for the suspect nodes that its lost successor wrote to | `a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_have_written_to` | As strict since 24b3a259. For a while before that it put no acknowledged write at risk |
+| an owner that restarted long ago costs a shared volume no connection | `an_owner_that_restarted_long_ago_costs_an_attachment_no_connection` | **Weaker**: the plain URI now loses that connection. The old test is back as an expected failure, P15 |
+| an unconfirmed write does not land if its client outlasts the silence and then gives up unheard | `a_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard` | As strict. The other writer has an attachment |
+| unconfirmed writes of a client that is still there are all answered however many silences they follow | `the_writes_of_an_attachment_are_all_answered_however_many_silences_they_follow` | It asserted the bug: the gateway cannot tell those writes from abandoned ones. It holds only for attachments that accept late writes |
+| a client that writes seldom is not checked for ever after another has come and gone | `a_client_that_writes_seldom_is_not_held_up_after_another_has_come_and_gone` | The check is gone. The 200 ms are kept, for bytes that the other has not written |
+
+## Tests that kept their names
+
+Of 64 whose text changed, about half only follow a new field or argument, or assert more.
+
+| Change | Verdict |
+|---|---|
+| A dozen scenarios of shared volumes use attachments that accept late writes, where they used the plain URI | The assertions are the same. Any other connection that overwrites another's bytes is now closed, which is [the fix](bug-late-write-on-shared-volume.md) and has its own test |
+| Six scenarios open their second connection at another moment | The same, for [volumes that are not shared](bug-older-connection.md). Those that need a particular race assert that it happened |
+| `a_write_held_up_on_the_way_does_not_land_on_one_through_an_older_connection_to_the_same_gateway` lets its client connect again | The bytes are checked as before |
+| Three scenarios of old stores connect again and again, instead of once | Stricter: no connection may get an answer |
+| Three scenarios of takeovers have a `rebuild_after` of 600 s instead of 5, and one looks for other advice in status | Sound. They are about the wait, which now ends when the node is lost. `a_volume_with_three_copies_on_four_nodes_is_read_after_two_of_their_machines_have_died` has the short time |
+| `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` lets two nodes hear the controller | Sound: without witnesses its write is no longer acknowledged. It needs no restore now, which is stricter |
+| The controller's random histories may wait for a node that came back empty, and `a_node_whose_spindles_are_emptied_is_empty_and_works` adds its blank disks | They asserted the bugs |
+| A listing offers no multiple connections | It asserted the bug |
+| The fuzzer lets a second restore fail if a counter was forged near its limit | Sound: that refusal is [a fix](bug-fencing-token-overflow.md) |
+| `the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices`, which is newer than 6ad5a2e, allows status 5% since that samples | **Weaker**, and the price of [a leader that is not deposed](bug-long-steps.md). It now wants the exact figure once the visit is over, and a new test wants it at once in a small cell |
+| The simulated guests accept ENOSPC for some trims | **Weaker.** See [trims of shared blocks](bug-trims-of-shared-blocks.md). The other case is a cell with fewer failure domains left than copies, where a trim used to hang |
+| The history checker no longer excuses a late write whose hang-up was held up | Stricter, but for attachments that accept late writes: see [the rules](../docs/abandoned-writes.md) |
