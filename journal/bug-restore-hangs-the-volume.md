@@ -6,9 +6,29 @@ No request was answered, and no command could end that.
 Nobody can tell which blocks were written there, so no block can be served as it is. Requests now get an error at once, and status says what to do. After
 [`weir volume accept-loss`](bug-guessed-log-end.md) the replay leaves out the slots that no piece has, keeps all others, and takes a checkpoint.
 
-`a_volume_whose_sealed_log_has_been_encoded_since_the_backup_gives_errors_until_that_is_accepted` shows it. The fix costs nothing otherwise.
+`a_volume_whose_sealed_log_has_been_cleaned_since_the_backup_gives_errors_until_that_is_accepted` shows it. The fix costs nothing otherwise.
 
-If the extent with the checkpoint's own summary is gone, requests get errors too, and there is nothing to go on from, since only one checkpoint is kept. That part is open:
+## Finding the stripe
+
+If the extent with the checkpoint itself had been encoded, there was nothing to go on from, although all its slots were on the disks. No piece said which extent it was of.
+
+The controller now tells each piece of a new stripe its **provenance**, once the stripe has been checked and the switch is durable. A restored store asks for the provenances of the pieces that it does not name,
+and switches each extent that cannot be read to its stripe (`controller/state/found_stripes`). That brings back data as well as checkpoints.
+
+- A provenance names the oldest piece that the stripe replaced. Two restores of one backup give out the same extent numbers, but not the same piece identifiers.
+- It comes from the controller and not from the job's worker, so a stripe that failed its check never has one. A place that two nodes claim is left empty.
+- Pieces that are not found are listed as missing on other nodes, and are repaired.
+- An extent that is open in the backup is switched only after `accept-loss`, since [a takeover may have moved its tail](bug-restore-serves-old-bytes.md#a-tail-that-a-takeover-has-moved).
+- `weir metadata finish-restore` spares such pieces for as long as their extent may need them.
+
+The tests are in [`found_stripes.rs`](../crates/testing/sim/tests/scenarios/found_stripes.rs). The older tests of a loss now clean their extents, since encoding no longer loses them.
+
+**What it cost.** Version 9 has a new call, a new field in `SealAndDelete`, and up to 18 more bytes in a piece's record. An encoding can cost each of its nodes one more commit, and a node keeps about 20 more bytes of memory for each piece.
+
+## What is left
+
+A stripe has no provenance if it was made at version 8, if the controller failed just after the switch, or if it lies on a spindle whose table was too full. Nor has a piece that has been rebuilt or moved.
+And a checkpoint that has been cleaned is on no disk. Its volume gives errors, so
 `the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted` is expected to fail.
 
 **An attempt that failed.** After `accept-loss`, the recovery began with an empty map and replayed the tags of every log extent that was left. That test then passed, but
@@ -16,10 +36,13 @@ If the extent with the checkpoint's own summary is gone, requests get errors too
 
 **Why no rebuild from tags can do better.** The two tests differ only in which blocks were written to the extent that is gone. The pieces that the backup names and that are left are the same.
 So whatever serves block 0 in the first serves bytes in the second that the backup knew to be replaced. That holds for every block, including those with no tag left, which would read as zeros.
-The stripe that replaced the extent would tell, but no piece says which extent it is of, and a cleaned extent's trims are nowhere. Nor can an operator's acceptance confine the harm to the lost extent, as it does for a
+A cleaned extent's trims are nowhere. Nor can an operator's acceptance confine the harm to the lost extent, as it does for a
 log's tail. Extents that were cleaned before the backup have left only the cleaner's copies, and their tags do not say whether they are older or newer than a block in the log.
 
 An independent review of the fix found that an acceptance could outlive its occasion, which is [mended](bug-guessed-log-end.md). It read the replay for slots left out unasked, and found none.
 
-Another found the argument about tags sound, but it covers only what is stored today. Two ways remain untried, and neither helps with pieces that are already gone or written: stripes that record
-their extent, which would cover encoding but not cleaning, and keeping the pieces that the last backup names until the next, which would cover both and cost their room.
+**Keeping what the last backup names** was weighed and not built. It is the only known way to cover cleaning.
+
+- A checkpoint is more than its summary. Its pages lie among the data in any extent of the log, and room is freed only by whole extents. So a busy volume would keep most of what it had, and trims would give nothing back.
+- A backup only reads the store, and may be taken with no controller running. It would have to write to the store that it is meant to save, and a copy of etcd's own would hold nothing back.
+- A full cell would have to give those pieces up, so it would still be no promise.

@@ -78,6 +78,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&ListHeat { piece }),
         model(&SealAndDelete {
             restoration: Default::default(),
+            provenances: Default::default(),
             metadata_version: METADATA_VERSION,
             seal: vec![(piece, 2)],
             delete: vec![PieceId(2)],

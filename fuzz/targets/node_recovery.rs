@@ -70,6 +70,7 @@ fn sound_disks(version: ClusterVersion) -> [DriveImage; 3] {
         }
         link.call(&SealAndDelete {
             restoration: Default::default(),
+            provenances: Default::default(),
             metadata_version: METADATA_VERSION,
             seal: vec![(sealed, SLOTS)],
             delete: vec![],
@@ -160,6 +161,7 @@ fn check(version: ClusterVersion, images: [DriveImage; 3], damages: &[Damage<'_>
         let delete = held.iter().map(|holding| holding.piece).collect();
         link.call(&SealAndDelete {
             restoration: Default::default(),
+            provenances: Default::default(),
             metadata_version: METADATA_VERSION,
             seal: vec![],
             delete,

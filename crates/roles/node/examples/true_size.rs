@@ -141,6 +141,7 @@ async fn fill_journal(link: &Link, drops_data: &Cell<bool>) -> anyhow::Result<()
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
             let settle = SealAndDelete {
                 restoration: Default::default(),
+                provenances: Default::default(),
                 metadata_version,
                 seal: Vec::new(),
                 delete: set(number - LIVE_SETS).map(PieceId).collect(),

@@ -4,14 +4,16 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::NodeId;
+use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Inventory, RecordMetadataVersion, SealAndDelete};
+use weir_wire::node::{Inventory, PieceList, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::leader::Leader;
 use crate::background::Evidence;
 use crate::context::NodeCommand;
 use crate::space::SealDeleteBatch;
+use crate::state::Provenances;
 
 /// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
 const LIMIT: Duration = Duration::from_secs(60);
@@ -42,7 +44,9 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         NodeCommand::Inventory { serial } => {
             let answer = ask(&leader, node, &Inventory { metadata_version }, 0).await;
             leader.decide(|state| state.note_call(node, answer.is_some()));
-            let mut answer = answer.and_then(Result::ok).map(|list| {
+            let (list, provenances) =
+                with_provenances(&leader, node, answer.and_then(Result::ok)).await.unzip();
+            let mut answer = list.map(|list| {
                 let comparison = leader.look(|state| state.nodes().begin_comparison(node, &list.pieces));
                 (list, comparison)
             });
@@ -51,14 +55,25 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             {
                 leader.host.yield_now().await;
             }
-            leader.decide(|state| state.inventory_sifted(node, serial, answer));
-        }
-        NodeCommand::SealAndDelete(SealDeleteBatch { seal, delete }) => {
-            let call = SealAndDelete { metadata_version, seal, delete, restoration: leader.restoration() };
-            let faulty = ask(&leader, node, &call, 0).await.and_then(Result::ok);
             leader.decide(|state| {
-                state.batch_finished(node, SealDeleteBatch { seal: call.seal, delete: call.delete }, faulty)
+                state.inventory_sifted(node, serial, answer, provenances.unwrap_or_default())
             });
+        }
+        NodeCommand::SealAndDelete(batch) => {
+            let SealDeleteBatch { seal, delete, provenances } = batch.clone();
+            let provenances = match provenances.is_empty() {
+                true => Added::default(),
+                false => Added::if_switched_on(leader.look(|state| state.cluster_version()), provenances),
+            };
+            let call = SealAndDelete {
+                metadata_version,
+                seal,
+                delete,
+                restoration: leader.restoration(),
+                provenances,
+            };
+            let faulty = ask(&leader, node, &call, 0).await.and_then(Result::ok);
+            leader.decide(|state| state.batch_finished(node, batch, faulty));
         }
         NodeCommand::Fence { extent, round, mut call, is_from_last_backup } => {
             if is_from_last_backup {
@@ -93,6 +108,19 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             }
         }
     }
+}
+
+/// An inventory is of no use without these, since a stripe that is the only copy of an extent could be deleted.
+async fn with_provenances(
+    leader: &Rc<Leader>,
+    node: NodeId,
+    list: Option<PieceList>,
+) -> Option<(PieceList, Provenances)> {
+    let (list, mut provenances) = (list?, Provenances::default());
+    for call in leader.look(|state| state.questions_about(node, &list.pieces)) {
+        provenances.extend(ask(leader, node, &call, 0).await?);
+    }
+    Some((list, provenances))
 }
 
 /// Returns None if no answer came. The call may have taken effect all the same.

@@ -9,6 +9,7 @@ mod calls;
 mod directory;
 mod evictions;
 mod extents;
+mod found_stripes;
 mod log;
 mod new_policy;
 mod nodes;
@@ -27,6 +28,8 @@ mod volumes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use found_stripes::FoundStripes;
+pub use found_stripes::Provenances;
 use rand::rngs::SmallRng;
 use status::Expiries;
 pub use validation::WriteTicket;
@@ -73,6 +76,7 @@ pub struct ControllerState {
     trash: Trash,
 
     extents: Extents,
+    found_stripes: FoundStripes,
     space: SpaceAccounts,
 
     jobs: Jobs,
@@ -124,6 +128,7 @@ impl ControllerState {
             tenants,
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::new(records.extents),
+            found_stripes: FoundStripes::default(),
             space: SpaceAccounts::new(space_map, piece_ids),
             jobs: Jobs::default(),
             repairs: Repairs::default(),
@@ -181,6 +186,7 @@ impl ControllerState {
         self.nodes.watch_quorum(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
+        self.take_found_stripes();
         self.close_outdated_extents();
         self.watch_evictions();
         self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);

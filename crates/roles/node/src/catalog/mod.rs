@@ -33,8 +33,9 @@ use space::Space;
 use tombstones::Tombstones;
 use unsaved::Unsaved;
 use weir_core::PieceId;
+use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Append, CatchUp, Holding, NodeError, Put};
+use weir_wire::node::{Append, CatchUp, Holding, NodeError, Provenance, Put};
 
 use crate::format::{Change, DeviceId, Span};
 
@@ -227,6 +228,15 @@ impl Catalog {
         self.available_slots(&self.pieces[&id]) == slots && !self.damaged.contains(&id)
     }
 
+    pub fn note_provenance(&mut self, id: PieceId, provenance: Added<9, Provenance>) {
+        let is_changeable =
+            |piece: &Piece| piece.state == State::Sealed && !self.is_on_unloaded_spindle(piece);
+        if self.pieces.get(&id).is_some_and(is_changeable) {
+            self.pieces.entry(id).and_modify(|piece| piece.provenance = provenance);
+            self.record(id);
+        }
+    }
+
     pub fn delete(&mut self, id: PieceId, deferred_frees: &mut DeferredFrees) {
         self.deleted.add(id);
         self.lost.remove(&id);
@@ -283,9 +293,18 @@ impl Catalog {
         }
     }
 
+    /// A table's size does not allow for provenances, so they are kept only in the room of the entries that are spare.
     pub fn snapshot_of(&self, spindle: DeviceId) -> Vec<Change> {
-        let pieces = self.pieces_on(spindle).filter(|(_, piece)| piece.has_record());
-        pieces.map(|(id, piece)| Change::Set(piece.record(id, self.damaged.contains(&id)))).collect()
+        let mut room = self.space.spare_spans(spindle);
+        let change = |(id, piece): (PieceId, &Piece)| {
+            let mut record = piece.record(id, self.damaged.contains(&id));
+            match room.checked_sub(record.provenance.get().is_some().into()) {
+                Some(left) => room = left,
+                None => record.provenance = Added::default(),
+            }
+            Change::Set(record)
+        };
+        self.pieces_on(spindle).filter(|(_, piece)| piece.has_record()).map(change).collect()
     }
 
     fn create_if_new(&mut self, id: PieceId, at: u32, capacity: u32, state: State) -> Result<(), NodeError> {

@@ -10,7 +10,9 @@
 use std::ops::Range;
 
 use weir_core::PieceId;
+use weir_core::compat::Added;
 use weir_core::slot::{bytes_of, piece_bytes};
+use weir_wire::node::Provenance;
 
 use crate::format::{DeviceId, PAGE, Record, Span, Spans};
 
@@ -42,6 +44,7 @@ pub struct Piece {
     pub capacity: u32,
     /// How many slots the writer has said to be durable on every copy.
     pub acknowledged: u32,
+    pub provenance: Added<9, Provenance>,
 }
 
 /// How many pages a piece of this many slots takes.
@@ -56,8 +59,20 @@ pub fn shares_page(index: u32) -> bool {
 
 impl Piece {
     pub fn new(spindle: DeviceId, spans: Spans, capacity: u32, state: State) -> Self {
-        let (version, rewriting, destaged, length, accepted, acknowledged) = Default::default();
-        Self { spindle, spans, state, version, rewriting, destaged, length, accepted, capacity, acknowledged }
+        let (version, rewriting, destaged, length, accepted, acknowledged, provenance) = Default::default();
+        Self {
+            spindle,
+            spans,
+            state,
+            version,
+            rewriting,
+            destaged,
+            length,
+            accepted,
+            capacity,
+            acknowledged,
+            provenance,
+        }
     }
 
     pub fn record(&self, piece: PieceId, damaged: bool) -> Record {
@@ -70,6 +85,7 @@ impl Piece {
             damaged,
             rewriting: self.rewriting,
             spans: self.spans.clone(),
+            provenance: self.provenance,
         }
     }
 

@@ -223,6 +223,7 @@ impl Catalog {
             destaged: record.destaged_slots,
             length,
             accepted: length,
+            provenance: record.provenance,
             ..Piece::new(spindle, record.spans.clone(), record.capacity_slots, state)
         };
         self.pieces.insert(record.piece, piece);

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_core::compat::Added;
 use weir_core::{Incarnation, PieceId};
+use weir_wire::node::Provenance;
 
 use super::DeviceId;
 use super::frame::counter;
@@ -36,6 +37,7 @@ pub struct Record {
     /// journal then holds a copy of that slot.
     pub rewriting: bool,
     pub spans: Spans,
+    pub provenance: Added<9, Provenance>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

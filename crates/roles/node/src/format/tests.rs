@@ -18,6 +18,7 @@ fn record(piece: u64) -> Change {
         damaged: false,
         rewriting: true,
         spans: Spans::from_slice(&[Span { start: 5, pages: 257 }]),
+        provenance: Default::default(),
     })
 }
 

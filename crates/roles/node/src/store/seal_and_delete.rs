@@ -3,7 +3,8 @@
 use std::rc::Rc;
 
 use weir_core::PieceId;
-use weir_wire::node::{Inventory, NodeError, PieceList, SealAndDelete};
+use weir_core::compat::{Added, ClusterVersion};
+use weir_wire::node::{Inventory, NodeError, PieceList, Provenance, SealAndDelete};
 
 use super::Store;
 use crate::catalog::DeferredFrees;
@@ -17,6 +18,11 @@ impl Store {
             incarnation: self.incarnation,
             pieces: self.catalog.borrow().piece_list(),
         })
+    }
+
+    pub fn provenances(&self, pieces: &[PieceId]) -> Vec<(PieceId, Provenance)> {
+        let catalog = self.catalog.borrow();
+        pieces.iter().filter_map(|&id| Some((id, *catalog.piece(id)?.provenance.get()?))).collect()
     }
 
     /// Seals and deletes pieces, and returns those that could not be sealed whole. The metadata version is
@@ -62,6 +68,11 @@ impl Store {
             if catalog.backlog.range_of(id).is_none() {
                 self.last_destaged_slots.borrow_mut().remove(&id);
             }
+        }
+        for &(id, provenance) in call.provenances.get().into_iter().flatten() {
+            // The call shows that the version has been switched on, even if no heartbeat has yet.
+            let provenance = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, provenance);
+            self.catalog.borrow_mut().note_provenance(id, provenance);
         }
         for id in call.delete {
             self.catalog.borrow_mut().delete(id, &mut deferred_frees);

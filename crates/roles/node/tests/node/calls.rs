@@ -192,6 +192,7 @@ fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_
     (1..=2).for_each(|piece| rig.put(piece, 1).unwrap());
     let delete = |metadata_version, piece| SealAndDelete {
         restoration: Default::default(),
+        provenances: Default::default(),
         metadata_version,
         seal: Vec::new(),
         delete: vec![PieceId(piece)],
@@ -271,7 +272,14 @@ fn nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
     rig.append(1, 10, 0..4).unwrap();
     rig.world.run_for(10 * SECOND);
     let (seal, delete, restoration) = (vec![], vec![PieceId(1)], Added::default());
-    rig.call(&SealAndDelete { metadata_version: metadata_version(2), seal, delete, restoration }).unwrap();
+    rig.call(&SealAndDelete {
+        metadata_version: metadata_version(2),
+        seal,
+        delete,
+        restoration,
+        provenances: Added::default(),
+    })
+    .unwrap();
     rig.process.lose_power();
 
     rig.flash().unmount();

@@ -231,6 +231,7 @@ impl Rig {
         let seal = seal.iter().map(|&(piece, slots)| (PieceId(piece), slots)).collect();
         let seal_and_delete = SealAndDelete {
             restoration: Default::default(),
+            provenances: Default::default(),
             metadata_version: metadata_version(1),
             seal,
             delete: delete.iter().copied().map(PieceId).collect(),

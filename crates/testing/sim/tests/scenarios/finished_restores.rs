@@ -34,7 +34,7 @@ fn a_drain_ends_after_a_restore() {
     assert_eq!(node.used_bytes, 0, "bytes that the drain still waits for");
 }
 
-fn word(cluster: &Cluster) -> FinishRestore {
+pub fn word(cluster: &Cluster) -> FinishRestore {
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
     FinishRestore { gate, cell: Default::default(), term: cluster.status().term }
 }
@@ -46,7 +46,7 @@ fn bytes_on_spindles(cluster: &Cluster) -> u64 {
 }
 
 #[track_caller]
-fn assert_nothing_is_in_use(cluster: &Cluster) {
+pub fn assert_nothing_is_in_use(cluster: &Cluster) {
     let status = cluster.status();
     assert_eq!(status.volumes, 0);
     assert_eq!(

@@ -15,42 +15,44 @@ use weir_wire::loss::AcceptLoss;
 
 use crate::{SECOND, set_back_to_version_8};
 
-const OLD: u8 = 0xa1;
-const NEW: u8 = 0xb2;
-const ENCODE_AFTER: Duration = Duration::from_secs(20);
+pub const OLD: u8 = 0xa1;
+pub const NEW: u8 = 0xb2;
+pub const ENCODE_AFTER: Duration = Duration::from_secs(20);
 
-fn connect(cluster: &Cluster) -> Client {
+pub fn connect(cluster: &Cluster) -> Client {
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
     cluster.wait("a handshake", Client::connect(&host, &address, "disk")).unwrap()
 }
 
-fn write(cluster: &Cluster, blocks: Range<u64>, byte: u8) {
+pub fn write(cluster: &Cluster, blocks: Range<u64>, byte: u8) {
     let (client, data) = (connect(cluster), vec![byte; blocks.clone().count() * BLOCK_BYTES]);
     cluster.wait("a write", client.write(blocks.start * BLOCK_BYTES as u64, Bytes::from(data))).unwrap();
 }
 
 /// Returns the block's first byte, or None for an error. The read must not wait for ever.
-fn read(cluster: &Cluster, block: u64) -> Option<u8> {
+pub fn read(cluster: &Cluster, block: u64) -> Option<u8> {
     let client = connect(cluster);
     Some(cluster.wait("a read", client.read(block * BLOCK_BYTES as u64, BLOCK_BYTES as u32)).ok()?[0])
 }
 
 /// The first 56 blocks are old. They and the checkpoint are in one extent, which nothing moves any more.
-fn settled_volume(seed: u64) -> Cluster {
+pub fn settled_volume(seed: u64) -> Cluster {
     let cluster = Cluster::new(seed, Shape { encode_after: ENCODE_AFTER, ..Shape::roomy(8) });
     cluster.create_volume("disk", 256, Policy::new(3, Some("4+2".parse().unwrap())).unwrap(), false);
     write(&cluster, 0..56, OLD);
-    cluster.stop_gateway(0);
-    cluster.world.run_for(3 * SECOND);
-    cluster.ensure_running(Gateway(0));
+    restart_gateway(&cluster);
     cluster.world.run_for(10 * ENCODE_AFTER);
     cluster
 }
 
 /// Takes a backup, lets the cell go on for a while, and restores it.
-fn restore_after(cluster: &Cluster, time: Duration, restarts_nodes: bool) {
+pub fn restore_after(cluster: &Cluster, time: Duration, restarts_nodes: bool) {
+    restore_after_doing(cluster, restarts_nodes, || cluster.world.run_for(time));
+}
+
+pub fn restore_after_doing(cluster: &Cluster, restarts_nodes: bool, meanwhile: impl FnOnce()) {
     let backup = cluster.stores[0].image();
-    cluster.world.run_for(time);
+    meanwhile();
     if restarts_nodes {
         cluster.black_out();
     }
@@ -62,7 +64,25 @@ fn restore_after(cluster: &Cluster, time: Duration, restarts_nodes: bool) {
     cluster.world.run_for(SECOND);
 }
 
-fn accept_loss(cluster: &Cluster) {
+/// Overwrites these blocks, and waits until all the extents that are newer than the first have been deleted.
+pub fn clean_away(cluster: &Cluster, blocks: Range<u64>) {
+    let doomed = Vec::from_iter(cluster.extents().into_iter().skip(1).map(|extent| extent.id));
+    cluster.wait_until("the extents to be cleaned", || {
+        write(cluster, blocks.clone(), 0xc3);
+        restart_gateway(cluster);
+        cluster.extents().iter().all(|extent| !doomed.contains(&extent.id))
+    });
+    cluster.world.run_for(3 * SECOND);
+}
+
+/// That seals the log, and takes a checkpoint.
+pub fn restart_gateway(cluster: &Cluster) {
+    cluster.stop_gateway(0);
+    cluster.world.run_for(3 * SECOND);
+    cluster.ensure_running(Gateway(0));
+}
+
+pub fn accept_loss(cluster: &Cluster) {
     let advises = |warning: &String| warning.contains("`weir volume accept-loss disk`");
     cluster.wait_until("status to advise", || cluster.status().warnings.iter().any(advises));
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
@@ -79,18 +99,30 @@ fn writes_whose_open_extent_has_been_encoded_since_the_backup_do_not_read_as_old
         restore_after(&cluster, 5 * ENCODE_AFTER, seed % 2 == 0);
         assert_eq!(read(&cluster, 48), None, "seed {seed}");
         accept_loss(&cluster);
+        assert_eq!(read(&cluster, 48), Some(NEW), "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_do_writes_whose_open_extent_has_been_cleaned_until_their_loss_is_accepted() {
+    for seed in 0..4 {
+        let cluster = settled_volume(seed);
+        write(&cluster, 48..104, NEW);
+        restore_after_doing(&cluster, seed % 2 == 0, || clean_away(&cluster, 48..104));
+        assert_eq!(read(&cluster, 48), None, "seed {seed}");
+        accept_loss(&cluster);
         assert_eq!(read(&cluster, 48), Some(OLD), "seed {seed}");
     }
 }
 
 #[test]
-fn a_volume_whose_sealed_log_has_been_encoded_since_the_backup_gives_errors_until_that_is_accepted() {
+fn a_volume_whose_sealed_log_has_been_cleaned_since_the_backup_gives_errors_until_that_is_accepted() {
     for seed in 0..4 {
         let cluster = settled_volume(seed);
-        write(&cluster, 32..160, NEW);
+        write(&cluster, 48..176, NEW);
         // The log is sealed by then.
         cluster.world.run_for(ENCODE_AFTER * 3 / 4);
-        restore_after(&cluster, 5 * ENCODE_AFTER, true);
+        restore_after_doing(&cluster, true, || clean_away(&cluster, 48..176));
         assert_eq!(read(&cluster, 0), None, "seed {seed}");
         accept_loss(&cluster);
         assert_eq!(read(&cluster, 0), Some(OLD), "seed {seed}");
@@ -244,51 +276,4 @@ fn nor_does_a_backup_of_version_8() {
     restore(&cluster, stale_backup(&cluster));
     run_all_for(&cluster, SECOND);
     assert_eq!(read(&cluster, 48), None);
-}
-
-/// The old blocks stay where they were.
-fn restored_without_its_checkpoint() -> Cluster {
-    restored_without_the_extent_of(64..120)
-}
-
-/// The checkpoint is in that extent too.
-fn restored_without_the_extent_of(blocks: Range<u64>) -> Cluster {
-    let cluster = settled_volume(1);
-    write(&cluster, blocks, NEW);
-    cluster.stop_gateway(0);
-    cluster.world.run_for(3 * SECOND);
-    cluster.ensure_running(Gateway(0));
-    restore_after(&cluster, 5 * ENCODE_AFTER, true);
-    cluster
-}
-
-#[test]
-fn a_volume_whose_checkpoint_has_been_encoded_since_the_backup_gives_errors_and_says_so() {
-    let cluster = restored_without_its_checkpoint();
-    assert_eq!(read(&cluster, 0), None);
-    let says_so = |warning: &String| warning.contains("checkpoint is on no node");
-    cluster.wait_until("status to say so", || cluster.status().warnings.iter().any(says_so));
-}
-
-/// The pieces that are left are the same as in the next test.
-#[test]
-fn a_block_that_was_overwritten_beside_a_checkpoint_that_is_gone_never_reads_as_older_bytes() {
-    let cluster = restored_without_the_extent_of(0..56);
-    assert_eq!(read(&cluster, 0), None);
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
-    let _refused = cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id });
-    cluster.world.run_for(30 * SECOND);
-    assert_ne!(read(&cluster, 0), Some(OLD));
-}
-
-// M12: the extents that are left do not show which of their blocks were replaced in those that are gone.
-#[test]
-#[should_panic(expected = "the pieces that are left cannot be read")]
-fn the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted() {
-    let cluster = restored_without_its_checkpoint();
-    assert_eq!(read(&cluster, 0), None);
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
-    let _refused = cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id });
-    cluster.world.run_for(30 * SECOND);
-    assert_eq!(read(&cluster, 0), Some(OLD), "the pieces that are left cannot be read");
 }

@@ -1,0 +1,160 @@
+//! A restored store finds the stripes that have replaced the pieces in its backup, such as those with a checkpoint.
+
+use std::ops::Range;
+
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_sim::Cluster;
+use weir_sim::Machine::Node;
+use weir_wire::loss::AcceptLoss;
+
+use crate::SECOND;
+use crate::finished_restores::word;
+use crate::restores::*;
+
+/// The old blocks stay where they were. These blocks and the checkpoint are in another extent, which has copies.
+fn checkpointed_with(seed: u64, blocks: Range<u64>) -> Cluster {
+    let cluster = settled_volume(seed);
+    write(&cluster, blocks, NEW);
+    restart_gateway(&cluster);
+    cluster
+}
+
+/// Returns the nodes of the stripe that the checkpoint was put in after the backup. Every process is left down.
+fn restore_after_encoding(cluster: &Cluster) -> Vec<usize> {
+    let backup = back_up(cluster);
+    assert_eq!(cluster.extents()[1].nodes.len(), 3);
+    cluster.world.run_for(5 * ENCODE_AFTER);
+    let nodes = Vec::from_iter(cluster.extents()[1].nodes.iter().map(|name| name[1..].parse().unwrap()));
+    assert_eq!(nodes.len(), 6);
+    restore(cluster, backup);
+    nodes
+}
+
+#[track_caller]
+fn assert_all_is_read(cluster: &Cluster) {
+    let expected = |block| match block {
+        ..48 => Some(OLD),
+        48..104 => Some(NEW),
+        _ => Some(0),
+    };
+    (0..112).for_each(|block| assert_eq!(read(cluster, block), expected(block), "block {block}"));
+}
+
+fn try_to_accept_loss(cluster: &Cluster) {
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let _refused = cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id });
+    cluster.world.run_for(30 * SECOND);
+}
+
+#[test]
+fn a_volume_whose_checkpoint_has_been_encoded_since_the_backup_is_back_unaided() {
+    for seed in 0..4 {
+        let cluster = checkpointed_with(seed, 48..104);
+        restore_after(&cluster, 5 * ENCODE_AFTER, seed % 2 == 0);
+        assert_all_is_read(&cluster);
+        let status = cluster.status();
+        assert_eq!((status.degraded_bytes, status.warnings), (0, vec![]));
+    }
+}
+
+#[test]
+fn so_is_one_whose_sealed_log_has_been_encoded() {
+    let cluster = settled_volume(1);
+    write(&cluster, 32..160, NEW);
+    cluster.world.run_for(ENCODE_AFTER * 3 / 4);
+    restore_after(&cluster, 5 * ENCODE_AFTER, true);
+    assert_eq!([0, 32, 159].map(|block| read(&cluster, block)), [Some(OLD), Some(NEW), Some(NEW)]);
+}
+
+#[test]
+fn a_stripe_that_is_found_without_two_of_its_pieces_is_repaired() {
+    for seed in 0..4 {
+        let cluster = checkpointed_with(seed, 48..104);
+        let nodes = restore_after_encoding(&cluster);
+        nodes[seed as usize..][..2].iter().for_each(|&node| cluster.destroy(node));
+        run_all_for(&cluster, 120 * SECOND);
+        assert_all_is_read(&cluster);
+        assert_eq!(cluster.status().degraded_bytes, 0);
+    }
+}
+
+#[test]
+fn finishing_the_restore_does_not_delete_a_stripe_of_which_too_little_has_been_found_so_far() {
+    let cluster = checkpointed_with(1, 48..104);
+    let nodes = restore_after_encoding(&cluster);
+    // A spindle that is late does not hold up the validation of the store.
+    let late = Vec::from_iter(nodes[..3].iter().flat_map(|&node| cluster.drives_of(node, "slow/")));
+    cluster.heal();
+    nodes[..3].iter().for_each(|&node| cluster.process(Node(node)).crash());
+    late.iter().for_each(|drive| drive.unplug());
+    nodes[..3].iter().for_each(|&node| cluster.ensure_running(Node(node)));
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(cluster.extents()[1].nodes.len(), 3);
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(60 * SECOND);
+    cluster.black_out();
+    nodes.iter().for_each(|&node| cluster.heal_disks(node));
+    run_all_for(&cluster, 60 * SECOND);
+    assert_all_is_read(&cluster);
+}
+
+/// Both histories have an extent of the same number and length, and the first one's stripe is still there.
+#[test]
+fn the_stripe_of_another_restore_of_the_same_backup_is_not_taken() {
+    let cluster = settled_volume(1);
+    let first = back_up(&cluster);
+    for byte in [0xd4, NEW] {
+        restore(&cluster, first.clone());
+        run_all_for(&cluster, SECOND);
+        write(&cluster, 48..104, byte);
+        restart_gateway(&cluster);
+        restore_after_encoding(&cluster);
+        run_all_for(&cluster, SECOND);
+        assert_eq!(read(&cluster, 48), Some(byte));
+    }
+}
+
+#[test]
+fn nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone() {
+    let cluster = checkpointed_with(1, 48..104);
+    restore_after(&cluster, 5 * ENCODE_AFTER, true);
+    assert_all_is_read(&cluster);
+    let call =
+        weir_wire::admin::DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
+    cluster.ask(&call).unwrap();
+    cluster.world.run_for(600 * SECOND);
+    crate::finished_restores::assert_nothing_is_in_use(&cluster);
+}
+
+fn restored_after_cleaning(blocks: Range<u64>) -> Cluster {
+    let cluster = checkpointed_with(1, blocks.clone());
+    restore_after_doing(&cluster, true, || clean_away(&cluster, blocks));
+    cluster
+}
+
+#[test]
+fn a_volume_whose_checkpoint_has_been_cleaned_since_the_backup_gives_errors_and_says_so() {
+    let cluster = restored_after_cleaning(64..120);
+    assert_eq!(read(&cluster, 0), None);
+    let says_so = |warning: &String| warning.contains("checkpoint is on no node");
+    cluster.wait_until("status to say so", || cluster.status().warnings.iter().any(says_so));
+}
+
+/// The pieces that are left of the backup are the same as in the next test.
+#[test]
+fn a_block_that_was_overwritten_beside_a_checkpoint_that_is_gone_never_reads_as_older_bytes() {
+    let cluster = restored_after_cleaning(48..104);
+    assert_eq!(read(&cluster, 48), None);
+    try_to_accept_loss(&cluster);
+    assert_ne!(read(&cluster, 48), Some(OLD));
+}
+
+// M12: what is left of it. The extents that are left do not show which of their blocks were replaced in a cleaned one.
+#[test]
+#[should_panic(expected = "the pieces that are left cannot be read")]
+fn the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted() {
+    let cluster = restored_after_cleaning(64..120);
+    assert_eq!(read(&cluster, 0), None);
+    try_to_accept_loss(&cluster);
+    assert_eq!(read(&cluster, 0), Some(OLD), "the pieces that are left cannot be read");
+}
