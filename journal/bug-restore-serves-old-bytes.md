@@ -13,6 +13,16 @@ has been up ever since and would remember having deleted it. With no other copy,
 
 An independent review read the fix against nodes of version 8, backups that version 8 restored, and deletions that a node has forgotten, and found no fault.
 
+## A tail that a takeover has moved
+
+The same could happen with every piece still in its place. A takeover that lacks a copy writes the log's last blocks again elsewhere, and seals the extent without them, although they may have been acknowledged.
+A restored backup in which that extent was open knew nothing of the new place. The shortened copies vouched for their length, and the blocks read as older bytes with no warning.
+
+A sealed copy is now intact only if its node knows that the seal cut nothing off, which its record says from version 9 on. Otherwise the volume gives errors until the loss is accepted.
+`a_write_that_a_takeover_has_moved_since_the_backup_does_not_read_as_older_bytes` shows it, and `an_extent_that_has_only_been_sealed_since_the_backup_needs_no_acceptance` shows the usual case.
+
+**What it cost.** A piece's record has one more byte. A copy that was sealed at version 8 vouches for nothing once its node has restarted, so more restores from before an upgrade need the command.
+
 ## The fix gave errors after a restore that had lost nothing (P49)
 
 The promise check killed every process under load, took a backup and restored it at once. Every busy volume gave errors, since the restarted nodes could not vouch for its empty extent.
@@ -32,3 +42,8 @@ at version 8, after two restores, or if its nodes have restarted and have delete
 An independent review found that a node whose flash was late after the restore went on from the older account in its tables, which then replaced the journal's. It vouched for a piece that it had deleted
 (`nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late`). No older bytes were seen in a simulated cell. A node that starts without its latest records now begins its account afresh, so it may need the command too.
 The review also read the fix against races of heartbeats with deletions, deletions at version 8 and the smallest journals, and found no fault there.
+
+## What is left of P49
+
+`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_do_two_restores_in_a_row` are expected to fail. Both give errors and no wrong answer, and accepting loses nothing. No fix has been tried.
+At version 8 a node may neither save its account of deletions nor be asked for it. For two restores, each node would have to keep a verdict on every restore that an open extent has been through, including those that no controller ever ran on.

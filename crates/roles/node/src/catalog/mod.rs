@@ -33,7 +33,7 @@ use space::Space;
 use tombstones::Tombstones;
 use unsaved::Unsaved;
 use weir_core::PieceId;
-use weir_core::compat::Added;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_wire::node::{Append, CatchUp, Holding, NodeError, Provenance, Put};
 
@@ -112,7 +112,11 @@ impl Catalog {
 
     /// Whether the piece has everything that this incarnation has given it.
     pub fn has_lost_nothing(&self, id: PieceId) -> bool {
-        !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
+        // A takeover may cut off acknowledged slots once it has written them elsewhere. Only a store that has gone back
+        // asks about such a piece, and it may not know of that other place.
+        let may_be_cut =
+            self.pieces.get(&id).is_some_and(|piece| piece.state == State::Sealed && piece.uncut.is_none());
+        !may_be_cut && !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
     }
 
     /// Whether this incarnation would know if it had deleted the piece.
@@ -214,7 +218,13 @@ impl Catalog {
 
     /// Seals a piece at `slots`, or at its own length if that is less. Returns whether it has all of those
     /// slots intact.
-    pub fn seal(&mut self, id: PieceId, slots: u32, deferred_frees: &mut DeferredFrees) -> bool {
+    pub fn seal(
+        &mut self,
+        id: PieceId,
+        slots: u32,
+        version: ClusterVersion,
+        deferred_frees: &mut DeferredFrees,
+    ) -> bool {
         self.fence(id);
         self.lost_while_open.remove(&id);
         let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
@@ -223,7 +233,11 @@ impl Catalog {
             return false;
         }
         if piece.state != State::Sealed || slots < piece.length {
-            self.seal_at(id, slots.min(piece.length), deferred_frees);
+            let (length, is_uncut) =
+                (slots.min(piece.length), slots >= piece.length && !self.journal_is_unreliable);
+            let uncut = is_uncut.then(|| Added::if_switched_on(version, ()));
+            self.pieces.entry(id).and_modify(|piece| piece.uncut = uncut);
+            self.seal_at(id, length, deferred_frees);
         }
         self.available_slots(&self.pieces[&id]) == slots && !self.damaged.contains(&id)
     }

@@ -45,6 +45,8 @@ pub struct Piece {
     /// How many slots the writer has said to be durable on every copy.
     pub acknowledged: u32,
     pub provenance: Added<9, Provenance>,
+    /// If its seal is known to have cut off no slot, this is what its record can say of that.
+    pub uncut: Option<Added<9, ()>>,
 }
 
 /// How many pages a piece of this many slots takes.
@@ -59,7 +61,8 @@ pub fn shares_page(index: u32) -> bool {
 
 impl Piece {
     pub fn new(spindle: DeviceId, spans: Spans, capacity: u32, state: State) -> Self {
-        let (version, rewriting, destaged, length, accepted, acknowledged, provenance) = Default::default();
+        let (version, rewriting, destaged, length, accepted, acknowledged, provenance, uncut) =
+            Default::default();
         Self {
             spindle,
             spans,
@@ -72,6 +75,7 @@ impl Piece {
             capacity,
             acknowledged,
             provenance,
+            uncut,
         }
     }
 
@@ -86,6 +90,7 @@ impl Piece {
             rewriting: self.rewriting,
             spans: self.spans.clone(),
             provenance: self.provenance,
+            uncut: self.uncut.unwrap_or_default(),
         }
     }
 

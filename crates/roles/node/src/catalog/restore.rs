@@ -224,6 +224,7 @@ impl Catalog {
             length,
             accepted: length,
             provenance: record.provenance,
+            uncut: record.uncut.get().map(|()| record.uncut),
             ..Piece::new(spindle, record.spans.clone(), record.capacity_slots, state)
         };
         self.pieces.insert(record.piece, piece);

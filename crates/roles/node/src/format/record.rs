@@ -38,6 +38,8 @@ pub struct Record {
     pub rewriting: bool,
     pub spans: Spans,
     pub provenance: Added<9, Provenance>,
+    /// The controller has sealed it, and that has cut off no slot.
+    pub uncut: Added<9, ()>,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]

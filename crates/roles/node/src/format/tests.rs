@@ -19,6 +19,7 @@ fn record(piece: u64) -> Change {
         rewriting: true,
         spans: Spans::from_slice(&[Span { start: 5, pages: 257 }]),
         provenance: Default::default(),
+        uncut: Default::default(),
     })
 }
 

@@ -62,7 +62,7 @@ impl Store {
             if catalog.piece(id).is_some_and(|piece| piece.length > slots) {
                 shortened.push(id);
             }
-            if !catalog.seal(id, slots, &mut deferred_frees) {
+            if !catalog.seal(id, slots, self.metadata_versions().cluster_version, &mut deferred_frees) {
                 lacking.push(id);
             }
             if catalog.backlog.range_of(id).is_none() {

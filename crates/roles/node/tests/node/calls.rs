@@ -295,3 +295,44 @@ fn nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
     let fenced = rig.call(&Fence { piece: PieceId(1), incarnation, restoration }).unwrap();
     assert_eq!((fenced.slots, fenced.intact, fenced.recalls_deletion.get()), (0, true, Some(&false)));
 }
+
+#[test]
+fn a_sealed_copy_is_intact_only_if_the_node_knows_that_the_seal_cut_nothing_off() {
+    for is_at_version_8 in [false, true] {
+        let mut rig = Rig::small(1);
+        if !is_at_version_8 {
+            rig.switch_on_this_version();
+        }
+        let incarnation = rig.incarnation();
+        (1..=2).for_each(|piece| rig.append(piece, 10, 0..4).unwrap());
+        rig.seal_and_delete(&[(1, 4), (2, 3)], &[]);
+        let are_intact = |rig: &Rig| [1, 2].map(|piece| rig.fence(piece, incarnation).unwrap().intact);
+        assert_eq!(are_intact(&rig), [true, false]);
+        rig.restart();
+        assert_eq!(are_intact(&rig), [!is_at_version_8, false]);
+    }
+}
+
+#[test]
+fn provenances_outlast_restarts_but_give_way_to_the_records_of_a_full_table() {
+    let mut rig = Rig::new(1, config(64, 4096, false));
+    rig.switch_on_this_version();
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let provenance = Provenance { source: PieceId(7), slots: 4, stripe: "4+2".parse().unwrap(), index: 5 };
+    rig.put(1, 1).unwrap();
+    let (seal, delete, restoration) = Default::default();
+    let provenances = Added::new(gate, vec![(PieceId(1), provenance)]);
+    let metadata_version = metadata_version(1);
+    rig.call(&SealAndDelete { metadata_version, seal, delete, restoration, provenances }).unwrap();
+    let after_restarts = |rig: &mut Rig| {
+        for _ in 0..2 {
+            rig.restart();
+            rig.world.run_for(10 * SECOND);
+        }
+        rig.call(&ListProvenances { gate, pieces: vec![PieceId(1), PieceId(2)] })
+    };
+    assert_eq!(after_restarts(&mut rig), [(PieceId(1), provenance)]);
+
+    let pieces = 1 + (2..).take_while(|&piece| rig.put(piece, 1).is_ok()).count();
+    assert_eq!((after_restarts(&mut rig), rig.piece_list().len()), (vec![], pieces));
+}

@@ -24,6 +24,8 @@ struct Expected {
     promised: u32,
     is_open: bool,
     sealed: bool,
+    /// It was put, or its seal may have cut off slots or came at version 8. No open extent counts on such a piece.
+    may_be_cut: bool,
     maybe_deleted: bool,
     deleted: bool,
 }
@@ -45,6 +47,7 @@ struct History {
     sends_puts: bool,
     /// This release's version is switched on with the first heartbeat after this many runs.
     runs_before_switch: Option<u64>,
+    knows_of_switch: bool,
 }
 
 impl History {
@@ -64,6 +67,7 @@ impl History {
             disks_go_away: false,
             sends_puts: true,
             runs_before_switch,
+            knows_of_switch: false,
         }
     }
 
@@ -83,7 +87,7 @@ impl History {
                 self.pieces.insert(fresh, Expected { capacity: size, is_open: true, ..Expected::default() }),
             ),
             2 if self.sends_puts => {
-                self.pieces.insert(fresh, Expected { sent: size, ..Expected::default() });
+                self.pieces.insert(fresh, Expected { sent: size, may_be_cut: true, ..Expected::default() });
                 drop(self.rig.send_put(fresh, size + 5, 0..size / 2, false));
                 self.expect(
                     self.rig.send_put(fresh, size + 5, size / 2..size, true),
@@ -108,6 +112,7 @@ impl History {
                 let piece = self.pieces.get_mut(&id)?;
                 let length = piece.promised - size % 2;
                 (piece.capacity, piece.promised, piece.is_open) = (0, length, false);
+                piece.may_be_cut = length < piece.sent || !self.knows_of_switch;
                 self.expect(self.rig.send_seal_and_delete(&[(id, length)], &[]), Confirmed::Sealed(id));
             }
             11..14 if self.pieces.values().filter(|piece| !piece.maybe_deleted).count() > 12 => {
@@ -148,6 +153,7 @@ impl History {
     }
 
     fn run(&mut self) {
+        self.knows_of_switch = self.rig.controller.cluster_version.get() == ClusterVersion::OF_THIS_RELEASE;
         if self.runs_before_switch == Some(0) {
             self.rig.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
         }
@@ -224,7 +230,7 @@ impl History {
 
     /// Otherwise a plain blackout would call for an operator.
     fn check_that_all_is_vouched_for(&self, opened: Incarnation) {
-        for (&id, _) in self.pieces.iter().filter(|(_, piece)| !piece.maybe_deleted) {
+        for (&id, _) in self.pieces.iter().filter(|(_, piece)| !piece.maybe_deleted && !piece.may_be_cut) {
             assert!(self.rig.fence(id, opened).unwrap().intact, "piece {id} is not intact");
         }
     }

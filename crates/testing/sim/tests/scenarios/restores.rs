@@ -269,11 +269,75 @@ fn nor_does_a_node_that_was_away_while_it_was_written_and_encoded() {
 
 #[test]
 fn nor_does_a_backup_of_version_8() {
+    let cluster = settled_volume_of_version_8();
+    restore(&cluster, stale_backup(&cluster));
+    run_all_for(&cluster, SECOND);
+    assert_eq!(read(&cluster, 48), None);
+}
+
+/// A takeover after the backup writes block 3 again elsewhere, since a copy is away, and seals the extent without it.
+fn restore_after_a_takeover(cluster: &Cluster, is_copy_back_first: bool, restarts_nodes: bool) {
+    (0..4).for_each(|block| write(cluster, block..block + 1, NEW));
+    restore_after_doing(cluster, restarts_nodes, || {
+        let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
+        [Node(away), Gateway(0)].into_iter().for_each(|it| cluster.process(it).crash());
+        cluster.ensure_running(Gateway(0));
+        cluster.world.run_for(SECOND);
+        assert_eq!(read(cluster, 3), Some(NEW));
+        if is_copy_back_first {
+            cluster.heal();
+        }
+        cluster.world.run_for(3 * SECOND);
+    });
+}
+
+#[test]
+fn a_write_that_a_takeover_has_moved_since_the_backup_does_not_read_as_older_bytes() {
+    for seed in 0..8 {
+        let cluster = settled_volume(seed);
+        restore_after_a_takeover(&cluster, seed & 1 == 0, seed & 2 == 0);
+        match read(&cluster, 3) {
+            None => accept_loss(&cluster),
+            byte => assert_eq!(byte, Some(NEW), "seed {seed}"),
+        }
+        assert_eq!(read(&cluster, 2), Some(NEW), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_extent_that_has_only_been_sealed_since_the_backup_needs_no_acceptance() {
+    for restarts_nodes in [false, true] {
+        let cluster = settled_volume(1);
+        write(&cluster, 0..4, NEW);
+        restore_after_doing(&cluster, restarts_nodes, || restart_gateway(&cluster));
+        assert_eq!(read(&cluster, 3), Some(NEW));
+    }
+}
+
+fn settled_volume_of_version_8() -> Cluster {
     let cluster = settled_volume(1);
     cluster.black_out();
     set_back_to_version_8(&cluster, 0);
     run_all_for(&cluster, SECOND);
-    restore(&cluster, stale_backup(&cluster));
+    cluster
+}
+
+// P49: a node of version 8 keeps no account of its deletions, so an empty extent looks like one that has gone.
+#[test]
+#[should_panic(expected = "nothing has changed since the backup")]
+fn a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8() {
+    let cluster = settled_volume_of_version_8();
+    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
+    restore_after(&cluster, Duration::ZERO, true);
+    assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
+}
+
+// P49: nodes speak only for the last restore.
+#[test]
+#[should_panic(expected = "nothing has changed since the backup")]
+fn nor_do_two_restores_in_a_row() {
+    let cluster = busy_volume(1);
+    (0..2).for_each(|_| restore(&cluster, back_up(&cluster)));
     run_all_for(&cluster, SECOND);
-    assert_eq!(read(&cluster, 48), None);
+    assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
