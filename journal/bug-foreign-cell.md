@@ -15,5 +15,21 @@ open a volume there, ask the directory for the stores.
 **Cost.** Version 9 adds two calls and a record. A command makes two more calls, and a gateway one for each cell. Commands for nodes and deleted volumes wait 3 s for a directory that is down, and a gateway's
 first client in a cell half a second for each of its processes. Both then go on unchecked. A gateway that has joined the wrong cell must be restarted. Status and lists are not checked.
 
-**What is left.** A process that starts has only addresses, and nothing that it is told there can show that another cluster was meant. Only a setting that names the cluster can, and the authority of TLS is
-one. That holds for a command or a gateway that is given the address, and for a directory that has no record yet. `a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given` is expected to fail.
+## A process that starts
+
+A command, a gateway that starts, a blank node and a directory on an empty store have only addresses, and took whoever answered there for their own. Nothing that they are told can show that
+another cluster was meant, so it takes a setting: `--cluster-name`. A link to a controller or a directory that knows no store yet sends the name ahead of its calls, and a server with another name,
+or with none, takes none of them. `weir up` draws a name, and the deployment guide puts one in `cluster.env`, which `weir join` installs.
+
+**Tests.** `a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given`, and those after it in `identities.rs`.
+
+**Cost.** A flag, and one small frame for each such connection. It needs no new version, since release 0.1.0 ignores the frame. A running cluster must be named from its controllers outwards.
+
+**Rejected.** A store's identity as the setting: it is not known when the configuration is written, and a directory may start on an empty store. A name that `weir join` makes up: a machine that joins
+again for new credentials would be refused by controllers that have not been restarted, and its authority names the cluster already. Refusing callers without a name: every existing script would stop.
+
+## What is left
+
+A caller that has only an address and no credentials sends the same bytes whichever cluster its operator has in mind, so nothing can tell that it is in the wrong one.
+`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there` is expected to fail. A stranger that runs release 0.1.0 ignores the name, and cannot be told from one's own controller
+during an upgrade. The addresses of etcd are not covered by the name.

@@ -6,7 +6,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | L3 | What is left of it: blank files on a file system that another will be mounted over look like new disks, with which a node must rejoin unasked. See [why](bug-late-disks.md#nodes-on-other-mounts). | [`nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
-| L8 | What is left of it: a process that starts has only addresses, and takes the cluster that answers there for its own. See [the rest](bug-foreign-cell.md). | [`a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given`](../crates/weir/tests/real/identities.rs) |
+| L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
 | M3 | What is left of it: a node whose disks have gone back counts as heard, which matters in a small cell. See [its entry](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |

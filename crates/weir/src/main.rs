@@ -21,14 +21,17 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::LazyLock;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::error::ErrorKind;
 use clap::{CommandFactory, Parser, Subcommand};
 use weir_core::compat::VERSION;
+use weir_core::is_plain_name;
 use weir_host::Host;
 
 use crate::client::{Client, Target};
 use crate::terminal::Output;
+
+const MAX_CLUSTER_NAME_BYTES: usize = 128;
 
 /// A block store for VM disks on nodes of unequal size.
 #[derive(Parser)]
@@ -38,6 +41,11 @@ struct Cli {
     /// With several cells, those of its `weir directory` processes
     #[arg(long, global = true, env = "WEIR_CLUSTER", value_name = "DIR|ADDRESSES", display_order = 100)]
     cluster: Option<String>,
+
+    /// A name that all of one cluster's processes are given, and no other's. With it, another cluster at the same
+    /// addresses is left alone. A local cluster has one already
+    #[arg(long, global = true, env = "WEIR_CLUSTER_NAME", value_name = "NAME", value_parser = parse_cluster_name, display_order = 100)]
+    cluster_name: Option<String>,
 
     /// A directory from `weir ca issue`. With it, everything is over mutual TLS
     #[arg(long, global = true, env = "WEIR_CREDENTIALS", value_name = "DIR", display_order = 100)]
@@ -129,6 +137,11 @@ enum NodeAction {
     Any(commands::node::Command),
 }
 
+fn parse_cluster_name(name: &str) -> Result<String> {
+    ensure!(is_plain_name(name, MAX_CLUSTER_NAME_BYTES), "use letters, digits, '-', '_' and '.'");
+    Ok(name.into())
+}
+
 fn long_version() -> &'static str {
     static TEXT: LazyLock<String> =
         LazyLock::new(|| format!("{} (version {VERSION})", env!("CARGO_PKG_VERSION")));
@@ -180,6 +193,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         }
         _ => host,
     };
+    let host = host.in_cluster(cli.cluster_name);
     let target = || Target::parse(cli.cluster.as_deref());
     let client = || Client::reaching(&host, target()?);
     match cli.command {

@@ -110,7 +110,10 @@ pub trait Platform: net::Network {
 
 /// A cheap handle to the platform.
 #[derive(Clone)]
-pub struct Host(Rc<dyn Platform>);
+pub struct Host {
+    platform: Rc<dyn Platform>,
+    cluster_name: Option<Rc<String>>,
+}
 
 /// A handle to a task. Dropping it stops the task.
 #[must_use]
@@ -124,7 +127,16 @@ impl Drop for Task {
 
 impl Host {
     pub fn new(platform: Rc<dyn Platform>) -> Self {
-        Self(platform)
+        Self { platform, cluster_name: None }
+    }
+
+    /// Returns this host as a member of the cluster with that name, which calls no other cluster's controllers.
+    pub fn in_cluster(self, name: Option<String>) -> Self {
+        Self { cluster_name: name.map(Rc::new), ..self }
+    }
+
+    pub fn cluster_name(&self) -> Option<&str> {
+        self.cluster_name.as_deref().map(String::as_str)
     }
 
     /// Runs `task` to its end, or to the end of the process.
@@ -179,7 +191,7 @@ impl Deref for Host {
     type Target = dyn Platform;
 
     fn deref(&self) -> &Self::Target {
-        &*self.0
+        &*self.platform
     }
 }
 

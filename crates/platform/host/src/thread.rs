@@ -35,7 +35,12 @@ impl Host {
         make: impl FnOnce(&Host) -> Rc<T> + Send + 'static,
     ) -> io::Result<Remote<T>> {
         let (jobs, queue) = mpsc::unbounded();
-        self.spawn_thread(name, Box::new(move |host| Box::pin(run_jobs(make(&host), host, queue))))?;
+        let cluster_name = self.cluster_name().map(String::from);
+        let main: ThreadMain = Box::new(move |host| {
+            let host = host.in_cluster(cluster_name);
+            Box::pin(run_jobs(make(&host), host, queue))
+        });
+        self.spawn_thread(name, main)?;
         Ok(Remote(jobs))
     }
 

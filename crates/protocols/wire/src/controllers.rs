@@ -193,6 +193,7 @@ impl Controllers {
             }
         };
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_) | LinkError::Misfit(_))));
+        let is_rejected = matches!(outcome, Ok(Err(LinkError::Rejected(_))));
         let is_rerouted = matches!(outcome, Ok(Err(LinkError::Rerouted)));
         let why = match outcome {
             Ok(Ok((Ok(reply), _))) => {
@@ -206,12 +207,12 @@ impl Controllers {
                 silent.to_string()
             }
         };
-        if is_mismatch && self.host.now() >= self.quiet_until.get() {
+        if (is_mismatch || is_rejected) && self.host.now() >= self.quiet_until.get() {
             self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);
             tracing::error!(
                 controller = link.address(),
                 why,
-                "this release cannot work with that controller"
+                "this process cannot work with that controller"
             );
         }
         if self.preferred.get() == asked && !is_rerouted {

@@ -90,7 +90,8 @@ impl Client {
             Some(addresses) => (addresses, Peer::Directory),
             None => (manifest.controller_addresses(CellId(0)), Peer::OnlyCell),
         };
-        Ok(Self::new(&manifest.as_operator(host)?, &addresses, peer, Some(Rc::new(manifest))))
+        let host = manifest.as_operator(host)?.in_cluster(manifest.name()?);
+        Ok(Self::new(&host, &addresses, peer, Some(Rc::new(manifest))))
     }
 
     fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<Manifest>>) -> Self {

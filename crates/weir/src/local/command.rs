@@ -26,6 +26,9 @@ pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
         Role::Node => line.node(member, manifest),
         Role::Gateway => line.gateway(member, manifest),
     }
+    if member.role != Role::Etcd {
+        line.flags("cluster-name", manifest.name()?);
+    }
     Ok(line.0)
 }
 

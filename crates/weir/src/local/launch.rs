@@ -64,6 +64,7 @@ impl<'a> Launch<'a> {
 
     /// Starts all that can be started, saves the process table, and returns the first failure.
     pub fn spawn_all(&mut self, members: &[Member], processes: &mut ProcessTable) -> Result<()> {
+        self.manifest.draw_name_if_missing(self.host)?;
         files::create_directory(&self.manifest.root().join("logs"))?;
         let (barrier, mut outcome) = (StartBarrier::new()?, Ok(()));
         for &member in members {

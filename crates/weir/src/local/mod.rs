@@ -2,6 +2,7 @@
 //!
 //! ```text
 //! cluster.json     the spec and every address
+//! cluster.name     what tells it from another cluster at those addresses
 //! processes.json   who runs as which process
 //! n0/ c0/ e0/ ...  what each process stores
 //! logs/n0.log ...
@@ -18,6 +19,7 @@ mod job;
 mod launch;
 mod manifest;
 mod member;
+mod name;
 mod process;
 mod process_table;
 mod restart;

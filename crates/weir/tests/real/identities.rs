@@ -3,12 +3,12 @@
 use std::net::{Shutdown, TcpListener, TcpStream};
 use std::process::{Child, Stdio};
 use std::time::Duration;
-use std::{io, thread};
+use std::{fs, io, thread};
 
 use weir_host::Host;
 use weir_nbd::Client;
 
-use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec, succeed};
 
 struct KilledOnDrop(Child);
 
@@ -89,13 +89,75 @@ fn a_command_changes_nothing_in_another_cluster_at_the_address_of_one_of_its_cel
     assert_eq!(items(&theirs.json("snapshot list")).len(), 1, "their snapshots");
 }
 
-// L8: a command begins with nothing but addresses, so without TLS it cannot tell whose they are.
 #[test]
-#[should_panic(expected = "their volumes")]
 fn a_command_deletes_nothing_in_another_cluster_at_the_address_that_it_is_given() {
     let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("", &[64; 4])));
     theirs.run("volume create db --size 1MiB --copies 2");
     give_address_away("c0", &ours, &theirs);
     ours.command("volume delete db --yes").output().unwrap();
+    assert_eq!(items(&theirs.json("volume list")).len(), 1, "their volumes");
+}
+
+#[test]
+fn a_command_deletes_nothing_at_an_address_unless_the_cluster_there_has_the_name_that_it_is_given() {
+    let theirs = Cluster::start(&spec("", &[64; 4]));
+    theirs.run("volume create db --size 1MiB --copies 2");
+    let address = theirs.process("c0")["address"].as_str().unwrap().to_owned();
+    let delete = |name: &str| {
+        theirs.command(&format!("volume delete db --yes --cluster {address} --cluster-name {name}"))
+    };
+    assert!(refuse(&mut delete("ours")).contains("cluster 'ours' is meant, and this process belongs to"));
+    succeed(&mut delete(&fs::read_to_string(theirs.path("cluster/cluster.name")).unwrap()));
+}
+
+// L8: an address alone does not say which cluster is meant.
+#[test]
+#[should_panic(expected = "their volumes")]
+fn a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there() {
+    let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("", &[64; 4])));
+    theirs.run("volume create db --size 1MiB --copies 2");
+    give_address_away("c0", &ours, &theirs);
+    let address = ours.process("c0")["address"].as_str().unwrap().to_owned();
+    ours.command(&format!("volume delete db --yes --cluster {address}")).output().unwrap();
+    assert_eq!(items(&theirs.json("volume list")).len(), 1, "their volumes");
+}
+
+fn has_met_another_cluster(cluster: &Cluster, process: &str) -> bool {
+    let log = fs::read_to_string(cluster.process(process)["log"].as_str().unwrap()).unwrap();
+    log.contains("is meant, and this process belongs to")
+}
+
+#[test]
+fn a_gateway_and_a_blank_node_that_start_do_not_join_another_cluster_at_their_controller_s_address() {
+    let ours = Cluster::unstarted(&spec("gateways = 2", &[64; 5]));
+    succeed(ours.command("up --detach c0 --spec").arg(ours.path("spec.toml")));
+    let theirs = Cluster::start(&spec("", &[64; 4]));
+    give_address_away("c0", &ours, &theirs);
+    ours.run("up --detach g1 n4");
+    eventually("both have been turned away", || {
+        let status = theirs.json("status");
+        assert_eq!(
+            [&status["gateways"], &status["nodes"]].map(|it| items(it).len()),
+            [1, 4],
+            "their members"
+        );
+        ["g1", "n4"].iter().all(|process| has_met_another_cluster(&ours, process))
+    });
+}
+
+#[test]
+fn a_directory_on_an_empty_store_takes_no_cell_of_another_cluster() {
+    let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("cells = 2", &[64; 8])));
+    theirs.run("volume create db --size 1MiB --copies 2 --cell 1");
+    theirs.kill(&["d0"]);
+    ours.kill(&["d0"]);
+    fs::remove_dir_all(ours.path("cluster/d0")).unwrap();
+    give_address_away("c1", &ours, &theirs);
+    ours.run("up --detach d0");
+    eventually("the directory has been turned away", || {
+        refuse(&mut ours.command("volume delete db --yes --force"));
+        has_met_another_cluster(&ours, "d0")
+    });
+    theirs.run("up --detach");
     assert_eq!(items(&theirs.json("volume list")).len(), 1, "their volumes");
 }

@@ -24,7 +24,7 @@ pub fn weir() -> Command {
 
 fn weir_at(binary: &Path) -> Command {
     let mut command = Command::new(binary);
-    command.env_remove("WEIR_CLUSTER").env_remove("WEIR_CREDENTIALS");
+    command.env_remove("WEIR_CLUSTER").env_remove("WEIR_CLUSTER_NAME").env_remove("WEIR_CREDENTIALS");
     command
 }
 
