@@ -18,7 +18,22 @@ marks all frames from the next segment on (`node/store/commit/secret`). A segmen
 
 **The cost.** The label and the membership have a new field each, and the old release refuses such a node's disks. A segment from before the secret whose first frame is damaged is read only by its summary.
 
-**The limits.** Until `weir upgrade finish` the old release must be able to read every frame, so nothing can change before. A segment from before it is read by the old mark until its first page has been written again.
+**The limit.** Until `weir upgrade finish` the old release must be able to read every frame, so nothing can change before.
 
-**An independent review** cut the power at random before, during and after the switch, and lost nothing. It showed the second limit in `frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it`,
-which is expected to fail. That takes a segment without a summary. Emptying all old segments at the switch, and erasing their first pages, would shorten that time to seconds. It has not been tried.
+## Segments from before the secret
+
+**How it showed.** An independent review showed that such a segment was still searched by the old mark if it had no summary, until its first page had been written again.
+
+**The fix** has three parts, since a scan reaches a guest's bytes in three ways (`node/store/commit/outdated`).
+
+- It goes on behind the last frame. So before the first frame with the secret, each segment in use gets an end mark there. The node knows the place, and need not trust a scan for it.
+- A torn commit leaves the old first frame before new slots. So a free segment's first frame is replaced by an end mark before the segment is used.
+- It steps over a frame whose header has rotted. So compaction empties the old segments at once, even on an idle node, and a restart takes that up again.
+
+**The tests** are in [`forged_frames.rs`](../crates/roles/node/tests/node/forged_frames.rs). Two of them cut the power at random, eight times for each of 100 seeds.
+
+**The cost.** Once for each journal, a commit waits for a page to be read or written in each segment, and what is live in the journal is copied. Old segments no longer make up for a table that has gone back.
+
+**What remains** takes damage to flash in the moments until those segments are erased: both copies of a frame's header, in a segment without a summary. A journal that is short of free segments takes longer.
+
+**Rejected.** Emptying and erasing alone leaves the first way open meanwhile. Zeros in the place of an end mark would hide a head whose first frame has rotted, which is looked for only in the first segment that seems empty.

@@ -74,10 +74,9 @@ impl EncodedFrame {
 
 impl Batch {
     pub fn new(segments: &Segments, template: JournalHeader) -> Self {
-        let head = segments
-            .head
-            .as_ref()
-            .filter(|head| !head.is_outdated && !head.contents.fills_summary(&segments.geometry));
+        let head = segments.head.as_ref().filter(|head| {
+            !segments.is_outdated(head.segment) && !head.contents.fills_summary(&segments.geometry)
+        });
         let free = segments.free().iter().copied();
         Self {
             geometry: segments.geometry,

@@ -66,6 +66,10 @@ impl FlashGeometry {
         Self::JOURNAL_OFFSET + u64::from(segment) * self.segment_bytes as u64
     }
 
+    pub fn first_frame_offset(&self, segment: u32) -> u64 {
+        self.segment_offset(segment) + self.summary_bytes as u64
+    }
+
     /// The bytes of the device that are left to the cache.
     pub fn cache(&self) -> Range<u64> {
         self.segment_offset(self.segments)..self.receipt_offset()

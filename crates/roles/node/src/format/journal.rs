@@ -69,6 +69,13 @@ pub struct JournalHeader {
     pub runs: Vec<Run>,
 }
 
+impl JournalHeader {
+    /// A frame with this header, marked by the secret, says that no frame from before the secret follows in its segment.
+    pub fn end_mark() -> Self {
+        Self::default()
+    }
+}
+
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct LoggedChange {
     pub sequence: u64,
@@ -116,8 +123,10 @@ pub struct ScannedFrame {
 
 impl SegmentContents {
     /// Finds the frames in all the `bytes` of a segment, stepping over damage. Only intact slots are listed.
+    /// A frame that is marked by `ended_by` ends the search.
     pub fn scan(
         frames: Frames,
+        ended_by: Option<Frames>,
         salt: Salt,
         geometry: &FlashGeometry,
         segment: u32,
@@ -125,7 +134,8 @@ impl SegmentContents {
     ) -> Result<(Self, Vec<ScannedFrame>), UnknownFormat> {
         let mut scanned = Vec::new();
         let (mut contents, mut offset) = (Self::default(), geometry.summary_bytes);
-        while offset < bytes.len() {
+        while offset < bytes.len() && ended_by.is_none_or(|secret| secret.prefix(&bytes[offset..]).is_none())
+        {
             // A frame with a lower sequence is left over from an earlier use of the segment.
             let found = frames.decode::<JournalHeader>(&bytes[offset..])?.filter(|(header, prefix)| {
                 let slots: u64 = header.runs.iter().map(|run| u64::from(run.slots)).sum();

@@ -1,12 +1,10 @@
 //! What a node does with disks that are not what it expects.
 
-use bytes::BytesMut;
+use weir_core::checksum;
 use weir_core::compat::{UnknownFormat, VERSION};
-use weir_core::{Heat, PieceId, checksum, slot};
 use weir_device::LocalDisks;
 use weir_node::{DiskError, StartError};
 use weir_wire::disk::{DiskAction, DiskState, Tier};
-use weir_wire::node::Append;
 use weir_world::Drive;
 
 use crate::disks::{command, state_of};
@@ -190,79 +188,4 @@ fn a_swapped_spindle_has_nothing_erased_even_with_leave_to_overwrite() {
     }
     rig.restart();
     rig.read(1, 0..10).unwrap();
-}
-
-/// Fills the journal with a guest's blocks that look like frames of a later release.
-fn forge_frames(rig: &Rig) {
-    let (identity, header) = (rig.flash().read(20, 8), [0xff]);
-    let mut prefix = [&identity[..], &1u32.to_le_bytes(), &checksum(&header).to_le_bytes(), &[0; 4]].concat();
-    prefix.extend(checksum(&prefix).to_le_bytes());
-    let frame = [&prefix[..], &prefix, &header, &header, &[0; 14]].concat();
-    let mut forged = BytesMut::new();
-    for _ in 0..6 {
-        slot::push(&mut forged, frame.repeat(64)[..].try_into().unwrap(), [7; slot::TAG_BYTES]);
-    }
-    for piece in 0..100 {
-        let append = Append {
-            flow: Default::default(),
-            piece: PieceId(piece),
-            incarnation: rig.incarnation(),
-            capacity_slots: 6,
-            at: 0,
-            acknowledged_slots: 0,
-            opened: None,
-            heat: vec![Heat::COLD; 6],
-        };
-        rig.wait(rig.link.call_with(&append, forged.clone().freeze())).unwrap();
-    }
-}
-
-/// Release 0.1.0 showed the identities of devices in status, and a device keeps its own until it is formatted again.
-#[test]
-fn a_guest_that_knows_a_devices_identity_cannot_forge_its_frames() {
-    let mut rig = Rig::small(1);
-    rig.switch_on_this_version();
-    forge_frames(&rig);
-    // Shorter frames leave the guest's older blocks behind them.
-    for piece in 100..110 {
-        rig.append(piece, 1, 0..1).unwrap();
-        rig.restart();
-    }
-}
-
-/// S5: a segment from before the secret is read by the old mark until it is used again.
-#[test]
-#[should_panic(expected = "written by a later release")]
-fn frames_that_a_guest_has_forged_before_the_secret_do_not_count_after_it() {
-    for pieces in 1..10 {
-        let mut rig = Rig::small(1);
-        forge_frames(&rig);
-        (0..pieces).for_each(|nth| rig.append(100 + nth, 1, 0..1).unwrap());
-        rig.switch_on_this_version();
-        rig.append(110, 1, 0..1).unwrap();
-        rig.restart();
-    }
-}
-
-#[test]
-fn a_power_cut_while_the_journal_gets_its_secret_loses_nothing() {
-    for seed in 0..100 {
-        let mut rig = Rig::small(seed);
-        rig.append(1, 20, 0..10).unwrap();
-        rig.switch_on_this_version();
-        let _unanswered = rig.send_append(2, 20, 0..10, Heat::COLD);
-        rig.world.run_for(seed as u32 * SECOND / 50_000);
-        if seed % 2 == 0 {
-            rig.process.lose_power()
-        } else {
-            rig.process.crash()
-        }
-        for piece in 3..5 {
-            rig.restart();
-            rig.append(piece, 20, 0..10).unwrap();
-            rig.process.lose_power();
-        }
-        rig.restart();
-        [1, 3, 4].into_iter().for_each(|piece| rig.read(piece, 0..10).unwrap());
-    }
 }

@@ -36,6 +36,12 @@ impl Store {
             {
                 catalog.log_lengths_in(&closed.contents);
             }
+            if let Some(segments) = &mut catalog.segments {
+                match self.commits.uses_secret.get() {
+                    true => segments.note_up_to_date(frame.segment),
+                    false => segments.note_end(frame.segment, frame.end_in_segment(&segments.geometry)),
+                }
+            }
             for (run, address, slots) in frame.runs() {
                 let slot = JournalSlot { address, piece: run.piece, index: run.first };
                 if let Some(from) = moves.next() {
@@ -107,7 +113,10 @@ impl Store {
         let Some(segments) = &catalog.segments else { return };
         let has_room = !segments.free().is_empty();
         self.commits.frees_segments.set(has_relog);
-        if has_relog && has_room && segments.is_short_of_segments() && self.journal_is_writable() {
+        let is_pressing = segments.is_short_of_segments() || segments.has_outdated();
+        if (has_relog && has_room && is_pressing || segments.to_erase().next().is_some())
+            && self.journal_is_writable()
+        {
             self.commits.ask();
         }
         let (disks, fill) = (self.disks.borrow(), segments.fill());

@@ -5,6 +5,7 @@
 //! spindles' tables instead.
 
 mod finish;
+mod outdated;
 mod plan;
 mod receipt;
 mod secret;
@@ -83,6 +84,10 @@ impl Commits {
 
     pub fn durable_sequence(&self) -> u64 {
         self.durable_sequence.get()
+    }
+
+    pub fn ended_count(&self) -> u64 {
+        self.ended_count.get()
     }
 
     pub fn is_idle(&self) -> bool {
@@ -165,6 +170,7 @@ impl Store {
             commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log()).await;
             let _lock = commits.lock.lock().await;
             self.begin_using_secret().await;
+            self.erase_outdated_segments().await;
             commits.is_asked.set(false);
             commits.begun_count.update(|count| count + 1);
             if self.commit_to_journal().await || self.commit_to_tables().await {

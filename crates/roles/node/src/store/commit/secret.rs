@@ -7,6 +7,7 @@ use weir_core::compat::{Added, Gate};
 use weir_device::PAGE_BYTES;
 use weir_wire::node::Class;
 
+use crate::catalog::Segments;
 use crate::format::{DeviceId, Frames, PAGE};
 use crate::store::Store;
 use crate::store::disk::Disk;
@@ -22,7 +23,8 @@ impl Store {
         let Some(journal) = self.journal().filter(|_| !self.commits.uses_secret.get()) else { return };
         let Ok(gate) = Gate::<9>::open(self.metadata_versions().cluster_version) else { return };
         let Ok(permit) = journal.permit() else { return };
-        journal.secret.update(|secret| secret.or_else(|| Some(DeviceId(self.host.random().max(1)))));
+        let secret = journal.secret.get().unwrap_or_else(|| DeviceId(self.host.random().max(1)));
+        journal.secret.set(Some(secret));
         let page = journal.label(self.disk).encode().slice(..PAGE_BYTES);
         // One page at a time, so that a power cut leaves the other.
         for offset in [PAGE, 0] {
@@ -31,10 +33,12 @@ impl Store {
                 return;
             }
         }
-        self.commits.uses_secret.set(true);
-        if let Some(head) = self.catalog.borrow_mut().segments.as_mut().and_then(|it| it.head.as_mut()) {
-            head.is_outdated = true;
+        let Ok(device) = journal.for_writing(permit) else { return };
+        if !self.mark_ends(device, Frames(secret)).await {
+            return;
         }
+        self.commits.uses_secret.set(true);
+        self.catalog.borrow_mut().segments.iter_mut().for_each(Segments::outdate_all);
         let mut membership = self.membership.borrow_mut();
         membership.has_secret = Added::new(gate, ());
         membership.revision += 1;

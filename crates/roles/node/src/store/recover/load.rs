@@ -81,6 +81,8 @@ pub struct JournalReader<'a> {
 pub struct JournalRecords {
     /// The segments that have frames, oldest first.
     pub segments: Vec<u32>,
+    /// Those of them that the identity marks, each with the offset at which its last frame ends.
+    pub ends: Vec<(u32, usize)>,
     /// The newest change to each piece, with its segment.
     pub changes: FxHashMap<PieceId, (u32, LoggedChange)>,
     /// The newest membership, with its segment.
@@ -102,7 +104,16 @@ pub struct JournalRecords {
 struct Found {
     segment: u32,
     sequences: RangeInclusive<u64>,
+    end_bytes: usize,
     frames: Option<Vec<ScannedFrame>>,
+}
+
+enum Summary {
+    Valid(Box<SegmentContents>),
+    /// The segment must be scanned.
+    Missing,
+    /// An end mark is in the place of the first frame, so the segment is known to be empty.
+    Erased,
 }
 
 /// Walks back from the last frame to the last start, which skips a sequence number but no page. It leaves the head only
@@ -143,7 +154,7 @@ impl JournalReader<'_> {
             }
             let (sequences, is_scanned) =
                 (contents.first_sequence..=contents.last_sequence, scanned.is_some());
-            order.push(Found { segment, sequences, frames: scanned });
+            order.push(Found { segment, sequences, end_bytes: contents.end_bytes, frames: scanned });
             for logged in &contents.changes {
                 let known = records.changes.get(&logged.change.piece());
                 if known.is_none_or(|(_, known)| known.sequence < logged.sequence) {
@@ -165,10 +176,9 @@ impl JournalReader<'_> {
         }
         order.sort_unstable_by_key(|found| (*found.sequences.start(), found.segment));
         if let Some((secret, newest)) = self.secret.zip(order.last()) {
-            let offset = self.geometry.segment_offset(newest.segment) + self.geometry.summary_bytes as u64;
-            let start = read_with_retries(self.device, offset, PAGE_BYTES).await?;
-            records.uses_secret = self.frames_of(&start).0 == secret.0;
+            records.uses_secret = self.frames_of(&self.read_start(newest.segment).await?).0 == secret.0;
         }
+        records.ends = self.ends_before_secret(&order).await?;
         if let Some(secret) = self.secret {
             let page = read_with_retries(self.device, self.geometry.receipt_offset(), PAGE_BYTES).await?;
             let receipt = secret.decode::<u64>(&page).map_err(io::Error::other)?;
@@ -182,6 +192,23 @@ impl JournalReader<'_> {
         Ok(records)
     }
 
+    async fn ends_before_secret(self, oldest_first: &[Found]) -> io::Result<Vec<(u32, usize)>> {
+        let mut ends = Vec::new();
+        for found in oldest_first {
+            if let Some(secret) = self.secret
+                && secret.prefix(&self.read_start(found.segment).await?).is_some()
+            {
+                break;
+            }
+            ends.push((found.segment, found.end_bytes));
+        }
+        Ok(ends)
+    }
+
+    async fn read_start(self, segment: u32) -> io::Result<BytesMut> {
+        read_with_retries(self.device, self.geometry.first_frame_offset(segment), PAGE_BYTES).await
+    }
+
     /// Yields each segment's number and contents, and its frames unless the contents come from its summary.
     pub fn read_segments(
         self,
@@ -189,33 +216,41 @@ impl JournalReader<'_> {
         may_be_empty: bool,
     ) -> impl Stream<Item = io::Result<(u32, SegmentContents, Option<Vec<ScannedFrame>>)>> {
         let read = move |segment| async move {
-            match self.read_summary(segment).await?.filter(|it| may_be_empty || it.first_sequence > 0) {
-                Some(contents) => Ok((segment, contents, None)),
-                None => self.scan(segment).await.map(|(contents, frames)| (segment, contents, Some(frames))),
+            match self.read_summary(segment).await? {
+                Summary::Erased => Ok((segment, SegmentContents::default(), Some(Vec::new()))),
+                Summary::Valid(contents) if may_be_empty || contents.first_sequence > 0 => {
+                    Ok((segment, *contents, None))
+                }
+                _ => self.scan(segment).await.map(|(contents, frames)| (segment, contents, Some(frames))),
             }
         };
         stream::iter(segments).map(read).buffered(SEGMENTS_AT_ONCE)
     }
 
-    /// Returns a segment's summary, or None if it has no valid one and must be scanned. A segment that has
-    /// neither a summary nor a first frame is empty.
-    async fn read_summary(self, segment: u32) -> io::Result<Option<SegmentContents>> {
+    /// A segment that has neither a summary nor a first frame is empty.
+    async fn read_summary(self, segment: u32) -> io::Result<Summary> {
         let FlashGeometry { summary_bytes, segment_bytes, .. } = self.geometry;
         if summary_bytes == 0 {
-            return Ok(None);
+            return Ok(Summary::Missing);
         }
         let offset = self.geometry.segment_offset(segment);
         let summary = self.read_header::<SegmentContents>(offset, summary_bytes).await?;
         let first = self
             .read_header::<JournalHeader>(offset + summary_bytes as u64, segment_bytes - summary_bytes)
             .await?;
-        let Some(summary) = summary else { return Ok(first.is_none().then(SegmentContents::default)) };
+        let summary = match (summary, &first) {
+            (_, Some(first)) if *first == JournalHeader::end_mark() => return Ok(Summary::Erased),
+            (None, Some(_)) => return Ok(Summary::Missing),
+            (None, None) => return Ok(Summary::Valid(Box::default())),
+            (Some(summary), _) => summary,
+        };
         let is_current = match first {
             Some(first) => first.sequence == summary.first_sequence,
             // The first frame may have rotted, and then only the summary tells what it held.
             None => self.scan(segment).await?.0.last_sequence <= summary.last_sequence,
         };
-        Ok((is_current && summary.fits(&self.geometry, segment)).then_some(summary))
+        let is_valid = is_current && summary.fits(&self.geometry, segment);
+        Ok(if is_valid { Summary::Valid(summary.into()) } else { Summary::Missing })
     }
 
     /// All frames of a segment are marked as its first is. No slot ever lies there, so no guest can choose that mark.
@@ -249,6 +284,8 @@ impl JournalReader<'_> {
         )
         .await?;
         let frames = self.frames_of(&bytes[self.geometry.summary_bytes..]);
-        SegmentContents::scan(frames, self.salt, &self.geometry, segment, &bytes).map_err(io::Error::other)
+        let ended_by = self.secret.filter(|secret| secret.0 != frames.0);
+        SegmentContents::scan(frames, ended_by, self.salt, &self.geometry, segment, &bytes)
+            .map_err(io::Error::other)
     }
 }

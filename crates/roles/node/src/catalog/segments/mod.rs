@@ -6,7 +6,9 @@
 //! A piece that grows slowly keeps a few slots in the journal for long. Compaction moves those to the head, which costs
 //! a little of flash's bandwidth and spares the spindle a seek.
 
-use std::collections::VecDeque;
+mod outdated;
+
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use rustc_hash::FxHashMap;
 use weir_core::PieceId;
@@ -39,8 +41,6 @@ struct Segment {
 pub struct Head {
     pub segment: u32,
     pub contents: SegmentContents,
-    /// It takes no more frames, since they would have another mark than those that it has.
-    pub is_outdated: bool,
 }
 
 pub struct Segments {
@@ -55,6 +55,10 @@ pub struct Segments {
     /// The segments that compaction is reading. They are not reused meanwhile.
     pub victims: Vec<u32>,
     is_overfull: bool,
+    /// Until the secret is used, this says where in each segment the last frame ends.
+    ends: BTreeMap<u32, usize>,
+    /// From then on, these are the segments that may begin with a frame from before it.
+    outdated: BTreeSet<u32>,
 }
 
 /// What must be logged again before more segments can be freed.
@@ -79,6 +83,8 @@ impl Segments {
             logged: FxHashMap::default(),
             membership_segment: None,
             victims: Vec::new(),
+            ends: BTreeMap::new(),
+            outdated: BTreeSet::new(),
         }
     }
 
@@ -133,7 +139,7 @@ impl Segments {
     pub fn open(&mut self, segment: u32, contents: SegmentContents) -> Option<Head> {
         self.free.pop_front_if(|first| *first == segment);
         self.all[segment as usize].is_closed = false;
-        let former = self.head.replace(Head { segment, contents, is_outdated: false })?;
+        let former = self.head.replace(Head { segment, contents })?;
         let closed = &mut self.all[former.segment as usize];
         closed.is_closed = true;
         closed.runs.sort_unstable_by_key(|run| (run.piece, run.first));
@@ -173,18 +179,20 @@ impl Segments {
         }
     }
 
-    /// Frees the segments that hold nothing that is needed, once free ones are getting few.
+    /// Frees the segments that hold nothing that is needed, once free ones are getting few or if they are outdated.
     pub fn reclaim(
         &mut self,
         is_needed: impl Fn(PieceId, DeviceId) -> bool,
         is_in_table: impl Fn(PieceId, DeviceId) -> bool,
     ) -> Relog {
         let mut relog = Relog::default();
-        if self.free.len() > self.all.len() / 2 {
+        let (has_plenty, is_short) = (self.free.len() > self.all.len() / 2, self.is_short_of_segments());
+        if has_plenty && self.outdated.is_empty() {
             return relog;
         }
         for number in 0..self.geometry.segments {
-            if !self.holds_only_records(number) {
+            let is_outdated = self.is_outdated(number);
+            if !self.holds_only_records(number) || has_plenty && !is_outdated {
                 continue;
             }
             let segment = &mut self.all[number as usize];
@@ -198,7 +206,9 @@ impl Segments {
             if segment.records.is_empty() && !has_membership {
                 *segment = Segment::default();
                 self.free.push_back(number);
-            } else if segment.records.len() * RECORD_BYTES < self.geometry.segment_bytes / 2 {
+            } else if segment.records.len() * RECORD_BYTES < self.geometry.segment_bytes / 2
+                || is_outdated && !is_short
+            {
                 relog.records.extend(segment.records.iter().map(|piece| (*piece, self.logged[piece].1)));
                 relog.membership |= has_membership;
             }
