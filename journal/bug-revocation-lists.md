@@ -8,11 +8,23 @@ And while the authority was being changed as documented, etcd let in the revoked
 **Fix.** A list's signature is checked before it is taken. A running process never forgets a serial number, and turns down a list that only lacks some. Saving credentials keeps a newer list.
 `weir ca create --succeeds` gives the new authority the old one's records and retires the old, so one list names the revoked certificates of both. etcd and Weir go by serial numbers alone.
 
-**Tests.** The last five of `real/security/revocation.rs`. The one that put two lists in etcd's file tested only etcd, and has given way to one that follows the new procedure.
+**Tests.** Those of `real/security/revocation.rs` from `a_damaged_list_shuts_nobody_out` on. The one that put two lists in etcd's file tested only etcd, and has given way to one that follows the new procedure.
 
 **Cost.** A flag. A role does not start on a list with a wrong signature, where before it started and refused everybody.
 
-**Limits.** An older list that is copied in by hand still counts for etcd, and for a role once it restarts. Neither keeps anything else to compare it with. The role warns of it while it runs.
-An independent review made that an expected failure. A role could keep a copy of its own, but no such fix has been tried, and none would help etcd.
-
 **Rejected.** Comparing the lists' numbers: an authority that has been restored from a backup gives the same number to another list.
+
+## After a restart
+
+An independent review showed that an older list counted once a role had restarted. A role now saves each list in `kept-crl.pem` before it takes it, and starts with all that either file names (`weir/credentials/kept_lists`).
+The units give it a directory for that, since it cannot write to its credentials there.
+
+**Tests.** `an_older_list_lets_no_revoked_key_back_in_after_a_restart` and `a_role_remembers_what_any_list_has_revoked_even_once_the_file_is_gone`.
+
+**Cost.** A flag and a small file. A role does not start if that file is damaged, and says what to put in its place. If it cannot write the file, it takes the list all the same, and warns.
+
+## What is left
+
+etcd reads its file at each handshake, and `an_older_list_lets_no_revoked_key_back_into_etcd` is expected to fail. A controller cannot put the newer list back, since the file belongs to another user and often to another machine.
+Nor can status warn of it: etcd does not show its list, and only the holder of a revoked key could test it. It would take a further service beside each member, which guards the file. That has not been built.
+A role also knows nothing of a list that was copied in and replaced while it was down.

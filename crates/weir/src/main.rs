@@ -29,6 +29,7 @@ use weir_core::is_plain_name;
 use weir_host::Host;
 
 use crate::client::{Client, Target};
+use crate::credentials::KeptLists;
 use crate::terminal::Output;
 
 const MAX_CLUSTER_NAME_BYTES: usize = 128;
@@ -50,6 +51,17 @@ struct Cli {
     /// A directory from `weir ca issue`. With it, everything is over mutual TLS
     #[arg(long, global = true, env = "WEIR_CREDENTIALS", value_name = "DIR", display_order = 100)]
     credentials: Option<PathBuf>,
+
+    /// Where a role keeps its own copy of the revocation list, so that no older one counts [default: --credentials]
+    #[arg(
+        long,
+        global = true,
+        env = "WEIR_KEEP_REVOCATIONS_IN",
+        value_name = "DIR",
+        hide_short_help = true,
+        display_order = 100
+    )]
+    keep_revocations_in: Option<PathBuf>,
 
     /// Print JSON instead of text. A role writes its log as JSON
     #[arg(long, global = true, display_order = 101)]
@@ -129,6 +141,15 @@ enum Command {
     Manual { directory: PathBuf },
 }
 
+impl Command {
+    fn is_role(&self) -> bool {
+        matches!(
+            self,
+            Self::Node { action: None, .. } | Self::Gateway(_) | Self::Controller(_) | Self::Directory(_)
+        )
+    }
+}
+
 #[derive(Subcommand)]
 enum NodeAction {
     #[command(flatten)]
@@ -189,7 +210,8 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
     let host = match &cli.credentials {
         // Credentials that have expired must not stand in the way of new ones.
         Some(directory) if !matches!(cli.command, Command::Ca(_) | Command::Join(_)) => {
-            credentials::secure(&host, directory)?
+            let kept = KeptLists::in_directory(cli.keep_revocations_in.as_ref().unwrap_or(directory));
+            credentials::secure(&host, directory, cli.command.is_role().then_some(kept))?
         }
         _ => host,
     };

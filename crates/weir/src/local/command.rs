@@ -123,7 +123,7 @@ impl Line {
     }
 
     fn role(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {
-        self.0.arg(subcommand).env_remove("WEIR_CREDENTIALS");
+        self.0.arg(subcommand).env_remove("WEIR_CREDENTIALS").env_remove("WEIR_KEEP_REVOCATIONS_IN");
         self.flags("credentials", manifest.credentials(member));
         self.flag("name", member.to_string());
         self.flag("listen", manifest.addresses(member).listen.to_string());

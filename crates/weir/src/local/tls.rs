@@ -28,7 +28,7 @@ impl Manifest {
     /// Returns the host as this cluster's operator, unless it has been given credentials already.
     pub fn as_operator(&self, host: &Host) -> Result<Host> {
         match self.credentials_of(OPERATOR).filter(|_| host.tls().is_none()) {
-            Some(directory) => credentials::secure(host, &directory),
+            Some(directory) => credentials::secure(host, &directory, None),
             None => Ok(host.clone()),
         }
     }

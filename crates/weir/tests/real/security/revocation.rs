@@ -132,9 +132,7 @@ fn an_older_list_lets_no_revoked_key_back_in() {
     assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
 }
 
-// S7: a role that starts has only the file to go by.
 #[test]
-#[should_panic(expected = "the revoked key gets in after a restart")]
 fn an_older_list_lets_no_revoked_key_back_in_after_a_restart() {
     let cluster = secured("");
     let (red, older) = (cluster.issue("tenant", "red"), list_of(&cluster, "g0"));
@@ -143,6 +141,47 @@ fn an_older_list_lets_no_revoked_key_back_in_after_a_restart() {
     offer_to_gateway(&cluster, &older);
     cluster.run("restart g0");
     assert!(!opens(&cluster, &red, "red"), "the revoked key gets in after a restart");
+}
+
+/// The authority has been put back from a backup, so each of its two lists lacks what the other names.
+#[test]
+fn a_role_remembers_what_any_list_has_revoked_even_once_the_file_is_gone() {
+    let cluster = secured("");
+    let [ada, eve, ida] = ["ada", "eve", "ida"].map(|name| cluster.issue("operator", name));
+    succeed(
+        Command::new("cp")
+            .arg("-r")
+            .arg(cluster.path("cluster/tls/ca"))
+            .arg(cluster.path("cluster/tls/earlier")),
+    );
+    succeed(&mut revoke(&cluster, "operator eve --yes"));
+    // The gateway meets this list at its start, and the next while it runs.
+    cluster.kill(&["g0"]);
+    hand_list_to(&cluster, "g0");
+    cluster.run("up --detach");
+    let mut forgetful = cluster.command("ca revoke --ca cluster/tls/earlier operator ida --yes");
+    succeed(forgetful.current_dir(cluster.path("")));
+    offer_to_gateway(&cluster, &list_of(&cluster, "earlier"));
+    for is_removed in [false, true] {
+        if is_removed {
+            fs::remove_file(cluster.path("cluster/tls/g0/ca-crl.pem")).unwrap();
+        }
+        cluster.run("restart g0");
+        assert_eq!([&ada, &eve, &ida].map(|key| opens(&cluster, key, "red")), [true, false, false]);
+    }
+}
+
+// S7: etcd reads the file at each handshake, and keeps nothing to compare it with.
+#[test]
+#[should_panic(expected = "the revoked key gets into etcd again")]
+fn an_older_list_lets_no_revoked_key_back_into_etcd() {
+    let cluster = secured("metadata = \"etcd\"");
+    let (eve, older) = (cluster.issue("operator", "eve"), list_of(&cluster, "e0"));
+    succeed(&mut revoke(&cluster, "operator eve --yes"));
+    hand_list_to(&cluster, "e0");
+    assert!(!etcd_lets_in(&cluster, Some(&eve)));
+    fs::write(cluster.path("cluster/tls/e0/ca-crl.pem"), older).unwrap();
+    assert!(!etcd_lets_in(&cluster, Some(&eve)), "the revoked key gets into etcd again");
 }
 
 #[test]

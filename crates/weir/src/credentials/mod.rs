@@ -1,5 +1,7 @@
 //! Credentials as a directory, with the file names that QEMU and libnbd look for.
 
+mod kept_lists;
+
 use std::path::{Path, PathBuf};
 use std::time::Duration;
 use std::{fs, thread};
@@ -10,6 +12,7 @@ use weir_host::Host;
 use weir_host::tls::{Credentials, Tls};
 use weir_tls::Revocations;
 
+pub use self::kept_lists::KeptLists;
 use crate::files;
 
 pub const AUTHORITY_CERTIFICATE: &str = "ca-cert.pem";
@@ -20,12 +23,20 @@ pub const KEY: &str = "client-key.pem";
 /// How soon new credentials or a new revocation list take effect.
 const POLL_INTERVAL: Duration = Duration::from_secs(1);
 
-/// Returns a host that uses the credentials in `directory`, and follows changes to them.
-pub fn secure(host: &Host, directory: &Path) -> Result<Host> {
-    let (own, revocations) = (read_own(directory)?, read_revocations(directory)?);
+/// Returns a host that uses the credentials in `directory`, and follows changes to them. Only a role has `kept` lists.
+pub fn secure(host: &Host, directory: &Path, kept: Option<KeptLists>) -> Result<Host> {
+    let unusable = || format!("the credentials in {} are unusable", directory.display());
+    let (own, listed) = (read_own(directory)?, read_revocations(directory)?);
+    let revocations = match &kept {
+        Some(kept) => kept.joined_by(listed.as_deref(), &own.authorities).with_context(unusable)?,
+        None => listed.clone(),
+    };
     let secured = weir_tls::secure(host, Credentials { revocations: revocations.clone(), ..own.clone() })
-        .with_context(|| format!("the credentials in {} are unusable", directory.display()))?;
-    follow(&secured, directory.into(), own, revocations)?;
+        .with_context(unusable)?;
+    // There is no log yet. So a list that cannot be kept is found again a moment later, as one that is too old is.
+    let is_kept =
+        kept.as_ref().zip(listed).is_none_or(|(kept, list)| kept.keep(&list, &own.authorities).is_ok());
+    follow(&secured, directory.into(), own, revocations.filter(|_| is_kept), kept)?;
     Ok(secured)
 }
 
@@ -51,8 +62,15 @@ enum Found {
 }
 
 /// The files are read on a thread of their own, so that a stuck system disk holds up no client.
-fn follow(host: &Host, directory: PathBuf, own: Credentials, revocations: Option<String>) -> Result<()> {
+fn follow(
+    host: &Host,
+    directory: PathBuf,
+    own: Credentials,
+    revocations: Option<String>,
+    kept: Option<KeptLists>,
+) -> Result<()> {
     let (sender, mut changes) = mpsc::channel(1);
+    let mut authorities = own.authorities.clone();
     let mut known = [Found::Own(Ok(own)), Found::Revocations(Ok(revocations))];
     thread::Builder::new().name("credentials".into()).spawn(move || {
         let in_words = |error: Error| format!("{error:#}");
@@ -61,14 +79,23 @@ fn follow(host: &Host, directory: PathBuf, own: Credentials, revocations: Option
             let own = Found::Own(read_own(&directory).map_err(in_words));
             let revocations = Found::Revocations(read_revocations(&directory).map_err(in_words));
             // A list may have been turned down only because it came before its authority's certificate.
-            if let (Found::Own(Ok(before)), Found::Own(Ok(now))) = (&known[0], &own)
-                && before.authorities != now.authorities
+            if let Found::Own(Ok(now)) = &own
+                && now.authorities != authorities
             {
+                authorities.clone_from(&now.authorities);
                 known[1] = Found::Revocations(Ok(None));
             }
             for (known, found) in
                 known.iter_mut().zip([own, revocations]).filter(|(known, found)| *known != found)
             {
+                if let (Found::Revocations(Ok(Some(list))), Some(kept)) = (&found, &kept)
+                    && let Err(error) = kept.keep(list, &authorities)
+                {
+                    tracing::warn!(
+                        error = in_words(error),
+                        "revoked keys will not be remembered after a restart"
+                    );
+                }
                 known.clone_from(&found);
                 drop(sender.blocking_send(found));
             }
