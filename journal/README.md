@@ -158,6 +158,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-snapshot-freezes-garbage](bug-snapshot-freezes-garbage.md) (H9): a snapshot made a nearly full cell refuse every overwrite
 - [bug-idle-checkpoints](bug-idle-checkpoints.md) (H13): a large idle volume took checkpoints for ever
 - [bug-revocation-lists](bug-revocation-lists.md) (S7): a damaged list shut everybody out, and an older one or a second let revoked keys in
+- [bug-names-of-other-tenants](bug-names-of-other-tenants.md) (S9): a tenant could tell another's name while its cell was down
 - [bug-fencing-token-overflow](bug-fencing-token-overflow.md) (S8): one term's fencing tokens ran into the next term's
 - [bug-owner-dies-under-a-write](bug-owner-dies-under-a-write.md) (P15): a client of a shared volume was disconnected when another gateway died
 - [bug-restless-client](bug-restless-client.md) (H6): after a blackout, a client that kept changing gateways was never served

@@ -15,7 +15,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. One node is also believed about the last append of a log. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs), [`one_node_s_word_does_not_cut_off_the_last_append`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | What is left of it: a node cannot tell whether a job has asked for a piece that another node writes to it. See [the rest](bug-rogue-node.md#what-a-second-review-found). | [`a_node_cannot_use_up_the_room_of_another`](../crates/weir/tests/real/security/rogue_node.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |
-| S9 | A later review found it. The directory finds a name, and only its cell knows the tenant. No fix has been tried. | [`another_tenants_volume_looks_like_none_while_its_cell_is_down`](../crates/weir/tests/real/security/tenants.rs) |
 | P57 | What is left of S3: a forwarded read is held twice, the allocator keeps what is freed, and a reply that is queued counts as nothing. The test shows only the last. See [the rest](bug-gateway-memory.md#what-is-left-p57). | [`an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread`](../crates/testing/sim/tests/scenarios/memory.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, and only a new epoch fences a write's first attempt. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 3 more there |
 | P20 | A trim needs room for its record, and repair leaves none, since keeping the data comes first. See [the rest](bug-full-cell-hangs.md). Seed 70000612 met it at 6c1cd59. | [`trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room`](../crates/testing/sim/tests/scenarios/full_cells.rs) |

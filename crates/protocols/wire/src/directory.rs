@@ -20,6 +20,7 @@ crate::service! {
     DirectoryCall at Controller {
         500: FindCell by Gateway | Operator => Answer<Option<CellId>>,
         621: ListCellStores by Gateway | Operator => Answer<BTreeMap<CellId, StoreId>>,
+        679: FindCellFor by Gateway => Answer<Option<CellId>>,
     }
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
@@ -37,6 +38,7 @@ crate::service! {
         515: CheckDeletion by Controller => Outcome<()>,
         594: WatchCell by Controller => Answer<bool>,
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
+        678: ChangeTenant by Controller => Outcome<Marking>,
     }
 }
 
@@ -47,6 +49,14 @@ pub const WATCH_EVERY: Duration = Duration::from_secs(1);
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindCell {
     pub name: String,
+}
+
+/// Works like [`FindCell`] for a tenant, to whom another's volume must look like none even while its cell is down.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindCellFor {
+    pub gate: Gate<9>,
+    pub name: String,
+    pub tenant: String,
 }
 
 /// Lists the store of each cell that the directory has met, by which a caller can tell it from another cluster's.
@@ -126,6 +136,8 @@ pub struct VolumeList {
     /// For each of the names, the number of the call that gave it. That tells a volume from any other which has had the
     /// name, and unlike the volume's identifier it outlasts a rollback to a snapshot.
     pub requests: Added<9, Vec<u64>>,
+    /// For each of the names, the volume's tenant and the one that it is being given to.
+    pub tenants: Added<9, Vec<Vec<String>>>,
     /// The version of the directory's store that the cell had on record before this call.
     pub directory: Added<9, Option<MetadataVersion>>,
     pub unsettled: Added<9, Unsettled>,
@@ -152,7 +164,7 @@ pub struct Unsettled {
     pub cells_compared: u16,
 }
 
-/// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], until the next volume list.
+/// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], and for any [`ChangeTenant`] before that, until the next volume list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit(pub u32);
 
@@ -226,9 +238,17 @@ pub struct MarkForDeletion {
     pub names: Vec<String>,
 }
 
+/// Passes on a change of tenant. It needs a permit, so that a later volume list either voids it or shows it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ChangeTenant {
+    pub gate: Gate<9>,
+    pub permit: Permit,
+    pub call: SetTenant,
+}
+
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Marking {
     Done,
-    /// Nothing was marked, because the permit is no longer good.
+    /// Nothing was marked or changed, because the permit is no longer good.
     TryAgain,
 }

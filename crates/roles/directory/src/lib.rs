@@ -128,7 +128,12 @@ impl Dispatcher {
             }
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
-                self.answer(to, async move |leader| leader.find_cell(volume_name_of(&call.name)).await);
+                self.answer(to, async move |leader| leader.find_cell(volume_name_of(&call.name), None).await);
+            }
+            DirectoryCall::FindCellFor(call, to) => {
+                self.answer(to, async move |leader| {
+                    leader.find_cell(volume_name_of(&call.name), Some(&call.tenant)).await
+                });
             }
             DirectoryCall::ListCellStores(_, to) => {
                 self.answer(to, async |leader| leader.read(|volume_index| volume_index.stores()).await);

@@ -11,10 +11,11 @@ use weir_wire::Controllers;
 use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList, IdentifyCell,
-    MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
+    ChangeTenant, ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList,
+    IdentifyCell, MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
 };
 use weir_wire::rpc::Call;
+use weir_wire::tenants::SetTenant;
 
 use crate::leader::Leader;
 use crate::volume_index::{CellStore, VolumeIndex};
@@ -148,6 +149,48 @@ impl Reconciler {
         leader.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
         let call = MarkForDeletion { permit, names: names.to_vec() };
         self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(|unreachable| unreachable.to_string())
+    }
+
+    /// Has the cell give a volume to another tenant, and keeps trying until the `timeout`.
+    pub async fn change_tenant(
+        &self,
+        leader: &Leader,
+        call: &SetTenant,
+        timeout: Duration,
+    ) -> Result<(), String> {
+        let change = async {
+            loop {
+                let outcome = match self.permit_new_tenant(leader, call).await {
+                    Ok(Some(change)) => self.controllers.call(&change).await,
+                    Ok(None) => self.controllers.call(call).await.map(|()| Marking::Done),
+                    Err(_) => Ok(Marking::TryAgain),
+                };
+                if outcome? == Marking::Done {
+                    return Ok(());
+                }
+                leader.host.sleep(RETRY_PAUSE).await;
+            }
+        };
+        let outcome = leader.host.timeout(timeout, change).await;
+        // The next list shows that the former tenant has lost the volume.
+        self.wake();
+        outcome.map_err(|_| format!("cell {} does not answer", self.cell))?
+    }
+
+    /// Returns None for a cell of version 8.
+    async fn permit_new_tenant(
+        &self,
+        leader: &Leader,
+        call: &SetTenant,
+    ) -> Result<Option<ChangeTenant>, String> {
+        let _permit_in_use = self.permit_in_use.lock().await;
+        let permit = self.list(leader).await?.permit;
+        let Some(gate) = self.gate.get() else { return Ok(None) };
+        let note = |index: &mut VolumeIndex| {
+            call.tenant.iter().for_each(|tenant| index.note_new_tenant(self.cell, &call.name, tenant))
+        };
+        leader.change(note).await.map_err(|deposed| deposed.to_string())?;
+        Ok(Some(ChangeTenant { gate, permit, call: call.clone() }))
     }
 
     pub async fn serve(&self, leader: &Leader) {

@@ -19,6 +19,7 @@ mod cell_stores;
 mod overdue;
 mod quotas;
 mod shared_names;
+mod tenants;
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -35,6 +36,7 @@ use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas};
 
 pub use self::cell_stores::CellStore;
+use self::tenants::CellTenants;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 struct Entry {
@@ -111,6 +113,7 @@ pub struct VolumeIndex {
     overdue: BTreeSet<String>,
     /// The permit of each cell's last volume list in this term.
     permits: BTreeMap<CellId, Permit>,
+    tenants: BTreeMap<CellId, CellTenants>,
     quotas: Quotas,
     /// A term learns this from the cells.
     quota_revision: u64,
@@ -432,6 +435,7 @@ impl VolumeIndex {
                 }
             }
         }
+        self.learn_tenants(cell, volume_list);
         self.heard.insert(cell);
         if self.listed_cells.insert(cell, volume_list.cluster_version) != Some(volume_list.cluster_version) {
             self.changes.push((format!("c/{cell}"), Some(compat::encode(&volume_list.cluster_version))));
@@ -606,6 +610,7 @@ mod tests {
             names: names.iter().map(|&name| name.into()).collect(),
             marked: Vec::new(),
             requests: Default::default(),
+            tenants: Default::default(),
             directory: Default::default(),
             unsettled: Default::default(),
             quotas: Default::default(),

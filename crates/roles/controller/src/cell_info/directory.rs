@@ -53,7 +53,8 @@ impl CellInfo {
         if is_obeyed {
             self.directory_called_at = now;
         }
-        !is_obeyed || self.record.unsettled.get().is_some_and(|unsettled| unsettled.is_restored)
+        // A cell whose names are unchecked may have stood alone, and have given volumes to other tenants.
+        !is_obeyed || self.record.unsettled.get().is_some_and(|it| it.is_restored || it.cells_compared == 0)
     }
 
     /// Returns a gate once in each long silence of the directory.

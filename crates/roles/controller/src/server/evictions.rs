@@ -3,13 +3,14 @@
 //! That may take as long as a lease. So each is held for a while, and then answered as a standby would answer it, which
 //! makes every caller ask again.
 
+use std::ops::ControlFlow;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
 use weir_wire::control::NotActive;
-use weir_wire::directory::{ChangeVolumes, Declined};
+use weir_wire::directory::{ChangeVolumes, Declined, Marking, Permit};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::tenants::SetTenant;
 
@@ -19,19 +20,31 @@ use crate::state::ControllerState;
 const HOLD_FOR_EVICTION: Duration = Duration::from_millis(500);
 
 pub async fn set_tenant(leader: Rc<Leader>, call: SetTenant) -> Outcome<()> {
+    let outcome = change_tenant(leader.clone(), call, None).await?;
+    Ok(outcome.and_then(|marking| match marking {
+        Marking::Done => Ok(()),
+        Marking::TryAgain => leader.look(ControllerState::check_stands_alone),
+    }))
+}
+
+pub async fn change_tenant(leader: Rc<Leader>, call: SetTenant, permit: Option<Permit>) -> Outcome<Marking> {
     let set = |state: &mut ControllerState| {
+        if !state.permits_change_of_tenant(&call, permit) {
+            return Ok(ControlFlow::Break(Marking::TryAgain));
+        }
         state.set_tenant(&call)?;
         let id = state.volumes().find(&call.name)?;
-        Ok(state.volumes().next_tenant_of(id).map(|_| id))
+        let is_pending = state.volumes().next_tenant_of(id).is_some();
+        Ok(if is_pending { ControlFlow::Continue(id) } else { ControlFlow::Break(Marking::Done) })
     };
     let mut outcome = leader.decide(set);
-    if let Ok(Some(id)) = outcome {
+    if let Ok(ControlFlow::Continue(id)) = outcome {
         hold_while(&leader, |state| state.volumes().next_tenant_of(id).is_some()).await;
         outcome = leader.decide(set);
     }
     match outcome {
-        Ok(Some(id)) => put_off(&leader, id).await,
-        Ok(None) => leader.confirmed(Ok(())).await,
+        Ok(ControlFlow::Continue(id)) => put_off(&leader, id).await,
+        Ok(ControlFlow::Break(marking)) => leader.confirmed(Ok(marking)).await,
         Err(refusal) => leader.confirmed(Err(refusal)).await,
     }
 }
@@ -63,7 +76,7 @@ async fn hold_while(leader: &Leader, is_waiting: impl Fn(&ControllerState) -> bo
 }
 
 /// Has the caller ask again, unless it is time to tell an operator why the call takes so long.
-async fn put_off(leader: &Leader, volume: VolumeId) -> Outcome<()> {
+async fn put_off<T>(leader: &Leader, volume: VolumeId) -> Outcome<T> {
     let why = leader.look(|state| state.overdue_eviction(volume)).ok_or(NotActive)?;
     leader.confirmed(Err(why)).await
 }

@@ -2,12 +2,13 @@
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
-use weir_core::compat::Added;
+use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, Policy, StoreId, VolumeId};
 use weir_wire::directory::{
     CellIdentity, ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room,
     VolumeList,
 };
+use weir_wire::tenants::SetTenant;
 
 use super::ControllerState;
 
@@ -54,6 +55,7 @@ impl ControllerState {
             names: self.volumes.names(),
             marked: marked.collect(),
             requests: Added::if_switched_on(cluster_version, self.volumes.naming_requests()),
+            tenants: Added::if_switched_on(cluster_version, self.volumes.tenants_by_name()),
             directory: Added::if_switched_on(cluster_version, directory),
             unsettled: Added::if_switched_on(
                 cluster_version,
@@ -120,6 +122,18 @@ impl ControllerState {
             marked.iter().for_each(|&id| self.volumes.outlast_deletion(&mut self.cx, gate, id));
             self.hide_until_saved(marked);
         }
+    }
+
+    /// Whether the directory can know of a change of tenant, without which it would deny the volume to its new tenant.
+    /// A call that only repeats a change needs no permit.
+    pub fn permits_change_of_tenant(&self, call: &SetTenant, permit: Option<Permit>) -> bool {
+        let is_repeat =
+            self.volumes.named(&call.name).map(|volume| &volume.record.info).is_some_and(|info| {
+                call.tenant == *self.volumes.next_tenant_of(info.id).map_or(&info.tenant, |next| &next.tenant)
+            });
+        let needs_permit =
+            self.cx.config.has_directory && Gate::<9>::open(self.cell.cluster_version()).is_ok();
+        !needs_permit || is_repeat || permit == Some(self.cell.permit())
     }
 
     /// The volumes have just been found unused.

@@ -146,8 +146,14 @@ impl Leader {
     }
 
     /// Has the caller ask again until the cells have borne out what the store says.
-    pub async fn find_cell(&self, name: &str) -> Answer<Option<CellId>> {
-        let find = |volume_index: &VolumeIndex| match volume_index.cell_of(name) {
+    ///
+    /// To a `tenant`, the name of another's volume is unknown.
+    pub async fn find_cell(&self, name: &str, tenant: Option<&str>) -> Answer<Option<CellId>> {
+        let is_visible = |index: &VolumeIndex| tenant.is_none_or(|tenant| index.may_belong_to(name, tenant));
+        let find = |volume_index: &VolumeIndex| match volume_index
+            .cell_of(name)
+            .filter(|_| is_visible(volume_index))
+        {
             Some(cell) => volume_index.has_listed(cell).then_some(Some(cell)),
             None => self.check_knows_all_names(volume_index).ok().map(|()| None),
         };

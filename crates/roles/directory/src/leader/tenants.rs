@@ -6,7 +6,6 @@ use futures::future::try_join_all;
 use futures::lock::MutexGuard;
 use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
-use weir_wire::rpc::Call;
 use weir_wire::tenants::{Allocation, ListAllocations, Quotas, SetQuota, SetTenant};
 
 use super::{CELL_TIMEOUT, Leader};
@@ -80,7 +79,8 @@ impl Leader {
         let wanted =
             |info: VolumeInfo| (info.tenant, Allocation::of_growth(info.size_bytes, call.size_bytes));
         self.confirmed(()).await?;
-        Ok(self.pass_on_if_admitted(&call.name, call, wanted).await)
+        let pass_on = async |cell: &Reconciler| cell.call(&self.host, call, CHANGE_TIMEOUT).await?;
+        Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
     pub async fn set_tenant(&self, call: &SetTenant) -> Outcome<()> {
@@ -88,16 +88,17 @@ impl Leader {
             (call.tenant.clone(), Allocation::of(usize::from(info.tenant != call.tenant), info.size_bytes))
         };
         self.confirmed(()).await?;
-        Ok(self.pass_on_if_admitted(&call.name, call, wanted).await)
+        let pass_on = async |cell: &Reconciler| cell.change_tenant(self, call, CHANGE_TIMEOUT).await;
+        Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
     /// Forwards a call to the volume's cell if the quota allows it. `wanted` says which tenant the call gives more, and
     /// how much.
-    async fn pass_on_if_admitted<C: Call<Reply = Outcome<()>>>(
+    async fn pass_on_if_admitted(
         &self,
         name: &str,
-        call: &C,
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
+        pass_on: impl AsyncFnOnce(&Reconciler) -> Result<(), String>,
     ) -> Result<(), String> {
         let missing = || format!("there is no volume '{name}'");
         self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
@@ -105,6 +106,6 @@ impl Leader {
         let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
         let (tenant, more) = wanted(report.ok_or_else(missing)?.info);
         let _admission = self.admit(tenant.as_deref(), more).await?;
-        reconciler.call(&self.host, call, CHANGE_TIMEOUT).await?
+        pass_on(reconciler).await
     }
 }

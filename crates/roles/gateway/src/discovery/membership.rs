@@ -122,6 +122,10 @@ impl Membership {
         self.lease().map(|lease| lease.session)
     }
 
+    pub(super) fn has_answered(&self) -> bool {
+        self.state.borrow().settings_and_space.is_some()
+    }
+
     pub(super) fn gate(&self) -> Option<Gate<9>> {
         let (settings, _) = self.state.borrow().settings_and_space?;
         Gate::open(settings.cluster_version).ok()

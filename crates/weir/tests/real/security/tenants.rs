@@ -2,6 +2,7 @@
 
 use std::fs;
 use std::path::Path;
+use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
@@ -233,9 +234,7 @@ fn a_change_of_tenant_outlives_its_command_and_its_controller_and_the_old_tenant
     });
 }
 
-// S9: the directory finds a name before any cell has checked the tenant.
 #[test]
-#[should_panic(expected = "the name of another tenant's volume is not refused")]
 fn another_tenants_volume_looks_like_none_while_its_cell_is_down() {
     let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[128; 8]));
     cluster.run("volume create blue --size 4MiB --cell 0 --tenant blue");
@@ -247,4 +246,29 @@ fn another_tenants_volume_looks_like_none_while_its_cell_is_down() {
         let opened = host.timeout(Duration::from_secs(10), weir_nbd::Client::connect(&red, &gateway, "blue"));
         assert!(matches!(opened.await, Ok(Err(_))), "the name of another tenant's volume is not refused");
     });
+}
+
+/// In one of the two rounds the gateway starts in the cell that is down, which cannot tell it the cluster's version.
+#[test]
+fn a_gateway_that_starts_while_a_cell_is_down_denies_a_name_to_all_but_its_tenant_who_waits() {
+    for (cell, controller) in [(0, "c0"), (1, "c1")] {
+        let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[128; 8]));
+        cluster.run(&format!("volume create disk --size 4MiB --cell {cell} --tenant green"));
+        cluster.run("volume set-tenant disk blue");
+        let [red, blue] = ["red", "blue"].map(|tenant| cluster.issue("tenant", tenant));
+        cluster.kill(&[controller, "g0"]);
+        cluster.run("up --detach g0");
+        let gateway = cluster.at("g0", "nbd");
+        on_host(async |host| {
+            let (red, blue) = (holding(host, &red), holding(host, &blue));
+            let mut opening = pin!(weir_nbd::Client::connect(&blue, &gateway, "disk"));
+            assert!(
+                host.timeout(Duration::from_secs(2), &mut opening).await.is_err(),
+                "its tenant must wait"
+            );
+            assert!(weir_nbd::Client::connect(&red, &gateway, "disk").await.is_err());
+            cluster.run("up --detach");
+            opening.await.unwrap();
+        });
+    }
 }
