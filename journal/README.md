@@ -133,6 +133,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-old-directory-store](bug-old-directory-store.md) (M4): a directory with an old store, or with two
 - [bug-restore-serves-old-bytes](bug-restore-serves-old-bytes.md) (M5): after a restore, writes from before the backup read as older bytes
 - [bug-restore-into-wrong-cell](bug-restore-into-wrong-cell.md) (M6): a restore wiped another cell's metadata
+- [bug-silent-cell](bug-silent-cell.md) (P52): after a failover of the directory, one cell that was down held up all new volumes
 - [bug-restored-names](bug-restored-names.md) (M7): a restored cell brings back old names
 - [bug-empty-backup](bug-empty-backup.md) (M8): a backup of a lost store replaced the last good one
 - [bug-right-store-refused](bug-right-store-refused.md) (M9): after a wrong store, the right one was refused

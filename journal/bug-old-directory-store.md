@@ -21,7 +21,7 @@ listed counted as knowing that cell's names.
 `directories_with_different_stores_give_no_name_out_twice`.
 
 **Cost.** If the directory restarts or fails over while a cell is down, no name is given and none of that cell's volumes is deleted until the cell is back, and a client that asks
-for an unknown name waits. Letting a quorum of cells vouch for the store would not help a cluster of two. A directory that has lost its store waits 4 s. Each cell gets one small
+for an unknown name waits. With three cells or more, the others now [vouch for the store](bug-silent-cell.md). A directory that has lost its store waits 4 s. Each cell gets one small
 call a second. Version 9 adds that call, and fields to the volume list and to the records of cells and volumes.
 
 **An independent review** read the fix for failovers, restores, endless lists and records of version 8, and found two wrong answers, which are fixed.

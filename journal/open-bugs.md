@@ -22,7 +22,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P5 | The bound is worked out before the repairs of suspect nodes have been given their room. | [`no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
 | H1 | What is left of it: the start of a term, and the commands on one node or one volume, still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_given_a_new_policy_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| P52 | The fixes for M4 and M7 wait for every cell. A store that has gone back looks like one that has not, so only a silent cell could say which names it has. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there |
+| P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/directory_witnesses.rs) |
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 

@@ -160,6 +160,11 @@ impl Leadership {
         self.0.leader_term.term_history.includes(self.metadata_version(), seen)
     }
 
+    /// Works like [`Self::follows`], but is false for a version from before a restore, which the backup may not have had.
+    pub fn surely_follows(&self, seen: MetadataVersion) -> bool {
+        self.follows(seen) && !self.0.leader_term.term_history.takes_on_trust(seen)
+    }
+
     pub fn restoration(&self) -> Option<Restoration> {
         self.0.leader_term.term_history.restoration(self.metadata_version().store)
     }

@@ -38,6 +38,7 @@ crate::service! {
         515: CheckDeletion by Controller => Outcome<()>,
         594: WatchCell by Controller => Answer<bool>,
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
+        680: WitnessDirectory by Controller => Outcome<Option<MetadataVersion>>,
         678: ChangeTenant by Controller => Outcome<Marking>,
     }
 }
@@ -95,6 +96,14 @@ pub struct DirectoryVersion {
     /// The cell records `now` only in the place of this. So it keeps its evidence until the directory has acted on it,
     /// however many answers are lost.
     pub replaces: Option<MetadataVersion>,
+}
+
+/// Has a cell record how far the directory's store has come, without a list. The answer is what it had on record before.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct WitnessDirectory {
+    pub gate: Gate<9>,
+    pub cell: CellId,
+    pub directory: DirectoryVersion,
 }
 
 /// Tells a cell that its directory is still there. The answer says whether the cell needs to be listed.

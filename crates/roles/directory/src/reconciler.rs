@@ -12,7 +12,7 @@ use weir_wire::admin::Outcome;
 use weir_wire::control::Answer;
 use weir_wire::directory::{
     ChangeTenant, ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList,
-    IdentifyCell, MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
+    IdentifyCell, MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell, WitnessDirectory,
 };
 use weir_wire::rpc::Call;
 use weir_wire::tenants::SetTenant;
@@ -51,6 +51,8 @@ pub struct Reconciler {
     /// The version of the directory's store that the cell is believed to have on record. The store has been checked
     /// against it.
     recorded: Cell<Option<MetadataVersion>>,
+    /// This is held during a call that replaces that version.
+    recording: Mutex<()>,
     has_work: Cell<bool>,
     work_arrived: Signal,
     /// Why the last attempt failed, if it did.
@@ -70,6 +72,7 @@ impl Reconciler {
             permit_in_use: Mutex::default(),
             gate: Cell::default(),
             recorded: Cell::default(),
+            recording: Mutex::default(),
             has_work: Cell::new(false),
             work_arrived: Signal::default(),
             last_error: RefCell::default(),
@@ -79,6 +82,10 @@ impl Reconciler {
     pub fn wake(&self) {
         self.has_work.set(true);
         self.work_arrived.raise();
+    }
+
+    pub fn is_failing(&self) -> bool {
+        self.is_silent.get() || self.last_error.borrow().is_some()
     }
 
     pub fn describe_error(&self) -> String {
@@ -240,8 +247,8 @@ impl Reconciler {
     pub async fn look_for_successor(&self, leader: &Leader) {
         loop {
             leader.host.sleep(WATCH_EVERY).await;
-            let is_failing = self.is_silent.get() || self.last_error.borrow().is_some();
-            let Some(known) = leader.look(|index| index.store_of(self.cell)).filter(|_| is_failing) else {
+            let Some(known) = leader.look(|index| index.store_of(self.cell)).filter(|_| self.is_failing())
+            else {
                 self.has_met_stranger.set(false);
                 continue;
             };
@@ -277,6 +284,7 @@ impl Reconciler {
     /// Returns a list with which the cell has recorded the store's version, if the cell can.
     async fn list(&self, leader: &Leader) -> Result<VolumeList, String> {
         loop {
+            let _recording = self.recording.lock().await;
             let doubts = leader.look(|volume_index| volume_index.doubts);
             let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
             let directory = self.gate.get().map(|gate| Added::new(gate, version)).unwrap_or_default();
@@ -315,6 +323,26 @@ impl Reconciler {
         }
     }
 
+    /// Has the cell record the store's version. This takes the place of nothing that the store has not been checked against.
+    pub async fn witness(&self, leader: &Leader, gate: Gate<9>) -> Result<(), String> {
+        let _recording = self.recording.lock().await;
+        while let Some(recorded) = self.recorded.get() {
+            let directory = DirectoryVersion { now: leader.metadata_version(), replaces: Some(recorded) };
+            let seen = self.ask(&WitnessDirectory { gate, cell: self.cell, directory }, CALL_TIMEOUT).await;
+            match seen.map_err(|why| format!("cell {}: {why}", self.cell))? {
+                Some(seen) if seen == recorded => {
+                    self.recorded.set(Some(directory.now));
+                    return Ok(());
+                }
+                // An earlier answer has been lost.
+                Some(seen) if leader.surely_follows(seen) => self.recorded.set(Some(seen)),
+                _ => break,
+            }
+        }
+        self.wake();
+        Err(format!("cell {}, which must be listed first", self.cell))
+    }
+
     /// Returns the cell's names, and voids its permit.
     pub async fn peek(&self) -> Result<Vec<String>, String> {
         let list =
@@ -336,30 +364,33 @@ impl Reconciler {
                 volume_index.settle_names(self.cell, leader.cells(), &volume_list, &mut changes);
                 volume_index.share_quotas(self.cell, leader.cells(), &volume_list, &mut changes);
                 volume_index.save_stores(leader.cells());
-                (changes, volume_index.must_compare_names_for(self.cell))
+                volume_index.update_completeness(leader.cells());
+                (changes, volume_index.must_compare_names_for(self.cell), volume_index.doubts)
             };
-            let (mut change_volumes, must_compare) =
+            let (mut change_volumes, must_compare, doubts) =
                 leader.change(step).await.map_err(|deposed| deposed.to_string())?;
-            if !change_volumes.new_names().is_empty() && must_compare {
-                let is_alone = match comparing {
-                    Some(_) => leader.compare_names(self.cell, &change_volumes).await,
-                    None => Ok(false),
-                };
-                match is_alone {
-                    Ok(true) => {}
-                    Ok(false) => continue,
-                    Err(why) if change_volumes.delete.is_empty() && change_volumes.unmark.is_empty() => {
-                        return Err(why);
-                    }
-                    // Deletions need no other cell.
-                    Err(_) => {
-                        let ChangeVolumes { permit, delete, unmark, .. } = change_volumes;
-                        change_volumes = ChangeVolumes { delete, unmark, ..ChangeVolumes::empty(permit) };
-                    }
-                }
-            }
             if change_volumes.is_empty() {
                 return Ok(());
+            }
+            let may_go_on = if change_volumes.new_names().is_empty() || !must_compare {
+                // The changes may have been given up meanwhile.
+                leader.find_witness(self.cell).await.map(|()| leader.look(|index| index.doubts) == doubts)
+            } else if comparing.is_some() {
+                leader.compare_names(self.cell, &change_volumes).await
+            } else {
+                Ok(false)
+            };
+            match may_go_on {
+                Ok(true) => {}
+                Ok(false) => continue,
+                Err(why) if change_volumes.delete.is_empty() && change_volumes.unmark.is_empty() => {
+                    return Err(why);
+                }
+                // Deletions need no other cell.
+                Err(_) => {
+                    let ChangeVolumes { permit, delete, unmark, .. } = change_volumes;
+                    change_volumes = ChangeVolumes { delete, unmark, ..ChangeVolumes::empty(permit) };
+                }
             }
             let declined = self.ask(&change_volumes, CALL_TIMEOUT).await?;
             if declined != Declined::default() {

@@ -12,10 +12,12 @@
 //! `There`. Snapshots' own names are not recorded.
 //!
 //! The cells have the last word on what is `There`, so a directory that has lost its store learns it all again.
-//! Its store may also be an old one, so each term hears from every cell before it gives out a name.
+//! Its store may also be an old one, so each term hears from every cell before it gives out a name, or from all but one
+//! if those [vouch](completeness) for the store.
 //! `docs/formats/metadata.md` has the layout.
 
 mod cell_stores;
+mod completeness;
 mod overdue;
 mod quotas;
 mod shared_names;
@@ -36,6 +38,7 @@ use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas};
 
 pub use self::cell_stores::CellStore;
+use self::completeness::{Complete, MIN_CELLS_FOR_WITNESSES};
 use self::tenants::CellTenants;
 
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -99,6 +102,7 @@ pub struct VolumeIndex {
     unsaved_stores: BTreeSet<CellId>,
     /// The cells whose names are all known. A new term has none, since its store may have gone back in time.
     heard: BTreeSet<CellId>,
+    complete: Option<Complete>,
     /// How often this term has found its store behind. A list that was asked for before then proves nothing.
     pub doubts: u64,
     /// For each cell, the names that it has although `entries` has them in another, each with the call that gave it.
@@ -203,10 +207,15 @@ impl VolumeIndex {
 
     /// Takes note that a cell has obeyed another store, or a later state of this one. What is pending there may have been
     /// done or called off long ago, so it is given up. And any cell may have names that are not known here.
+    ///
+    /// With witnesses, the other directory may have passed a cell over, and have given out the names that are coming there.
     pub fn fall_behind(&mut self, cell: CellId) {
-        let pending = self.entries.iter().filter(|(_, it)| it.cell == cell && it.stage != Stage::There);
+        let has_witnesses = self.cells() >= MIN_CELLS_FOR_WITNESSES;
+        let is_in_doubt = |entry: &Entry| entry.cell == cell || has_witnesses && entry.stage != Stage::Going;
+        let pending = self.entries.iter().filter(|(_, it)| is_in_doubt(it) && it.stage != Stage::There);
         self.give_up(&Vec::from_iter(pending.map(|(name, _)| name.clone())));
         self.heard.clear();
+        self.doubt_completeness();
         self.doubts += 1;
     }
 
@@ -532,6 +541,9 @@ impl VolumeIndex {
                 self.quotas.insert(tenant.into(), compat::decode(value).map_err(unreadable)?);
             }
             (("q", tenant), None) => _ = self.quotas.remove(tenant),
+            (("complete", "names"), value) => {
+                self.complete = value.map(compat::decode).transpose().map_err(unreadable)?;
+            }
             _ => return Err(foreign()),
         }
         Ok(())
@@ -630,6 +642,7 @@ mod tests {
             samples.of::<Entry>("n/NAME");
             samples.of::<TenantQuota>("q/TENANT");
             samples.of::<CellStore>("s/CELL");
+            samples.of::<Complete>("complete/names");
         });
     }
 

@@ -40,11 +40,15 @@ impl TermHistory {
         self.terms.push_back((first.term_nonce, first.revision));
     }
 
+    pub fn takes_on_trust(&self, seen: MetadataVersion) -> bool {
+        seen.revision < self.trusted_below
+    }
+
     /// Whether the history that has come to `now` passed through `seen`.
     pub fn includes(&self, now: MetadataVersion, seen: MetadataVersion) -> bool {
         let current_then = self.terms.iter().rev().find(|(_, first)| *first <= seen.revision);
         now.follows(seen)
-            && (seen.revision < self.trusted_below
+            && (self.takes_on_trust(seen)
                 || current_then.is_some_and(|(term_nonce, _)| *term_nonce == seen.term_nonce))
     }
 }

@@ -3,10 +3,10 @@
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, Policy, StoreId, VolumeId};
+use weir_core::{CellId, MetadataVersion, Policy, StoreId, VolumeId};
 use weir_wire::directory::{
     CellIdentity, ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room,
-    VolumeList,
+    VolumeList, WitnessDirectory,
 };
 use weir_wire::tenants::SetTenant;
 
@@ -39,6 +39,11 @@ impl ControllerState {
             directory: self.cell.directory_store(),
             has_volumes: self.volumes.iter().next().is_some(),
         })
+    }
+
+    pub fn witness_directory(&mut self, call: WitnessDirectory) -> Result<Option<MetadataVersion>, String> {
+        self.cell.check_answers_as(&self.cx, call.cell)?;
+        self.cell.admit_directory(&mut self.cx, Some(call.directory))
     }
 
     pub fn get_volume_list(&mut self, call: GetVolumeList) -> Result<VolumeList, String> {

@@ -2,6 +2,7 @@
 
 mod names;
 mod tenants;
+mod witnesses;
 
 use std::cell::RefCell;
 use std::pin::pin;
@@ -101,6 +102,10 @@ impl Leader {
         self.leadership.metadata_version()
     }
 
+    pub fn surely_follows(&self, seen: MetadataVersion) -> bool {
+        self.leadership.surely_follows(seen)
+    }
+
     pub fn cells(&self) -> usize {
         self.reconcilers.len()
     }
@@ -111,8 +116,11 @@ impl Leader {
 
     /// Checks the store against the version that a cell has `seen`. Once this has returned, the cell may forget that.
     pub async fn check_store(&self, cell: CellId, seen: Option<MetadataVersion>) -> Answer<()> {
-        if seen.is_none_or(|seen| self.leadership.follows(seen)) {
+        if seen.is_some_and(|seen| self.surely_follows(seen)) {
             return Ok(());
+        }
+        if seen.is_none_or(|seen| self.leadership.follows(seen)) {
+            return self.change(VolumeIndex::doubt_completeness).await;
         }
         self.change(|volume_index| volume_index.fall_behind(cell)).await?;
         tracing::warn!(%cell, "the cell has obeyed another store or a newer one, so all names are learned again");
@@ -155,12 +163,14 @@ impl Leader {
             .filter(|_| is_visible(volume_index))
         {
             Some(cell) => volume_index.has_listed(cell).then_some(Some(cell)),
+            // Only the silent cell knows its volumes' tenants, and a refusal would show which names are not there.
+            None if tenant.is_some() => self.check_has_heard_all(volume_index).ok().map(|()| None),
             None => self.check_knows_all_names(volume_index).ok().map(|()| None),
         };
         self.read(find).await?.ok_or(NotActive)
     }
 
-    /// Has the caller ask again until every cell has been heard, since the store may lack any of them.
+    /// Has the caller ask again until the cells have borne out the store, since it may lack any of them.
     pub async fn names(&self) -> Answer<Vec<String>> {
         let names = |index: &VolumeIndex| self.check_knows_all_names(index).ok().map(|()| index.names());
         self.read(names).await?.ok_or(NotActive)
@@ -312,17 +322,25 @@ impl Leader {
     }
 
     async fn learn_all_names(&self) -> Result<(), String> {
-        self.learn_names_until(|_| false).await
+        self.learn_names_until(|index| index.is_vouched_for(self.cells())).await
     }
 
     /// Waits until every cell has been listed, or enough of them.
     async fn learn_names_until(&self, is_enough: impl Fn(&VolumeIndex) -> bool) -> Result<(), String> {
-        let check = || self.look(|it| if is_enough(it) { Ok(()) } else { self.check_knows_all_names(it) });
+        let check = || self.look(|it| if is_enough(it) { Ok(()) } else { self.check_has_heard_all(it) });
         let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| check().is_ok())).await;
         check()
     }
 
     fn check_knows_all_names(&self, volume_index: &VolumeIndex) -> Result<(), String> {
+        if volume_index.is_vouched_for(self.cells()) {
+            Ok(())
+        } else {
+            self.check_has_heard_all(volume_index)
+        }
+    }
+
+    fn check_has_heard_all(&self, volume_index: &VolumeIndex) -> Result<(), String> {
         let unlisted = self.reconcilers.iter().find(|reconciler| !volume_index.has_listed(reconciler.cell));
         unlisted.map_or(Ok(()), |reconciler| {
             Err(format!(

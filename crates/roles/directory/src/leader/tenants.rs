@@ -21,7 +21,7 @@ pub struct Admission<'a> {
 }
 
 impl Leader {
-    /// Has the caller ask again until every cell has been heard, since any of them may have newer ones.
+    /// Has the caller ask again until the cells have borne out the store, since any of them may have newer ones.
     pub async fn list_quotas(&self) -> Answer<Quotas> {
         let quotas =
             |index: &VolumeIndex| self.check_knows_all_names(index).ok().map(|()| index.quotas().clone());
@@ -29,10 +29,10 @@ impl Leader {
     }
 
     pub async fn set_quota(&self, call: &SetQuota) -> Outcome<()> {
-        let _checked_again_below = self.learn_all_names().await;
+        let _checked_again_below = self.learn_names_until(|_| false).await;
         let set = |index: &mut VolumeIndex| {
             call.check()
-                .and(self.check_knows_all_names(index))
+                .and(self.check_has_heard_all(index))
                 .map(|()| index.set_quota(&call.tenant, call.limits()))
         };
         let revision = match self.change(set).await? {

@@ -42,16 +42,16 @@ fn creation(cluster: &Cluster, name: &str, cell: u16) -> CreateVolumes {
 }
 
 /// Returns whether the directory has created the volume. It may refuse, or give no answer.
-fn create_at(cluster: &Cluster, directory: Machine, name: &str, cell: u16) -> bool {
+pub fn create_at(cluster: &Cluster, directory: Machine, name: &str, cell: u16) -> bool {
     let (directory, call) = (client_of(cluster, directory), creation(cluster, name, cell));
     cluster.world.try_block_on(30 * SECOND, directory.call(&call)) == Some(Ok(()))
 }
 
-fn create(cluster: &Cluster, name: &str, cell: u16) -> bool {
+pub fn create(cluster: &Cluster, name: &str, cell: u16) -> bool {
     create_at(cluster, Directory(0), name, cell)
 }
 
-fn client_of(cluster: &Cluster, directory: Machine) -> Rc<Controllers> {
+pub fn client_of(cluster: &Cluster, directory: Machine) -> Rc<Controllers> {
     Rc::new(Controllers::new(&cluster.world.host(), &[directory.address()]))
 }
 
@@ -66,12 +66,12 @@ fn begin_deletion(cluster: &Cluster, names: &[&str], force: bool) {
     cluster.world.host().spawn(async move { drop(directory.try_once(&call, 15 * SECOND).await) });
 }
 
-fn volumes_named(cluster: &Cluster, name: &str) -> usize {
+pub fn volumes_named(cluster: &Cluster, name: &str) -> usize {
     cluster.volumes().iter().filter(|volume| volume.info.name == name).count()
 }
 
 /// Returns whether the gateway opens the volume, or None if the client is left to wait.
-fn opens(cluster: &Cluster, name: &str) -> Option<bool> {
+pub fn opens(cluster: &Cluster, name: &str) -> Option<bool> {
     let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
     cluster
         .world
@@ -80,7 +80,7 @@ fn opens(cluster: &Cluster, name: &str) -> Option<bool> {
 }
 
 /// Starts a directory process that is given these cells, in this order.
-fn start_directory(cluster: &Cluster, machine: Machine, store: &MemoryStore, cells: &[usize]) -> Process {
+pub fn start_directory(cluster: &Cluster, machine: Machine, store: &MemoryStore, cells: &[usize]) -> Process {
     let process = cluster.world.start(&machine.to_string());
     let cells = cells.iter().map(|&cell| vec![Controller(cell).address()]).collect();
     let config = weir_directory::Config { listen: machine.address(), advertise: machine.address(), cells };
@@ -411,7 +411,7 @@ fn a_volume_that_is_created_after_a_restore_is_a_new_one() {
     assert!(!(is_created && is_old), "an old volume is handed out as new");
 }
 
-fn quota_of(volumes: u64) -> SetQuota {
+pub fn quota_of(volumes: u64) -> SetQuota {
     SetQuota { tenant: "blue".into(), quota: TenantQuota { volumes: Some(volumes), size_bytes: None } }
 }
 
@@ -558,7 +558,7 @@ fn a_gateway_keeps_to_its_cells_while_the_directory_has_them_in_the_wrong_order(
     assert_eq!(["a", "b"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
 
-// P52: a directory that has just become active cannot tell which names a silent cell has.
+// P52: of two cells, the one that answers cannot tell which names the other was given in its absence.
 #[test]
 #[should_panic(expected = "no volume is created")]
 fn a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down() {
