@@ -196,7 +196,15 @@ fn a_disk_that_is_mounted_after_its_stand_in_was_taken_is_used_again() {
 #[test]
 fn a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide() {
     for (nodes, outcome) in [(3, Outcome::NoSpace), (4, Outcome::Done)] {
-        let (cluster, volume, homes) = black_out_with_data(1, nodes, 2);
+        let cluster =
+            Cluster::new(1, Shape { spindles: 2, rebuild_after: 20 * SECOND, ..Shape::roomy(nodes) });
+        let volume = replicated(&cluster, 2, BLOCKS);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        // With a late copy of the log's end, the volume would rightly wait, and there would be no write to look at.
+        let numbers = |names: &[String]| Vec::from_iter(names.iter().map(|name| name[1..].parse().unwrap()));
+        let homes: Vec<Vec<usize>> = cluster.extents().iter().map(|extent| numbers(&extent.nodes)).collect();
+        let homes = homes.iter().find(|it| !homes[homes.len() - 1].contains(&it[0])).unwrap();
+        cluster.black_out();
         power_on_with(&cluster, &homes[..1], "slow", Drive::unmount);
         cluster.world.run_for(120 * SECOND);
         let written = cluster.attach(&volume, 0).try_write(0..BLOCKS);
