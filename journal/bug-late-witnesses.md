@@ -42,14 +42,32 @@ since three witnesses are too few for 3 copies. Losses within the tolerance are 
 **Cost.** If more nodes go at once than the policy survives, and fewer than 3 domains are left, or 5 with 3 copies, nothing is written until some return or are forgotten. Writes used to go on after `rebuild_after`, and
 [are now refused](bug-refusals-without-witnesses.md). Those nodes also stay witnesses, so a failover meanwhile holds up reads too.
 
+## Small cells
+
+**How it showed.** Take three nodes and 2 copies. C is down, and a write is acknowledged on A and B. The power fails, the store and A's disks go back to just before that write, and A and C start.
+Every byte that the controller, A, C and a restarted gateway hold is now what they would hold had the write never been made, and had B died for good. The cell served in that second case, and so served older bytes in the first.
+
+This entry used to take that for proof that there is no fix, since waiting for B "would let one dead node stop every failover". That was wrong. Disks go back only with a restart, and the old store cannot know
+A's new incarnation. So only a blackout needs the wait, and [a takeover already waits then](bug-guessed-log-end.md) for the volumes that B holds.
+
+**Fix.** A node that restarts before a term has heard it is recorded as such, through any failover. The term waits while the silent domains and one such domain could be all that saved a write (`may_hide_writes`).
+
+**Tests.** `nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach` and the two after it. `only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is_forgotten` bounds the cost.
+
+**Cost.** After a blackout, volumes with 2 copies wait for one silent domain of three, and those with 3 copies for two of up to five, until a node is back or forgotten. That used to hold only for the volumes
+whose logs were on those nodes. A node's standing has a new value. At version 8 it is not recorded, so a second failover forgets it.
+
+**What failed.** With 3 copies the term also allowed for two domains that had gone back, until the nodes had been back for `rebuild_after`, as a takeover does. That gave the right answer while the third was only slow.
+But a takeover's own wait begins only when the term may give orders. So in cells of four and five, every blackout that cost one node stopped all volumes for `rebuild_after`, and some for twice that.
+Three tests in `blackout.rs` failed, and the answer was still wrong afterwards. It was taken out.
+
 ## What cannot be fixed
 
-Take three nodes and 2 copies. C is down, and a write is acknowledged on A and B, as the policy promises. The power fails, the store and A's disks go back to just before that write, and A and C start.
-Every byte that the controller, A, C and a restarted gateway hold is now what they would hold had the write never been made, and had B died for good. The policy promises service in that second case, so the first is served too.
+The two runs above still cannot be told apart, so a small cell may be wrong wherever it must serve unaided. Each case takes more failures than the policy survives, and a store that has gone back too.
 
-Counting a node's starts does not help, since its image and the store's are of one instant, and any other memory of it would have to be on B. Waiting for B would let one dead node stop every failover.
-So only more witnesses help, and `nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach` has none. Refusing that write would break the same promise.
-The same holds for 3 copies in up to six domains: two may be down at the write, two of the rest may go back, and the other two may be late.
+- With 3 copies in up to six domains, two nodes go back and the rest are late. That looks like a blackout which has cost the cell a node or two. An expected failure shows it.
+- One of the nodes is not late but comes back empty. What it knew is gone, so no wait would bring it back, and a wiped node must rejoin by itself.
+- A late node is forgotten, or is declared lost while the same cell serves its volumes with 3 copies.
 
 Nor can a new leader go on while as many domains are away as a volume has copies. They may have been the only ones at hand at the last write, which a store that has gone back would not show.
 `nodes_that_take_over_five_minutes_to_boot_do_not_let_old_data_be_served` is that case, and an expected failure shows the wait.

@@ -26,3 +26,6 @@ Neither way of going on unasked is safe.
 - The former store cannot be accepted, since it lacks what the other has acknowledged and confirmed since.
 - The late node cannot be overruled. A node must save a version before anybody knows whether a quorum will. So one that alone has saved it looks exactly like the last witness of a confirmed change, whose other witnesses were forgotten or
   [have gone back](bug-late-witnesses.md#what-cannot-be-fixed). Overruling it would turn that stop into a silent loss. For the same reason it does not help to spread only the versions that a quorum has saved.
+
+One way is left, which has not been tried. A term that was validated by nodes that had not restarted, with nobody forgotten, knows that none of them had gone back. It could record that, and overrule whoever comes late from
+the history that it left. Nodes and gateways would have to give up a version that they hold, which nothing lets them do today. It would not help after a blackout, and would end only a stop that loses nothing.

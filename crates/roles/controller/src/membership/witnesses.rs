@@ -39,6 +39,8 @@ pub enum Standing {
     /// It came back without these disks before it had been heard, so what they knew of the store is unknown. If they
     /// are the ones that its record names, it lacks only their flash.
     Emptied(DiskId),
+    /// It restarted before it had been heard, so its disks may have gone back with the store.
+    Restarted,
 }
 
 /// Stands for all that had been decided when it was taken. Tickets rise within a term.
@@ -137,7 +139,13 @@ fn savers_for_writes(copies: u8, domains: &Domains, quorum: usize) -> usize {
     let &Domains { left, counted, at_hand, prompt } = domains;
     let failures = usize::from(copies) - 1;
     let least = prompt.max(at_hand.saturating_sub(failures)).max(left.min(copies.into())).min(quorum);
-    counted.max(at_hand).saturating_sub(failures).min(2 * failures + 1).max(least)
+    savers_among(counted.max(at_hand), copies).max(least)
+}
+
+/// Returns how many of so many failure domains save a change for writes, however many are silent.
+pub(super) fn savers_among(domains: usize, copies: u8) -> usize {
+    let failures = usize::from(copies) - 1;
+    domains.saturating_sub(failures).min(2 * failures + 1)
 }
 
 impl Membership {

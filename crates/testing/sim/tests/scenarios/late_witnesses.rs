@@ -261,7 +261,6 @@ fn go_back_after_a_write_that_reached(reached: usize, nodes: usize, copies: u8, 
     go_back_after_a_write_that_waited(20 * SECOND, reached, nodes, copies, seed, |_| ());
 }
 
-/// `meanwhile` runs just after the moment to which the store goes back.
 fn go_back_after_a_write_that_waited(
     wait: Duration,
     reached: usize,
@@ -269,7 +268,24 @@ fn go_back_after_a_write_that_waited(
     copies: u8,
     seed: u64,
     meanwhile: fn(&Cluster),
-) {
+) -> (Cluster, Rc<Volume>) {
+    let (cluster, volume, images) = black_out_after_a_write(wait, reached, nodes, copies, seed, meanwhile);
+    let failures = usize::from(copies) - 1;
+    (0..failures).for_each(|node| cluster.roll_back(node, &images[node]));
+    power_on_all_but(&cluster, &Vec::from_iter(failures..2 * failures));
+    is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    (cluster, volume)
+}
+
+/// Returns the nodes' images too, from the moment to which the store has gone back. `meanwhile` runs just after it.
+fn black_out_after_a_write(
+    wait: Duration,
+    reached: usize,
+    nodes: usize,
+    copies: u8,
+    seed: u64,
+    meanwhile: fn(&Cluster),
+) -> (Cluster, Rc<Volume>, Vec<weir_world::DrivesImage>) {
     let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
     let volume = replicated(&cluster, copies, 8);
     let guest = cluster.attach(&volume, 0);
@@ -282,11 +298,7 @@ fn go_back_after_a_write_that_waited(
     cluster.world.run_for(2 * SECOND);
     cluster.world.try_block_on(wait, guest.begin_write(0..8));
     black_out_and_roll_back(&cluster, old);
-
-    let failures = usize::from(copies) - 1;
-    (0..failures).for_each(|node| cluster.roll_back(node, &images[node]));
-    power_on_all_but(&cluster, &Vec::from_iter(failures..2 * failures));
-    is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    (cluster, volume, images)
 }
 
 #[test]
@@ -301,11 +313,65 @@ fn nor_with_three_copies_if_only_four_nodes_were_within_reach() {
     (0..4).for_each(|seed| go_back_after_a_write_that_reached(4, NODES, 3, seed));
 }
 
-// M3: nothing tells such a node from one that never had the extent, and the policy promises that write.
+#[test]
+fn nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
+    (1..9).for_each(|seed| go_back_after_a_write_that_reached(2, 3, 2, seed));
+}
+
+#[test]
+fn nor_after_a_further_failover_or_however_late_the_other_node_is() {
+    let (cluster, volume) = go_back_after_a_write_that_waited(20 * SECOND, 2, 3, 2, 1, |_| ());
+    cluster.restart(Controller(0));
+    is_read_within(&cluster, &volume, 1, 2000 * SECOND);
+}
+
+#[test]
+fn nor_with_three_copies_in_a_cell_of_five_if_one_node_has_gone_back_and_two_are_late() {
+    let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
+    cluster.roll_back(0, &images[0]);
+    power_on_all_but(&cluster, &[1, 2]);
+    is_read_within(&cluster, &volume, 1, 2000 * SECOND);
+}
+
+// M3: this looks like a blackout that has cost the cell one node, after which it must serve unaided.
 #[test]
 #[should_panic(expected = "not linearizable")]
-fn nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
-    go_back_after_a_write_that_reached(2, 3, 2, 1);
+fn nor_if_two_of_them_have_gone_back_and_one_is_late() {
+    let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
+    (0..2).for_each(|node| cluster.roll_back(node, &images[node]));
+    power_on_all_but(&cluster, &[2]);
+    is_read_within(&cluster, &volume, 1, 15 * SECOND);
+}
+
+// M3: for all that the leader knows, that node has the last extent, and the other that had it has gone back.
+#[test]
+#[should_panic(expected = "the volume waits")]
+fn a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive() {
+    let (cluster, volume, _) = black_out_and_lose_a_node_without_data(3, 2);
+    assert!(is_read_within(&cluster, &volume, 1, 700 * SECOND), "the volume waits");
+}
+
+fn black_out_and_lose_a_node_without_data(nodes: usize, copies: u8) -> (Cluster, Rc<Volume>, usize) {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
+    let volume = replicated(&cluster, copies, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let dead = (0..nodes).find(|node| !cluster.first_extent_nodes().contains(node)).unwrap();
+    cluster.black_out();
+    power_on_all_but(&cluster, &[dead]);
+    (cluster, volume, dead)
+}
+
+#[test]
+fn only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is_forgotten() {
+    for (nodes, copies) in [(4, 2), (4, 3), (5, 3)] {
+        let (cluster, volume, _) = black_out_and_lose_a_node_without_data(nodes, copies);
+        assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND), "{nodes} nodes, {copies} copies");
+    }
+    let (cluster, volume, dead) = black_out_and_lose_a_node_without_data(3, 2);
+    cluster.world.run_for(10 * SECOND);
+    assert!(cluster.status().warnings[0].contains(&format!("Start n{dead}, ")));
+    cluster.forget(dead);
+    assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
 
 #[test]
