@@ -3,8 +3,8 @@
 use std::rc::Rc;
 
 use weir_core::Policy;
-use weir_sim::Machine::{Controller, Gateway, Node};
-use weir_sim::{Cluster, DeadLink, Shape, Volume};
+use weir_sim::Machine::{self, Controller, Gateway, Node};
+use weir_sim::{Cluster, DeadLink, Outcome, Shape, Volume};
 use weir_wire::status::NodeState;
 
 use crate::{SECOND, longest_wait, replicated};
@@ -97,4 +97,58 @@ fn the_last_copy_is_read_although_its_link_to_the_gateway_is_dead() {
     guest.verify(0..16);
     cluster.world.run_for(SECOND);
     assert!(is_warned_of(&cluster, &format!("g0: reaches n{} only through other nodes", homes[0])));
+}
+
+/// Leaves a node of the volume's first extent out of every gateway's reach, and perhaps out of every other node's.
+fn hide_a_node(seed: u64, copies: u8, from_nodes_too: bool) -> (Cluster, Rc<Volume>, Vec<usize>) {
+    let cluster = Cluster::new(seed, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, copies, 256);
+    cluster.attach(&volume, 0).write(0..256);
+    let homes = cluster.first_extent_nodes();
+    let is_cut = |&other: &Machine| match other {
+        Gateway(_) => true,
+        Node(node) => from_nodes_too && node != homes[0],
+        _ => false,
+    };
+    let others = cluster.shape.machines().into_iter().filter(is_cut);
+    others.for_each(|other| cluster.partition(other, Node(homes[0])));
+    (cluster, volume, homes)
+}
+
+#[test]
+fn a_node_that_no_gateway_can_call_holds_up_no_request() {
+    for seed in 0..8 {
+        let (cluster, volume, _) = hide_a_node(seed, 2 + seed as u8 % 2, seed / 2 % 2 == 1);
+        for gateway in 0..2 {
+            let guest = cluster.attach(&volume, gateway);
+            let waited = longest_wait(&cluster, &guest, 0..256, 10 * SECOND);
+            assert!(waited < SECOND, "seed {seed}: {waited:?}");
+            cluster.process(Gateway(0)).lose_power();
+        }
+    }
+}
+
+fn lose_another_node_long_after_one_was_hidden(from_nodes_too: bool) {
+    for seed in 0..4 {
+        let (cluster, volume, homes) = hide_a_node(seed, 2, from_nodes_too);
+        let guest = cluster.attach(&volume, 0);
+        guest.verify(0..256);
+        cluster.world.run_for(600 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0);
+        cluster.process(Node(homes[1])).lose_power();
+        let read = cluster.world.try_block_on(600 * SECOND, guest.begin_read(0..256));
+        assert_eq!(read, Some(Outcome::Done), "the data is out of reach");
+    }
+}
+
+#[test]
+fn its_copies_count_since_other_nodes_can_fetch_them() {
+    lose_another_node_long_after_one_was_hidden(false);
+}
+
+// R3: the leader's own calls are answered, so the node stays up, and its copies count although nobody can read them.
+#[test]
+#[should_panic(expected = "the data is out of reach")]
+fn a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt() {
+    lose_another_node_long_after_one_was_hidden(true);
 }
