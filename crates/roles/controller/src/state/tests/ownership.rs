@@ -132,15 +132,15 @@ fn after_the_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_called_
 
 #[test]
 fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken() {
-    let mut rig = Rig::new(&[64; 6]);
+    let mut rig = Rig::new(&[64; 8]);
     let (session, owned) = rig.attach(copies(2));
-    (0..3).for_each(|node| rig.kill(node));
+    (0..4).for_each(|node| rig.kill(node));
     rig.run(60.0);
-    (3..6).for_each(|node| rig.kill(node));
+    (4..8).for_each(|node| rig.kill(node));
     rig.fail_over();
     rig.run(60.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    (3..5).for_each(|node| rig.restart(node));
+    (4..7).for_each(|node| rig.restart(node));
     rig.hear_nodes();
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
