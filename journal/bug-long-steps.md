@@ -15,6 +15,10 @@ committed, and the new leader began the same one. Each failover also forgot how 
 - A large inventory is sifted in slices, and a new leader's first inventories go before the routine ones.
 - Each tick deletes 4,096 extents or 1,024 versions. A larger version leaves the tree at once, and its extents pass to its *remains*: a deleted volume with a new identifier
   whose time has run out. That needs no new format, survives a failover, and counts as garbage, so writes wait for the room. Snapshots beyond the slice lose their names at once.
+- After a change of policy each tick sorts 8,192 extents into the new queues (`controller/background/unsorted`). Open extents, jobs under way and the room to keep are dealt with at once.
+  No encoding or conversion starts meanwhile, and `converting_bytes` rises over those ticks, but is never zero.
+- The checks before `maintain` and `forget` visit only the extents that have a bad piece or one on a node that is away, if those are fewer than the node's own.
+- A piece that a slice of an inventory finds absent is not looked up again.
 - A suspect node's downtime is saved once a second, from version 9. It is dropped when the node is up again, since the leader that saved it may have been the one that was cut off.
 - A cell refuses snapshots beyond 100,000. Status and the start of a term still visit each.
 - A leader does not record how many nodes reach it just after a pause of its own.
@@ -24,8 +28,14 @@ committed, and the new leader began the same one. Each failover also forgot how 
 **What it cost.** In a full cell the last extent of a lost rack is queued for repair some twenty seconds after the first. There is one write to the store a second for each suspect node, and
 the limit on snapshots. A cell that had more before the upgrade keeps them, and is as slow as it was until some are deleted.
 
-**What still grows.** These take one step for one node or one volume, and not for the cell: the inventory of a node that has lost everything, the checks before `maintain`, `drain` and `forget`, a grant, and a change of policy.
-The start of a term still visits every extent, and has 5 s for it.
+**What still grows.** These take one step for one node or one volume, and not for the cell.
+
+- A grant, which is one message with all of the volume's extents. Slices would need a new protocol. An expected failure shows it.
+- The check that a new policy has room, and the dry run before a drain in a cell with little headroom. Both need the space map to stand still.
+- The checks before `maintain` and `forget` while another large node is away.
+- Listing and sorting a node's pieces for an inventory, and marking those that are missing, though with no search of the table.
+
+The start of a term still visits every extent, and has 5 s for it. The slices of a new policy, and the shorter checks, have not been timed at true size.
 
 **At true size**, on 32 cores with a load of 65 to 110, in single runs. The purge ended in 51 s with no failover, and 99,000 snapshots cost none, with the controllers at a raised priority. At the usual
 priority those snapshots cost four. Before inventories were sifted, and at the usual priority, the rack was declared lost after 147 s and two failovers beyond the one that was ordered.

@@ -51,14 +51,7 @@ struct SuspectExtents<'a> {
 
 impl Repairs {
     pub fn repair_forecast(&mut self, env: &mut Resources) -> Forecast {
-        let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
-        let suspects = if !self.has_rechecks_left() && !env.nodes.iter().any(is_unchecked) {
-            self.degraded_extents(env.extents)
-        } else if env.extents.len() <= MAX_SCANNED_EXTENTS {
-            self.suspects_by_their_nodes(env.nodes, env.extents)
-        } else {
-            self.sample_of_suspects(env.nodes, env.extents)
-        };
+        let suspects = self.suspects(env.nodes, env.extents);
         if suspects.degraded_bytes == 0 {
             self.deadline = Deadline::NoneStated;
             return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO), estimate: Some(Duration::ZERO) };
@@ -85,6 +78,22 @@ impl Repairs {
             Err("repair has fallen behind its guaranteed pace: a disk, the network or the metadata store is slow".into())
         };
         Forecast { degraded_bytes, estimate: bound.is_ok().then_some(estimate), bound }
+    }
+
+    fn suspects<'a>(&self, nodes: &Membership, extents: &'a Extents) -> SuspectExtents<'a> {
+        let is_unchecked = |(_, node): (_, &Node)| node.is_unchecked() && !node.pieces.is_empty();
+        if !self.has_rechecks_left() && !nodes.iter().any(is_unchecked) {
+            self.degraded_extents(extents)
+        } else if extents.len() <= MAX_SCANNED_EXTENTS {
+            self.suspects_by_their_nodes(nodes, extents)
+        } else {
+            self.sample_of_suspects(nodes, extents)
+        }
+    }
+
+    #[cfg(test)]
+    pub fn size_of_status_sample(&self, nodes: &Membership, extents: &Extents) -> usize {
+        self.suspects(nodes, extents).sample.len()
     }
 
     fn degraded_extents<'a>(&self, extents: &'a Extents) -> SuspectExtents<'a> {

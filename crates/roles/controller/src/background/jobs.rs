@@ -224,6 +224,10 @@ impl Jobs {
         job.kind.is_rewrite().then(|| job.layout.scheme())
     }
 
+    pub fn busy_extents(&self) -> Vec<ExtentId> {
+        self.by_extent.keys().copied().collect()
+    }
+
     /// Returns the extents of the jobs that the node runs, checks or gets a piece from.
     pub fn involving(&self, node: NodeId) -> Vec<ExtentId> {
         let involves = |job: &Job| {

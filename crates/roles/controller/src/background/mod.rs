@@ -23,6 +23,7 @@ mod rescue;
 mod rewrites;
 mod scrub;
 mod squeezing;
+mod unsorted;
 
 use crate::cell_info::CellInfo;
 use crate::context::Context;

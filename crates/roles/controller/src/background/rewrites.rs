@@ -1,6 +1,6 @@
 //! The queues of extents that are to get a whole new layout: by encoding, by squeezing, or for a new policy.
 
-use weir_core::{ExtentId, NodeId};
+use weir_core::{ExtentId, Lineage, NodeId};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
@@ -8,6 +8,7 @@ use super::conversion::Conversions;
 use super::encoding::Encoding;
 use super::optional_pace::OptionalPace;
 use super::squeezing::Squeezing;
+use super::unsorted::Unsorted;
 use super::{FailureCause, Job, Jobs, Kind, Repairs, Resources};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
@@ -26,6 +27,7 @@ pub struct Rewrites {
     pub(super) squeezing: Squeezing,
     pub(super) conversions: Conversions,
     pub(super) optional_pace: OptionalPace,
+    pub unsorted: Unsorted,
 }
 
 impl Rewrites {
@@ -47,6 +49,33 @@ impl Rewrites {
         self.consider_for_conversion(cx, volumes, versions, extents, space, id);
     }
 
+    /// Moves extents whose policy has changed to the right queues.
+    pub fn sort_again(&mut self, env: &Resources, ids: &[ExtentId]) {
+        let listed_before = self.conversions.growth_bytes;
+        for &id in ids {
+            self.withdraw_from_encoding(env.extents, id);
+            self.consider_for_rewrite(env.cx, env.volumes, env.versions, env.extents, env.space, id);
+        }
+        self.unsorted.growth_bytes -= self.conversions.growth_bytes - listed_before;
+        if self.unsorted.is_empty() {
+            self.unsorted.growth_bytes = 0;
+        }
+    }
+
+    /// Returns the size of the data that has yet to be converted, in the cell or among the extents that a version can
+    /// refer to. It is not zero before all of them have been sorted.
+    pub fn converting_bytes(&self, lineage: Option<&Lineage>) -> u64 {
+        match lineage {
+            Some(it) => self.conversions.data_bytes_in(it).max(self.unsorted.has_any_in(it).into()),
+            None => self.conversions.data_bytes().max((!self.unsorted.is_empty()).into()),
+        }
+    }
+
+    /// Returns the raw bytes that must be kept free, since conversions will take them.
+    pub fn reserved_bytes(&self) -> u64 {
+        u64::try_from(self.conversions.growth_bytes + self.unsorted.growth_bytes).unwrap_or(0)
+    }
+
     /// Call this before the extent leaves the table.
     pub fn withdraw(&mut self, extents: &Extents, id: ExtentId) {
         self.withdraw_from_encoding(extents, id);
@@ -55,8 +84,10 @@ impl Rewrites {
 
     pub fn start_rewrites(&mut self, env: &mut Resources, repairs: &Repairs) {
         self.start_squeezes(env, repairs);
-        self.start_encodings(env, repairs);
-        self.start_conversions(env, repairs);
+        if self.unsorted.is_empty() {
+            self.start_encodings(env, repairs);
+            self.start_conversions(env, repairs);
+        }
     }
 
     pub fn rewrite_failed(
@@ -94,7 +125,7 @@ impl Rewrites {
             is_mass_failure: repairs.held_off_until().is_some(),
             encoding_gain_bytes: self.encoding.gain_bytes(space),
             is_encoding_likely: self.is_encoding_likely(nodes, jobs),
-            conversion_bytes: self.conversions.reserved_bytes(),
+            conversion_bytes: self.reserved_bytes(),
         }
     }
 

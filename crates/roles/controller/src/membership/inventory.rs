@@ -39,6 +39,15 @@ pub struct Comparison {
     held: FxHashMap<PieceId, Holding>,
     unsifted: Vec<(PieceId, ExtentId)>,
     differing: Vec<(PieceId, ExtentId)>,
+    /// These need no second look at their extents, which matters when a node has lost everything.
+    missing: Vec<PieceId>,
+}
+
+#[cfg(test)]
+impl Comparison {
+    pub fn extents_left_to_look_up(&self) -> usize {
+        self.unsifted.len() + self.differing.len()
+    }
 }
 
 /// A difference between what a node holds and what the records say.
@@ -196,17 +205,23 @@ impl Membership {
             held: held.iter().map(|held| (held.piece, *held)).collect(),
             unsifted,
             differing: Vec::new(),
+            missing: Vec::new(),
         }
     }
 
     /// Sifts a slice of the pieces. Returns false if so few are left that there is no need.
     pub fn sift(&self, extents: &Extents, id: NodeId, comparison: &mut Comparison) -> bool {
-        let Comparison { held, unsifted, differing } = comparison;
+        let Comparison { held, unsifted, differing, missing } = comparison;
         if unsifted.len() <= MAX_SIFTED_AT_ONCE {
             return false;
         }
-        let slice = unsifted.drain(unsifted.len() - MAX_SIFTED_AT_ONCE..);
-        differing.extend(slice.filter(|&named| !self.findings(extents, id, held, [named]).is_empty()));
+        for named in unsifted.drain(unsifted.len() - MAX_SIFTED_AT_ONCE..) {
+            match self.findings(extents, id, held, [named])[..] {
+                [] => {}
+                [(piece, _)] if !held.contains_key(&piece) => missing.push(piece),
+                _ => differing.push(named),
+            }
+        }
         true
     }
 
@@ -214,11 +229,16 @@ impl Membership {
         &self,
         extents: &Extents,
         id: NodeId,
-        Comparison { held, unsifted, differing }: Comparison,
+        Comparison { held, unsifted, differing, missing }: Comparison,
         too_new: &FxHashSet<PieceId>,
     ) -> Vec<(PieceId, Finding)> {
         let named = unsifted.into_iter().chain(differing).filter(|(piece, _)| !too_new.contains(piece));
-        self.findings(extents, id, &held, named)
+        let missing = missing
+            .into_iter()
+            .filter(|piece| self[id].pieces.contains_key(piece) && !too_new.contains(piece));
+        let mut findings = self.findings(extents, id, &held, named);
+        findings.extend(missing.map(|piece| (piece, Finding::Faulty(PieceFault::Missing))));
+        findings
     }
 
     fn findings(

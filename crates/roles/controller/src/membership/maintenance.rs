@@ -10,7 +10,7 @@ use weir_core::{NodeId, Piece};
 use weir_wire::admin::MaintainNode;
 use weir_wire::status::NodeState;
 
-use super::{Membership, NodeChange};
+use super::{Membership, Node, NodeChange};
 use crate::context::Context;
 use crate::extents::Extents;
 use crate::ownership::Volumes;
@@ -31,15 +31,11 @@ impl Membership {
                 "{copies} copies need {copies} failure domains, and {domains} would be left"
             ));
         }
-        let stays = |&&piece: &&Piece| {
-            let node = &self[piece.node];
-            piece.node != id
-                && self.is_good(piece)
-                && !node.is_unchecked()
-                && node.record.maintenance.is_none()
-        };
-        let layouts = self[id].pieces.values().map(|extent| &extents[extent].layout);
+        let is_away = |node: &Node| !node.is_up() || node.is_unchecked() || node.record.maintenance.is_some();
+        let stays = |&&piece: &&Piece| piece.node != id && self.is_good(piece) && !is_away(&self[piece.node]);
+        let layouts = self.extents_at_risk(id, is_away).into_iter().map(|extent| &extents[&extent].layout);
         match layouts
+            .filter(|layout| layout.nodes().any(|node| node == id))
             .filter(|layout| layout.pieces().iter().filter(stays).count() < layout.scheme().data_pieces())
             .count()
         {

@@ -1,6 +1,6 @@
 //! What the state of its node means for a piece: whether it counts, can be read, or must be moved.
 
-use weir_core::{NodeId, Piece};
+use weir_core::{ExtentId, NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
 
@@ -10,6 +10,26 @@ impl Membership {
     /// Returns the nodes that a rebuild can count on.
     pub fn survivors(&self, now: Instant) -> impl Iterator<Item = (NodeId, &Node)> {
         self.iter().filter(move |(_, node)| node.is_up() || node.answers(now))
+    }
+
+    /// Returns extents among which are all of the node's that have a further piece which is bad, or is on a node that
+    /// `is_doubtful`. Only those can need the node. This goes by the shorter list, so a healthy cell visits no extent.
+    pub fn extents_at_risk(&self, id: NodeId, is_doubtful: impl Fn(&Node) -> bool) -> Vec<ExtentId> {
+        let others = || self.iter().filter(|&(other, _)| other != id).map(|(_, node)| node);
+        let count_on = |node: &Node| if is_doubtful(node) { node.pieces.len() } else { node.faults.len() };
+        if others().map(count_on).sum::<usize>() >= self[id].pieces.len() {
+            return self[id].pieces.values().copied().collect();
+        }
+        let mut ids = Vec::new();
+        for node in others() {
+            match is_doubtful(node) {
+                true => ids.extend(node.pieces.values()),
+                false => ids.extend(node.faults.keys().filter_map(|piece| node.pieces.get(piece))),
+            }
+        }
+        ids.sort_unstable();
+        ids.dedup();
+        ids
     }
 
     pub fn may_be_readable(&self, now: Instant, piece: Piece) -> bool {

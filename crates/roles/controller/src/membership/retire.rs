@@ -9,12 +9,18 @@ use weir_wire::control::Extent;
 use weir_wire::status::NodeState;
 
 use super::witnesses::{Seat, Standing};
-use super::{Membership, NodeChange};
+use super::{Membership, Node, NodeChange};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::extents::{Extents, is_open};
 use crate::ownership::Volumes;
 use crate::space::SpaceAccounts;
+
+impl Node {
+    fn can_vouch(&self, now: Instant) -> bool {
+        self.answers(now) && !self.cannot_be_called() && self.trouble.is_none()
+    }
+}
 
 impl Membership {
     /// Its pieces are rebuilt elsewhere while they are still good, so redundancy never dips.
@@ -86,14 +92,16 @@ impl Membership {
         let needs_node = |extent: &&ExtentId| {
             let extent = &extents[*extent];
             let others = extent.layout.pieces().iter().filter(|piece| piece.node != id);
-            others.filter(|&&piece| self.may_stand_in(cx.now, extent, piece)).count()
-                < extent.layout.scheme().data_pieces()
+            extent.layout.nodes().any(|node| node == id)
+                && others.filter(|&&piece| self.may_stand_in(cx.now, extent, piece)).count()
+                    < extent.layout.scheme().data_pieces()
         };
         let or_else = match can_insist {
             true => "add --lose-data to give that up",
             false => "wait until it has been away for long enough to be lost",
         };
-        match node.pieces.values().filter(needs_node).count() {
+        let is_doubtful = |node: &Node| !node.can_vouch(cx.now) || node.inventory.emptied_up_to.is_some();
+        match self.extents_at_risk(id, is_doubtful).iter().filter(needs_node).count() {
             0 => Ok(()),
             count => Err(format!(
                 "{name} may have the last copy of data, in {count} of its extents: start it or the other nodes \
@@ -108,8 +116,7 @@ impl Membership {
         let node = &self[piece.node];
         let is_checked = node.inventory.is_current() && !is_open(extent);
         let is_emptied = !is_checked && Some(piece.id) <= node.inventory.emptied_up_to;
-        let is_in_reach = node.answers(now) && !node.cannot_be_called();
-        is_in_reach && node.trouble.is_none() && !node.faults.contains_key(&piece.id) && !is_emptied
+        node.can_vouch(now) && !node.faults.contains_key(&piece.id) && !is_emptied
     }
 
     /// Removes a node, so that gateways stop waiting for what it may have held.

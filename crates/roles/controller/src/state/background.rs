@@ -62,7 +62,7 @@ impl ControllerState {
     }
 
     /// Splits the state into the parts that start jobs, and the resources that they need.
-    fn background(&mut self) -> (&mut Rewrites, &mut Rebalancing, &mut Repairs, Resources<'_>) {
+    pub(super) fn background(&mut self) -> (&mut Rewrites, &mut Rebalancing, &mut Repairs, Resources<'_>) {
         let Self { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs, .. } = self;
         let env = Resources { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs };
         (&mut self.rewrites, &mut self.rebalancing, &mut self.repairs, env)

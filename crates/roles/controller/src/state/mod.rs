@@ -180,6 +180,8 @@ impl ControllerState {
 
     pub fn tick(&mut self) {
         self.with_repairs(|repairs, env| repairs.go_on_rechecking(env));
+        self.rewrites.unsorted.begin_tick();
+        self.sort_a_slice();
         self.trash.begin_tick();
         self.watch_nodes();
         self.watch_witnesses();

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use weir_core::VolumeId;
+use weir_core::{ExtentId, VolumeId};
 use weir_wire::control::Notification;
 
 use super::ControllerState;
@@ -22,6 +22,32 @@ impl ControllerState {
 
     fn may_go_by_old_policy(&self, id: VolumeId) -> bool {
         self.volumes.owner_of(&self.sessions, id).is_some() && self.volumes[id].record.has_new_policy
+    }
+
+    /// Has the extents that these versions keep encoded or converted, as their policies now say. What is being written
+    /// under an old policy cannot wait for its slice.
+    pub(super) fn apply_policies_of(&mut self, keepers: impl IntoIterator<Item = VolumeId>) {
+        let keepers = Vec::from_iter(keepers);
+        for &keeper in &keepers {
+            self.rewrites.unsorted.add(self.versions.tree()[keeper].kept_spans());
+        }
+        self.sort_a_slice();
+        if !keepers.is_empty() && !self.rewrites.unsorted.is_empty() {
+            let open = keepers.into_iter().flat_map(|keeper| self.open_extents_of(keeper));
+            self.sort_again(&Vec::from_iter(open));
+            self.jobs.busy_extents().into_iter().for_each(|id| self.abandon_outdated_rewrite(id));
+        }
+    }
+
+    pub(super) fn sort_a_slice(&mut self) {
+        let ids = self.rewrites.unsorted.take_slice(&self.extents);
+        self.sort_again(&ids);
+    }
+
+    fn sort_again(&mut self, ids: &[ExtentId]) {
+        ids.iter().for_each(|&id| self.abandon_outdated_rewrite(id));
+        let (rewrites, _, _, env) = self.background();
+        rewrites.sort_again(&env, ids);
     }
 
     /// This waits for neither repairs nor the pace of conversions, since new writes are at stake.

@@ -34,7 +34,7 @@ impl ControllerState {
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),
-            converting_bytes: self.rewrites.conversions().data_bytes_in(self.versions.tree()[id].lineage()),
+            converting_bytes: self.rewrites.converting_bytes(Some(self.versions.tree()[id].lineage())),
             usage: self.volumes.usage_of(self.cx.now, id),
         }
     }

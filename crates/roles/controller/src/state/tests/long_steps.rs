@@ -4,8 +4,8 @@
 use std::time::Duration;
 
 use weir_core::{NodeId, slot};
-use weir_wire::admin::ChangePolicy;
-use weir_wire::control::Purpose;
+use weir_wire::admin::{ChangePolicy, MaintainNode};
+use weir_wire::control::{Claimed, Purpose, Release};
 use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
 
@@ -167,18 +167,120 @@ fn the_drain_of_a_large_node_is_planned_in_slices() {
     assert_eq!(before, rig.nodes[0].pieces.len());
 }
 
-// H1: some commands still visit all the extents of one volume or one node in one step.
 #[test]
-#[should_panic(expected = "extents are given a new policy in one step")]
 fn a_large_volume_is_given_a_new_policy_in_slices() {
     let mut rig = Rig::new(&[96 << 10; 6]);
     rig.hold_builds = true;
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 30_000);
+    rig.open(owned, Purpose::Writes).unwrap();
     let call = ChangePolicy { name: "v".into(), policy: copies(3), seen: Default::default() };
     rig.cell.change_policy(call).unwrap();
     let queued = rig.cell.rewrites.conversions().data_bytes() / slot::bytes_of(SLOTS);
     assert!(queued <= 10_000, "{queued} extents are given a new policy in one step");
+    assert!(!rig.cell.is_policy_in_force(owned.volume), "its newest extent is still open");
+
+    let (reserved, mut before) = (rig.cell.rewrites.reserved_bytes(), queued);
+    for _ in 0..5 {
+        rig.run(0.1);
+        let queued = rig.cell.rewrites.conversions().data_bytes() / slot::bytes_of(SLOTS);
+        assert!(queued - std::mem::replace(&mut before, queued) <= 10_000);
+        assert_eq!(rig.cell.rewrites.reserved_bytes(), reserved, "all the room is kept from the start");
+    }
+    assert_eq!(before, 30_001);
+}
+
+#[test]
+fn nothing_is_built_under_a_policy_that_has_been_changed_back_while_its_extents_were_being_sorted() {
+    let mut rig = Rig::new(&[96 << 10; 6]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(2));
+    let extents = rig.write(owned, 30_000);
+    for (count, seconds) in [(3, 2.0), (2, 0.0), (3, 0.1), (2, 0.1)] {
+        let call = ChangePolicy { name: "v".into(), policy: copies(count), seen: Default::default() };
+        rig.cell.change_policy(call).unwrap();
+        rig.run(seconds);
+        assert!(rig.cell.status().converting_bytes > 0);
+        assert!(count == 3 || rig.cell.jobs.busy_extents().is_empty());
+    }
+    rig.hold_builds = false;
+    rig.run(5.0);
+    assert_eq!((rig.cell.status().converting_bytes, rig.cell.rewrites.reserved_bytes()), (0, 0));
+    assert!(rig.cell.extents.values().map(|it| &it.layout).eq(extents.iter().map(|it| &it.layout)));
+    rig.assert_at_rest();
+}
+
+#[test]
+fn the_check_before_a_node_is_spared_visits_only_extents_with_another_bad_piece() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(2));
+    let extents = rig.write(owned, 30_000);
+    rig.run(1.0);
+    let [good, bad] = [0, 1].map(|nth| extents[0].layout.pieces()[nth]);
+    rig.nodes[bad.node.0 as usize].beat.damaged = vec![bad.id];
+    rig.run(1.0);
+    assert_eq!(rig.cell.nodes.extents_at_risk(good.node, |node| !node.is_up()).len(), 1);
+
+    let name = rig.cell.nodes[good.node].name().to_owned();
+    let call = MaintainNode { name: name.clone(), period: Duration::from_secs(60) };
+    assert!(rig.cell.maintain_node(call).unwrap_err().contains(": 1 extents could not be read"));
+    rig.kill(good.node.0 as usize);
+    rig.run(2.0);
+    assert!(rig.cell.forget_node(&name, false).unwrap_err().contains("in 1 of its extents"));
+}
+
+// H1: a grant, the checks of a new policy and of a drain, and the start of a term still take one step.
+#[test]
+#[should_panic(expected = "extents are granted in one step")]
+fn a_large_volume_is_granted_in_slices() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    let (gateway, owned @ Owned { volume, epoch }) = rig.attach(copies(2));
+    rig.write(owned, 30_000);
+    rig.cell.release(Release { volume, epoch });
+    let Claimed::Granted(grant) = rig.claim(gateway, volume, None) else { panic!("it is not granted") };
+    assert!(grant.extents.len() <= 10_000, "{} extents are granted in one step", grant.extents.len());
+}
+
+#[test]
+fn status_looks_at_a_sample_of_a_large_cell_and_misses_no_node_for_having_few_pieces() {
+    let mut rig = Rig::new(&[96 << 10, 96 << 10, 96 << 10, 96 << 10, 96 << 10, 16]);
+    rig.hold_builds = true;
+    let (_, owned) = rig.attach(copies(2));
+    let degraded = |rig: &mut Rig| (rig.cell.status().degraded_bytes / slot::bytes_of(SLOTS)) as usize;
+    rig.write(owned, 40_000);
+    let few = rig.nodes[5].pieces.len();
+    assert!((1..=16).contains(&few));
+
+    // A new leader has checked no node, so every extent is in doubt.
+    (0..6).for_each(|node| rig.kill(node));
+    rig.fail_over();
+    let sampled = rig.cell.repairs.size_of_status_sample(&rig.cell.nodes, &rig.cell.extents);
+    assert!(sampled <= 600, "status looks at {sampled} extents");
+    assert!(degraded(&mut rig).abs_diff(40_000) < 2000);
+
+    (0..5).for_each(|node| rig.restart(node));
+    for _ in 0..50 {
+        rig.run(0.1);
+        assert!(degraded(&mut rig) >= few, "the pieces of the node that is away are missed");
+    }
+    assert_eq!(degraded(&mut rig), few);
+}
+
+#[test]
+fn the_inventory_of_a_large_node_that_has_lost_everything_is_sifted_in_slices_too() {
+    let mut rig = Rig::new(&[96 << 10; 4]);
+    let (_, owned) = rig.attach(copies(3));
+    let extents = rig.write(owned, 50_000);
+    let mut comparison = rig.cell.nodes.begin_comparison(NodeId(0), &[]);
+    while rig.cell.nodes.sift(&rig.cell.extents, NodeId(0), &mut comparison) {}
+    let left = comparison.extents_left_to_look_up();
+    assert!(left <= 20_000, "{left} extents are looked up in one step");
+
+    rig.delete(owned, extents[49_000..].iter().map(|extent| extent.number).collect());
+    let nodes = &rig.cell.nodes;
+    let findings = nodes.compare_pieces(&rig.cell.extents, NodeId(0), comparison, &Default::default());
+    assert_eq!(findings.len(), nodes[NodeId(0)].pieces.len());
 }
 
 #[test]
