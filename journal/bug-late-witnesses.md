@@ -37,6 +37,9 @@ Status names the nodes, and forgetting them ends the wait.
 **Fix.** Such a node is counted until its absence has been saved by as many domains as a write needs, and is not excused before. A new term counts it again until then. A command's quorum would not do,
 since three witnesses are too few for 3 copies. Losses within the tolerance are saved at once, however many follow each other.
 
+At first a drained node waited for that too, and one that was wiped at once was then waited for after a blackout (`a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for`).
+It is now excused in the step that empties it, if enough witnesses are at hand to save that.
+
 **Tests.** `nor_if_all_other_nodes_had_been_declared_lost` and the two after it, and `writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_and_again`.
 
 **Cost.** If more nodes go at once than the policy survives, and fewer than 3 domains are left, or 5 with 3 copies, nothing is written until some return or are forgotten. Writes used to go on after `rebuild_after`, and

@@ -361,9 +361,18 @@ impl Membership {
             node.record.lost && (!node.answers(cx.now) || node.trouble.is_some())
                 || node.record.draining && node.pieces.is_empty()
         };
-        let is_counted = |node: &Node| volumes.copies_in_use().any(|copies| self.is_counted(node, copies));
-        let is_due =
-            |node: &Node| has_left(node) && node.is_witness() && !node.is_awaited && !is_counted(node);
+        // A drained node may be wiped as soon as it is seen to be empty, so it is enough that its leave can be saved.
+        let may_leave = |node: &Node, copies| {
+            !self.is_counted(node, copies)
+                || !node.record.lost
+                    && self.witness_domains(cx.now, copies).prompt >= self.savers_for_writes(cx.now, copies)
+        };
+        let is_due = |node: &Node| {
+            has_left(node)
+                && node.is_witness()
+                && !node.is_awaited
+                && volumes.copies_in_use().all(|copies| may_leave(node, copies))
+        };
         let Some((id, _)) = self.iter().find(|(_, node)| is_due(node)) else { return };
         let is_one_leaving = self.witnesses().any(|node| !node.is_seated());
         // A smaller quorum would make a new term wait for nodes whose loss the volumes survive.

@@ -9,7 +9,7 @@ use weir_metastore::store::Image;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{ChangePolicy, CreateVolumes, ExtentReport, MaintainNode, ResumeNode};
+use weir_wire::admin::{ChangePolicy, CreateVolumes, DrainNode, ExtentReport, MaintainNode, ResumeNode};
 use weir_wire::disk::DiskAction;
 use weir_world::Drive;
 
@@ -101,6 +101,21 @@ fn a_node_whose_maintenance_had_just_ended_is_waited_for() {
         let holders = lose_the_last_extent(&cluster, &volume, resume);
         power_on_all_but(&cluster, &holders);
         is_read_within(&cluster, &volume, 1, 15 * SECOND);
+    }
+}
+
+#[test]
+fn a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for() {
+    for seed in 0..8 {
+        let (cluster, volume) = cluster_with_a_volume(seed);
+        cluster.attach(&volume, 0).write(0..8);
+        let homes = holders_of_new_extents(&cluster, &[]);
+        let empty = Vec::from_iter((0..NODES).filter(|node| !homes.contains(node)));
+        cluster.ask(&DrainNode { name: Node(empty[0]).to_string() }).unwrap();
+        cluster.black_out();
+        empty[..2].iter().for_each(|&node| cluster.destroy(node));
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
     }
 }
 
