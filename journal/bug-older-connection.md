@@ -35,10 +35,14 @@ In the simulator, a client that reconnected without pause kept the writer waitin
 At first an attachment that was made with `--migrate` took over whatever had been written since it connected. So its held-up first write landed on what a resumed source had written.
 A gateway sees the same there as in a migration that succeeds: the target connects, the source writes, and the target writes.
 
-**The fix.** The target obeys the same rule as any connection, and so connects once more. Its source is paused by then, so the second try succeeds.
+**The fix.** With `--refuse-late-writes`, which the guide now gives, the target obeys the same rule as any connection, and so connects once more. Its source is paused by then, so the second try succeeds.
 Status and the log mention it only if the client has not repeated its write after 2 s, and it does not count towards the warning that clients take turns.
 
-**The tests.** `the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`. The seeds no longer excuse such a write. A real Linux guest with the documented options migrates
-with no I/O error, in `a_guest_migrates_from_one_attachment_to_the_next_while_it_writes`, which is unchanged.
+**The tests.** `nor_does_that_of_a_migration_that_failed_if_it_refuses_late_writes`, and the real `the_first_write_of_a_migration_s_target_needs_a_new_connection_only_if_it_refuses_late_writes`.
+A real Linux guest with the documented options migrates with no I/O error, in `a_guest_migrates_to_an_attachment_that_refuses_late_writes`.
 
-**What it cost.** A target with no `reconnect-delay` gets an error for its first write, unless it was attached with `--accept-late-writes`, which keeps the old rule. The attachment has a field more for that.
+**What it cost.** A flag, and a field in the attachment. A target with that flag and no `reconnect-delay` gets an error for its first write.
+
+**What was undone.** The rule was the default at first. But `--migrate` is specified to take over at the target's first write, on the connection that it has, after the source has written the same block.
+Those are the very messages of the bad case, so no server can both keep that and refuse the late write. Without the flag the bug therefore stays, and
+`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s` is expected to fail.

@@ -7,6 +7,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 |---|---|---|
 | L3 | What is left of it: blank files on a file system that another will be mounted over look like new disks, with which a node must rejoin unasked. See [why](bug-late-disks.md#nodes-on-other-mounts). | [`nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
+| W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |

@@ -87,6 +87,24 @@ fn a_migration_that_is_aborted_leaves_the_source_writing() {
 }
 
 #[test]
+fn the_first_write_of_a_migration_s_target_needs_a_new_connection_only_if_it_refuses_late_writes() {
+    let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
+    for (volume, flag) in [("lenient", ""), ("strict", "--refuse-late-writes")] {
+        cluster.run(&format!("volume create {volume} --size 4MiB"));
+        let source = cluster.make_attachment(volume, "--gateway g0");
+        let target = cluster.make_attachment(volume, &format!("--gateway g1 --migrate {flag}"));
+        let first_write = cluster.attach("g1", &target, async |client| {
+            std::thread::scope(|scope| scope.spawn(|| cluster.write_block("g0", &source, 1).unwrap()).join())
+                .unwrap();
+            client.write(0, vec![2; 4096].into()).await
+        });
+        assert_eq!(first_write.is_ok(), flag.is_empty(), "{first_write:?}");
+        cluster.write_block("g1", &target, 3).unwrap();
+        assert!(cluster.write_block("g0", &source, 9).is_err());
+    }
+}
+
+#[test]
 fn an_operator_who_knows_only_the_controller_s_address_gets_a_uri_that_qemu_takes() {
     let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
     cluster.run("volume create disk --size 4MiB");

@@ -179,13 +179,15 @@ fn a_first_write_that_a_partition_held_up_does_not_land_on_what_an_older_connect
 }
 
 /// The target of a migration dies with its first write on the way, and the source is resumed.
-fn resume_the_source_of_a_migration(is_aborted_first: bool) {
+fn resume_the_source_of_a_migration(accepts_late_writes: bool, is_aborted_first: bool) {
     for gateway in 0..2 {
         let cluster = Cluster::new(1, Shape::roomy(4));
         let volume = replicated(&cluster, 3, 8);
         let connect = |gateway, mode| {
-            let uri = cluster.wait("an attachment", cluster.orchestrator_of(&volume).attach(gateway, mode));
-            plain_client(&cluster, gateway, &uri.unwrap().export)
+            let orchestrator = cluster.orchestrator_of(&volume);
+            let uri =
+                orchestrator.attach_with(gateway, mode, accepts_late_writes && mode == AttachMode::Migrate);
+            plain_client(&cluster, gateway, &cluster.wait("an attachment", uri).unwrap().export)
         };
         let (source, target) = (connect(0, AttachMode::Exclusive), connect(gateway, AttachMode::Migrate));
         cluster.wait("a write", source.write(0, vec![1; 512].into())).unwrap();
@@ -206,12 +208,20 @@ fn resume_the_source_of_a_migration(is_aborted_first: bool) {
 
 #[test]
 fn the_first_write_of_a_migration_that_was_aborted_does_not_land_on_the_source_s() {
-    resume_the_source_of_a_migration(true);
+    resume_the_source_of_a_migration(true, true);
+    resume_the_source_of_a_migration(false, true);
 }
 
 #[test]
+fn nor_does_that_of_a_migration_that_failed_if_it_refuses_late_writes() {
+    resume_the_source_of_a_migration(false, false);
+}
+
+// W2: unless it refuses late writes, the target of a migration may take over whatever has been written since it connected.
+#[test]
+#[should_panic(expected = "the target's write has landed late")]
 fn the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s() {
-    resume_the_source_of_a_migration(false);
+    resume_the_source_of_a_migration(true, false);
 }
 
 #[test]

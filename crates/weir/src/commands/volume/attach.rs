@@ -31,7 +31,10 @@ pub struct Attach {
     /// End the present attachment now, even if its VM is still running
     #[arg(long)]
     force: bool,
-    /// Never make it connect again because another VM has written. A write that it gives up on may then replace that VM's
+    /// Make the target of the migration connect again at its first write, which then cannot land on a resumed source's
+    #[arg(long, requires = "migrate", conflicts_with = "accept_late_writes")]
+    refuse_late_writes: bool,
+    /// Never make a VM of a shared volume connect again because another has written. A write that it gives up on may then replace that one's
     #[arg(long)]
     accept_late_writes: bool,
     /// Where clients reach that gateway, as HOST:PORT or a socket's path [default: what the gateway says]
@@ -64,9 +67,17 @@ impl Attach {
             Some(address) => address,
             None => address_of(client, cell, &self.gateway).await?,
         };
-        let accepts_late_writes = match self.accept_late_writes {
-            true => Added::new(Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?, ()),
-            false => Added::default(),
+        let cluster_version = async || anyhow::Ok(cell.ask(&GetStatus).await?.upgrade.cluster_version);
+        let accepts_late_writes = if self.accept_late_writes {
+            Added::new(Gate::open(cluster_version().await?)?, ())
+        } else if self.refuse_late_writes {
+            Gate::<9>::open(cluster_version().await?)?;
+            Added::default()
+        } else if self.migrate {
+            // The target's first write must succeed, also for a client that cannot connect again.
+            Added::if_switched_on(cluster_version().await?, ())
+        } else {
+            Added::default()
         };
         let id = AttachmentId(client.host().random());
         let attachment = Attachment { id, gateway: self.gateway, address, accepts_late_writes };
