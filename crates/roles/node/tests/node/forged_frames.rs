@@ -1,6 +1,7 @@
 //! A guest's blocks never pass for a node's own frames.
 
 use bytes::BytesMut;
+use weir_core::compat::ClusterVersion;
 use weir_core::{Heat, PieceId, checksum, slot};
 use weir_wire::node::Append;
 use weir_wire::rpc::Pending;
@@ -81,6 +82,30 @@ fn a_power_cut_while_the_journal_gets_its_secret_loses_nothing() {
         }
         rig.restart();
         [1, 3, 4].into_iter().for_each(|piece| rig.read(piece, 0..10).unwrap());
+    }
+}
+
+/// Whether a segment begins with a frame that the secret marks, and whose header is longer than an end mark's.
+fn uses_secret(rig: &Rig) -> bool {
+    let secret = rig.flash().read(37, 8);
+    let mut starts = (0..12).map(|segment| rig.flash().read((2 + 8 * segment) * 4096, 12));
+    starts.any(|start| start[..8] == secret && u32::from_le_bytes(start[8..].try_into().unwrap()) > 64)
+}
+
+/// The old segments have not been erased yet.
+#[test]
+fn no_forged_frame_counts_after_a_crash_at_the_first_frame_with_the_secret() {
+    for pieces in 1..10 {
+        let mut rig = Rig::small(1);
+        forge_frames(&rig);
+        (0..pieces).for_each(|nth| rig.append(100 + nth, 1, 0..1).unwrap());
+        rig.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
+        while !uses_secret(&rig) {
+            rig.world.run_for(SECOND / 50_000);
+        }
+        assert!(segments_marked_by_identity(&rig) > 0);
+        rig.restart();
+        (0..pieces).for_each(|nth| rig.read(100 + nth, 0..1).unwrap());
     }
 }
 
