@@ -93,6 +93,18 @@ The record also stands in for a membership that has no mount. Seed 177 had shown
 **What is left.** A blank file system that the real one will be mounted over, at the same point, looks just like a new disk, with which a node must rejoin by itself. So does any blank file until version 9 is on.
 Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted.
 
+## Repair wrote to nodes in doubt
+
+**How it showed.** Four nodes with data started on blank files, half a minute apart, and each was rightly in doubt. Yet once the mounts came, nothing could be read.
+
+**The cause.** A missing piece is rebuilt on its own node if it can be, and that choice did not ask whether the node was in doubt. So every copy moved beneath a mount, and the layouts no longer named the old ones.
+
+**The fix.** Such a piece is rebuilt elsewhere or waits, and a plan is dropped when its target falls into doubt.
+
+**The test.** `nothing_is_rebuilt_onto_nodes_that_start_on_blank_files_one_after_another`.
+
+**The cost.** In a cell with no other node for it, the extent stays degraded until the doubt ends.
+
 ## A node with nowhere to commit
 
 **How it showed.** An independent review found that seed 7710068 waited for ever for a blank disk to be taken.

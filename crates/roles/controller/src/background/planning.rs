@@ -134,7 +134,7 @@ impl Repairs {
         unplaced.retain(|&piece| {
             let must_leave = nodes.must_leave_its_node(extent, piece)
                 || repair.avoided.contains(&piece.node)
-                || nodes[piece.node].disks.lacks_journal
+                || nodes[piece.node].cannot_replace_its_pieces()
                 || space.is_overfull(nodes, piece.node)
                 || moves.iter().any(|planned| domain(planned.to) == domain(piece.node));
             moves.extend((!must_leave).then_some(Move { piece, to: piece.node }));
@@ -179,7 +179,7 @@ fn prefers_another_node(nodes: &Membership, space: &SpaceAccounts, piece: Piece)
     let is_missing = node.faults.get(&piece.id) == Some(&PieceFault::Missing);
     node.disks.evacuating.contains(&piece.id)
         || is_missing && node.has_lost_a_disk()
-        || node.disks.lacks_journal
+        || node.cannot_replace_its_pieces()
         || space.is_overfull(nodes, piece.node)
 }
 

@@ -134,6 +134,18 @@ fn nodes_that_start_on_blank_files_one_after_another_acknowledge_nothing_that_th
     write_and_mount(&cluster, &volume, &ALL);
 }
 
+/// A piece that is rebuilt in place gets a new identifier, so the one that the mount brings back would count for nothing.
+#[test]
+fn nothing_is_rebuilt_onto_nodes_that_start_on_blank_files_one_after_another() {
+    let (cluster, volume) = cluster_with_data(1, 2, 256);
+    for node in ALL {
+        restart_with(&cluster, &[node], Drive::unmount);
+        cluster.world.run_for(30 * SECOND);
+    }
+    restart_with(&cluster, &ALL, Drive::revive);
+    cluster.read_back(&volume, 1);
+}
+
 #[test]
 fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed() {
     let (cluster, volume) = cluster_with_data(1, 2, BLOCKS);
