@@ -90,8 +90,40 @@ The record also stands in for a membership that has no mount. Seed 177 had shown
 
 **The cost.** A heartbeat and a node's record each have a new field from version 9. A node that gets new disks at its old paths, but mounted in another way, needs `weir node resume`.
 
-**What is left.** A blank file system that the real one will be mounted over, at the same point, looks just like a new disk, with which a node must rejoin by itself. So does any blank file until version 9 is on.
-Each mount that then comes while its node is off is the failure of that node, and too many at once lose data until they are unmounted.
+## Nodes on other file systems
+
+**How it showed.** Nodes started one after another on a blank file system that the real one was later mounted over, at the same point. Each was taken for a node with new disks, and so was any node on blank files until version 9 was on.
+The mounts then hid every copy of what they had acknowledged. Single stand-ins that came one after another did the same.
+
+**What cannot be known.** Let a node start on a blank file system at its old mount point. In one story its disk has died and this is the new one. In the other the old disk is mounted over it next week.
+Until then every process sees the same in both. No marker or identity helps, since a new disk has none of the old one's either. So if all nodes may do this unasked, the second story loses data, and if none may, the first breaks P25.
+
+**The fix.** As much is allowed as the weakest policy survives (`membership/trust.rs`).
+
+- A mount is now described by its file system too: its identifier, and the number and birth of the directory that is mounted. A blank file on the *same* file system shows that the old file is gone, and needs nothing more.
+- On another file system a node uses its files *on trust*, and only one failure domain may do so. That lasts until its own disks are back, it is drained or forgotten and gets others, or an operator gives `weir node resume`.
+- Any other node is in doubt meanwhile, or keeps its disk missing, and status names the node to resume.
+- Until version 9 is on, nothing is known of mounts, so every node that comes back on other disks needs trust. Version 8 has no field for that. The store therefore goes on naming the node's former disks, as if the return
+  had not been saved yet, and each new term decides again. It trusts a node only if no other asks, and it has heard all that are not lost.
+
+**The tests.** `nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide` and those after it in `scenarios/unmounted_nodes.rs`,
+`stand_ins_that_come_one_after_another_acknowledge_nothing_that_their_mounts_will_hide`, and with real mounts `only_one_node_takes_a_blank_file_on_another_file_system_until_it_is_resumed`.
+
+**The cost.** The second failure domain that gets a new file system without `weir disk add` or a drain is up, but uses it only after one command. Before `weir upgrade finish` that goes for any second node on blank disks,
+and after a blackout a node on trust counts as unheard, as one does that has just come back empty. A member, a heartbeat and a node's record have new fields from version 9.
+
+**What was rejected.** Trust that ends with time would only put the loss off. Before version 9 a drain could have kept the doubt, but it would have gone on emptying a node whose own disks had come back.
+
+**What this does not cover.** A mount over the files of the one node on trust is the failure of that node. A block device needs no trust once version 9 is on, since no mount hides it, so to take one out again is a failure too.
+A node that has never had other disks has nothing to compare with.
+
+## Blank files before an upgrade is finished (P25)
+
+This is open. Until version 9 is on, a blank file never replaces one disk of a node unasked, and a blank block device does so only after ten minutes.
+
+A file beneath a late mount and a file whose forerunner was erased differ only in the mount that the missing one lay on. That must have been written down before the disk went, and version 8 has no place for it, on a node's disks or in the store.
+The mounts of the node's other disks say nothing, since flash may have a mount of its own beneath theirs. To take the file regardless is what lost data [above](#a-file-beneath-a-late-mount-was-taken).
+Nor can a node be told `rebuild_after`, and to wait less than that could end a log on the word of a copy that has gone back.
 
 ## Repair wrote to nodes in doubt
 

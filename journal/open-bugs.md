@@ -5,14 +5,14 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
-| L3 | What is left of it: blank files on a file system that another will be mounted over look like new disks, with which a node must rejoin unasked. See [why](bug-late-disks.md#nodes-on-other-mounts). | [`nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 1 more there |
-| P25 | What is left of it: stand-ins are taken in time only from version 9. See [the rest](bug-late-disks.md). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
+| P25 | What is left of it: stand-ins are taken in time only from version 9. See [why](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
+| P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | S2 | What is left of it: a slot's checksum proves nothing against the node that holds it, and a repair reads no more pieces than it needs. One node is also believed about the last append of a log. See [the rest](bug-rogue-node.md). | [`a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them`](../crates/roles/jobs/tests/jobs/dry_runs.rs), [`one_node_s_word_does_not_cut_off_the_last_append`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | What is left of it: a node cannot tell whether a job has asked for a piece that another node writes to it. See [the rest](bug-rogue-node.md#what-a-second-review-found). | [`a_node_cannot_use_up_the_room_of_another`](../crates/weir/tests/real/security/rogue_node.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |

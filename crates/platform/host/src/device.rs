@@ -72,8 +72,11 @@ pub trait BlockDevice {
 pub enum Site {
     /// It is no file, so no mount can hide it.
     Device,
-    /// It is a file on the mount that this describes. Another disk that is mounted in the same way has the same text.
-    Mount(String),
+    /// It is a file on the mount that these describe. Another disk that is mounted in the same way has the same `place`.
+    Mount {
+        place: String,
+        file_system: String,
+    },
     Unknown,
 }
 

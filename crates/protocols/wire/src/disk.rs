@@ -74,12 +74,20 @@ pub struct Disks {
     pub mounts: Added<9, Mounts>,
 }
 
-/// The checksums of the descriptions of the mounts that a node's files lie on, by the files' paths.
+/// The checksums of the two descriptions of a mount.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Mount {
+    /// A new disk that is mounted in the same way has the same.
+    pub place: u32,
+    pub file_system: u32,
+}
+
+/// The mounts that a node's files lie on, by the files' paths.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Mounts {
-    pub of_members: BTreeMap<String, u32>,
+    pub of_members: BTreeMap<String, Mount>,
     /// Each of these is at the path of a missing disk.
-    pub of_blank_files: BTreeMap<String, u32>,
+    pub of_blank_files: BTreeMap<String, Mount>,
 }
 
 /// A command from the controller to a node. Repeating one does no harm.

@@ -1,6 +1,7 @@
 //! What operators do to the single disks of a local cluster.
 
 use std::fs;
+use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
@@ -39,12 +40,7 @@ fn a_disk_is_not_denied_just_after_a_failover() {
 fn a_blank_file_replaces_a_missing_one_only_on_the_mount_that_that_was_on() {
     let cluster = Cluster::start(&spec("rebuild_after = \"2s\"", &[64; 4]));
     let (point, own_disk) = (cluster.directory("n0").join("slow"), cluster.path("disk"));
-    let start_mounted = || {
-        let mut up = Command::new("unshare");
-        up.args(["--mount", "sh", "-ec", r#"mount --bind "$0" "$1"; exec "$2" up --detach n0"#]);
-        up.arg(&own_disk).arg(&point).arg(weir().get_program());
-        succeed(up.env("WEIR_CLUSTER", cluster.path("cluster")).env_remove("WEIR_CREDENTIALS"));
-    };
+    let start_mounted = || start_with_slow_disk(&cluster, "n0", &own_disk);
     cluster.kill(&["n0"]);
     fs::rename(&point, &own_disk).unwrap();
     fs::create_dir(&point).unwrap();
@@ -65,6 +61,47 @@ fn a_blank_file_replaces_a_missing_one_only_on_the_mount_that_that_was_on() {
     cluster.await_status("the blank disk is taken", |status| disk(status, "n0", 0)["state"] == "active");
     cluster.await_redundancy(&[]);
     cluster.verify("g0", "resting");
+}
+
+/// This needs to mount too. Each new directory stands for a new file system.
+#[test]
+fn only_one_node_takes_a_blank_file_on_another_file_system_until_it_is_resumed() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"2s\"", &[64; 5]));
+    let state = |status: &Value, name: &str| disk(status, name, 0)["state"].clone();
+    for name in ["n0", "n1"] {
+        let (point, own_disk) = (cluster.directory(name).join("slow"), cluster.path(name));
+        cluster.kill(&[name]);
+        fs::rename(&point, &own_disk).unwrap();
+        fs::create_dir(&point).unwrap();
+        let before = node(&cluster.json("status"), name)["incarnation"].clone();
+        start_with_slow_disk(&cluster, name, &own_disk);
+        cluster.await_status("the node is back", |status| {
+            node(status, name)["incarnation"] != before && node(status, name)["state"] == "up"
+        });
+        cluster.store(&format!("after-{name}"), 16, "--copies 3 --stripe none");
+
+        cluster.kill(&[name]);
+        fs::rename(&own_disk, cluster.path(&format!("former-{name}"))).unwrap();
+        fs::create_dir(&own_disk).unwrap();
+        start_with_slow_disk(&cluster, name, &own_disk);
+        cluster.await_status("the disk is missed", |status| state(status, name) == "missing");
+        cluster.await_status("n0 has its new disk", |status| state(status, "n0") == "active");
+    }
+    cluster.await_status("status says why n1 waits", |status| status.to_string().contains("node resume n0"));
+    std::thread::sleep(Duration::from_secs(10));
+    assert_eq!(state(&cluster.json("status"), "n1"), "missing");
+
+    cluster.run("node resume n0");
+    cluster.await_status("n1 has its new disk", |status| state(status, "n1") == "active");
+    cluster.await_redundancy(&[]);
+    cluster.verify("g0", "after-n0");
+}
+
+fn start_with_slow_disk(cluster: &Cluster, name: &str, directory: &Path) {
+    let mut up = Command::new("unshare");
+    up.args(["--mount", "sh", "-ec", r#"mount --bind "$0" "$1"; exec "$2" up --detach "$3""#]);
+    up.arg(directory).arg(cluster.directory(name).join("slow")).arg(weir().get_program()).arg(name);
+    succeed(up.env("WEIR_CLUSTER", cluster.path("cluster")).env_remove("WEIR_CREDENTIALS"));
 }
 
 fn replace_disks_under_load(nodes: usize, replace_working_flash: impl FnOnce(&Cluster)) {

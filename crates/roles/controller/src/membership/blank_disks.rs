@@ -5,14 +5,14 @@
 //! likelier cause, and all copies of a new write could be hidden at once. Those nodes are then **in doubt**.
 //!
 //! So are nodes that held next to nothing, if more of them come back blank from one outage than a policy survives.
-//! And so is even one node whose new files lie on other mounts than its former ones did.
+//! And so is even one node whose new files lie on other mounts than its former ones did, or that waits for [trust](super::trust).
 
 use rustc_hash::FxHashSet;
 use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{DiskId, NodeId, Piece, PieceId};
 use weir_host::Instant;
 use weir_wire::control::Extent;
-use weir_wire::disk::{DiskReport, Disks};
+use weir_wire::disk::{DiskReport, Disks, Mount};
 use weir_wire::node::Holding;
 
 use super::witnesses::count_domains;
@@ -78,7 +78,8 @@ impl Node {
         let (Some(known), Some(reported)) = (self.record.mounts.get(), disks.mounts.get()) else {
             return false;
         };
-        let is_in_place = |(path, mount)| known.by_path.get(path) == Some(mount);
+        let is_in_place =
+            |(path, mount): (_, &Mount)| known.by_path.get(path).is_some_and(|it| it.place == mount.place);
         !reported.of_blank_files.is_empty() && reported.of_blank_files.iter().all(is_in_place)
     }
 
@@ -97,7 +98,7 @@ impl Node {
 
 impl Membership {
     /// Notes that a node has come back on `disks`, which are not those in its record. New disks are expected of one that a
-    /// working cell has done without.
+    /// working cell has done without, and its own disks of one that had to ask for trust.
     pub(super) fn note_blank_return(
         &mut self,
         now: Instant,
@@ -107,6 +108,7 @@ impl Membership {
     ) {
         let node = &self[id];
         let is_expected = node.record.forgotten
+            || node.trust.awaits(disks)
             || node.is_leaving() && node.pieces.is_empty() && self.are_most_nodes_sound(now);
         let node = self.node_mut(id);
         let left = node.swap.left_disks.unwrap_or(node.record.disk);
@@ -128,8 +130,9 @@ impl Membership {
         let node = self.node_mut(id);
         let was_off = node.is_off_its_mounts();
         let mut by_path = node.record.mounts.get().map(|known| known.by_path.clone()).unwrap_or_default();
-        let has_moved = |(path, mount)| by_path.get(path).is_some_and(|known| known != mount);
-        if was_off && mounts.of_members.iter().any(has_moved) {
+        let has_moved =
+            |(path, mount): (_, &Mount)| by_path.get(path).is_some_and(|known| known.place != mount.place);
+        if node.trust.is_asked_for() || was_off && mounts.of_members.iter().any(has_moved) {
             return false;
         }
         let is_absent =
@@ -200,6 +203,7 @@ impl Membership {
         let Node { swap, pieces, .. } = &self[id];
         let is_in_doubt = swap.is_one_of_many
             || self[id].is_off_its_mounts()
+            || self[id].trust.is_asked_for()
             || swap.up_to.is_some()
                 && pieces.iter().any(|(&piece, extent)| swap.lacks(piece) && is_lost(&extents[extent]));
         std::mem::replace(&mut self.node_mut(id).swap.is_in_doubt, is_in_doubt) != is_in_doubt

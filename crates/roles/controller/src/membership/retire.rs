@@ -57,10 +57,11 @@ impl Membership {
     pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, String> {
         let id = self.named(name)?;
         let is_empty = self[id].pieces.is_empty();
-        let record = &mut self.node_mut(id).record;
-        if record.forgotten && is_empty {
+        if self[id].record.forgotten && is_empty {
             return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
+        self.node_mut(id).vouch_for_its_disks();
+        let record = &mut self.node_mut(id).record;
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
         self.node_mut(id).forget_swap();
         self.node_mut(id).forget_blank_return();

@@ -7,6 +7,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use weir_core::compat::ClusterVersion;
 use weir_core::{ExtentId, NodeId, Piece, PieceId};
 use weir_wire::control::ExtentState;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport};
@@ -24,6 +25,7 @@ impl Membership {
     pub fn take_stand_ins(
         &mut self,
         cx: &mut Context,
+        version: ClusterVersion,
         volumes: &Volumes,
         extents: &Extents,
         unplaceable: &BTreeSet<ExtentId>,
@@ -35,7 +37,12 @@ impl Membership {
             }
             let is_known = node.answers(cx.now) && node.inventory.is_current();
             let is_spared = |(&piece, &extent)| self.is_spared(extents, unplaceable, id, piece, extent);
-            if is_known && !self.are_too_many_blank(volumes) && node.pieces.iter().all(is_spared) {
+            if is_known
+                && !self.are_too_many_blank(volumes)
+                && node.pieces.iter().all(is_spared)
+                && self.trust_stand_ins(cx, version, id)
+            {
+                let node = &self[id];
                 for DiskReport { path, tier, .. } in
                     node.disks.reports.iter().filter(|disk| disk.has_stand_in())
                 {
@@ -51,7 +58,7 @@ impl Membership {
                     cx.send(id, NodeCommand::Disk(DiskCommand { path: path.clone(), action }));
                 }
             }
-            let pause = REVIEW_EVERY + PAUSE_PER_PIECE * node.pieces.len() as u32;
+            let pause = REVIEW_EVERY + PAUSE_PER_PIECE * self[id].pieces.len() as u32;
             self.node_mut(id).disks.stand_in_is_due = Some(cx.now + pause);
         }
     }

@@ -5,6 +5,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_core::compat::Added;
 use weir_core::{Incarnation, PieceId};
+use weir_wire::disk::Mount;
 use weir_wire::node::Provenance;
 
 use super::DeviceId;
@@ -91,6 +92,6 @@ pub struct Member {
     /// been rolled back.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
-    /// For a file, the checksum of the description of the mount on which it was last found.
-    pub mount: Added<9, u32>,
+    /// For a file, the mount on which it was last found.
+    pub mount: Added<9, Mount>,
 }

@@ -37,8 +37,8 @@ pub struct Disk {
     /// The secret in its label.
     pub secret: Cell<Option<DeviceId>>,
     pub stand_in: Cell<Option<StandIn>>,
-    /// The mount that the controller has on record for its path, if a blank file has been found there.
-    pub confirmed_mount: Cell<Option<u32>>,
+    /// The place of the mount that the controller has on record for its path, if a blank file has been found there.
+    pub confirmed_place: Cell<Option<u32>>,
     pub is_draining: Cell<bool>,
     /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
     pub is_suspended: Cell<bool>,
@@ -89,7 +89,7 @@ impl Disk {
             condition: RefCell::new(Condition::Missing),
             secret: Cell::new(None),
             stand_in: Cell::new(None),
-            confirmed_mount: Cell::new(None),
+            confirmed_place: Cell::new(None),
             is_draining: Cell::new(false),
             is_suspended: Cell::new(false),
             failures: Cell::new(0),

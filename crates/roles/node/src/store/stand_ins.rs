@@ -15,7 +15,7 @@ use weir_core::compat::{Added, Gate};
 use weir_device::Device;
 use weir_host::Instant;
 use weir_host::device::Site;
-use weir_wire::disk::Mounts;
+use weir_wire::disk::{Mount, Mounts};
 
 use super::Store;
 use super::disk::{Condition, Disk};
@@ -26,7 +26,7 @@ use crate::format::Member;
 pub struct StandIn {
     pub opening: u64,
     /// This is set for a blank file, which must be in the member's place to count.
-    mount: Option<u32>,
+    mount: Option<Mount>,
     first_seen: Instant,
     last_seen: Instant,
 }
@@ -69,24 +69,24 @@ impl Store {
     }
 
     pub(super) fn stand_in_of(&self, disk: &Disk) -> Option<StandIn> {
-        let places = [None, self.recorded_mount(disk), disk.confirmed_mount.get()];
-        disk.stand_in.get().filter(|it| places.contains(&it.mount))
+        let places = [self.recorded_mount(disk).map(|it| it.place), disk.confirmed_place.get()];
+        disk.stand_in.get().filter(|it| it.mount.is_none_or(|mount| places.contains(&Some(mount.place))))
     }
 
     /// The controller has found the blank files in this report to lie where the missing disks did.
     pub(super) fn confirm_blank_files(&self, reported: &Mounts) {
         for (path, &mount) in &reported.of_blank_files {
-            self.disks_with_path(path).iter().for_each(|disk| disk.confirmed_mount.set(Some(mount)));
+            self.disks_with_path(path).iter().for_each(|disk| disk.confirmed_place.set(Some(mount.place)));
         }
     }
 
-    fn recorded_mount(&self, disk: &Disk) -> Option<u32> {
+    fn recorded_mount(&self, disk: &Disk) -> Option<Mount> {
         let membership = self.membership.borrow();
         membership.members.iter().find(|member| member.device == disk.id)?.mount.get().copied()
     }
 
     /// The mount that a member lies on, or lay on when it was last in service.
-    fn latest_mount(&self, member: &Member) -> Option<u32> {
+    fn latest_mount(&self, member: &Member) -> Option<Mount> {
         match self.disk_with(member.device).filter(|disk| disk.is_working()) {
             Some(disk) => disk.device.as_ref().and_then(mount_of),
             None => member.mount.get().copied(),
@@ -165,9 +165,11 @@ impl Store {
     }
 }
 
-fn mount_of(device: &Device) -> Option<u32> {
+fn mount_of(device: &Device) -> Option<Mount> {
     match device.site() {
-        Site::Mount(mount) => Some(checksum(mount.as_bytes())),
+        Site::Mount { place, file_system } => {
+            Some(Mount { place: checksum(place.as_bytes()), file_system: checksum(file_system.as_bytes()) })
+        }
         Site::Device | Site::Unknown => None,
     }
 }

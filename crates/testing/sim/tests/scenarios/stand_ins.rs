@@ -192,6 +192,24 @@ fn a_disk_that_is_mounted_after_its_stand_in_was_taken_is_used_again() {
     }
 }
 
+/// Each node has been rebuilt before the next starts without its spindles. The mounts all come in one blackout.
+#[test]
+fn stand_ins_that_come_one_after_another_acknowledge_nothing_that_their_mounts_will_hide() {
+    let (cluster, volume, _) = black_out_with_data(1, 5, 2);
+    cluster.heal();
+    for node in 0..3 {
+        cluster.process(Node(node)).lose_power();
+        power_on_with(&cluster, &[node], "slow", Drive::displace);
+        cluster.world.run_for(120 * SECOND);
+    }
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    let were_taken = [0, 1, 2].map(|node| is_whole(&cluster, node));
+    cluster.black_out();
+    cluster.heal();
+    cluster.read_back(&volume, 1);
+    assert_eq!(were_taken, [true, false, false]);
+}
+
 /// Of three nodes, too few are left to take writes without the late disks.
 #[test]
 fn a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide() {

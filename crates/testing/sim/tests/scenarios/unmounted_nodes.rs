@@ -6,10 +6,10 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::ResumeNode;
+use weir_wire::admin::{MaintainNode, ResumeNode};
 use weir_world::{Drive, DrivesImage};
 
-use crate::{SECOND, replicated};
+use crate::{SECOND, replicated, set_back_to_version_8};
 
 const BLOCKS: u32 = 4096;
 const ALL: [usize; 4] = [0, 1, 2, 3];
@@ -161,11 +161,108 @@ fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed(
     cluster.read_back(&volume, 1);
 }
 
-/// L3: until the second mounts come, this cannot be told from nodes that get new disks, which must take writes.
+/// Until the second mounts come, this cannot be told from nodes that get new disks.
 #[test]
-#[should_panic(expected = "waited 120s for a read")]
 fn nodes_on_blank_file_systems_that_others_will_be_mounted_over_acknowledge_nothing_that_those_will_hide() {
+    for (blocks, fails_over) in [(0, false), (0, true), (256, true)] {
+        let (cluster, volume) = cluster_with_data(1, 2, blocks);
+        for node in ALL {
+            restart_with(&cluster, &[node], Drive::displace);
+            if fails_over {
+                cluster.restart(cluster.active_controller());
+                cluster.world.run_for(30 * SECOND);
+            }
+        }
+        write_and_mount(&cluster, &volume, &ALL);
+        cluster.attach(&volume, 1).write(0..16);
+    }
+}
+
+#[test]
+fn one_node_on_a_new_file_system_takes_data_unasked_and_the_next_once_the_first_is_confirmed() {
     let (cluster, volume) = cluster_with_data(1, 2, 0);
-    ALL.into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::displace));
-    write_and_mount(&cluster, &volume, &ALL);
+    let takes_data = |node: usize| {
+        cluster.world.run_for(30 * SECOND);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        cluster.extents().iter().any(|extent| extent.nodes.contains(&Node(node).to_string()))
+    };
+    let resume = |node| cluster.ask(&ResumeNode { name: Node(node).to_string() }).unwrap();
+    [0, 1].into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::displace));
+    assert_eq!([0, 1].map(takes_data), [true, false]);
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().any(|it| it.starts_with("n0 took new disks unasked")), "{warnings:?}");
+
+    cluster.ask(&MaintainNode { name: "n0".into(), period: 600 * SECOND }).unwrap();
+    resume(0);
+    assert!(!takes_data(1), "the end of a maintenance says nothing about disks");
+    resume(0);
+    assert!(takes_data(1));
+}
+
+// P25: until a mount comes, these are the nodes of the story above that must acknowledge nothing.
+#[test]
+#[should_panic(expected = "the second node takes no data")]
+fn a_second_node_on_a_new_file_system_takes_data_unasked() {
+    let (cluster, volume) = cluster_with_data(1, 2, 0);
+    [0, 1].into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::displace));
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    assert!(
+        cluster.extents().iter().any(|it| it.nodes.contains(&"n1".into())),
+        "the second node takes no data"
+    );
+}
+
+#[test]
+fn a_node_that_is_back_on_its_own_file_system_holds_up_no_other() {
+    let (cluster, volume) = cluster_with_data(1, 2, 256);
+    for node in ALL {
+        restart_with(&cluster, &[node], Drive::displace);
+        cluster.settle();
+        assert_eq!(cluster.status().warnings, [""; 0]);
+        restart_with(&cluster, &[node], Drive::revive);
+        cluster.settle();
+    }
+    cluster.read_back(&volume, 1);
+}
+
+fn cluster_at_version_8() -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
+    cluster.black_out();
+    set_back_to_version_8(&cluster, 0);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    let volume = replicated(&cluster, 2, BLOCKS);
+    (cluster, volume)
+}
+
+/// Nodes say nothing of their mounts then, and their records have no field for a doubt.
+#[test]
+fn nodes_on_blank_files_acknowledge_nothing_that_their_mounts_will_hide_before_an_upgrade_is_finished() {
+    for fails_over in [true, false] {
+        let (cluster, volume) = cluster_at_version_8();
+        for node in ALL {
+            restart_with(&cluster, &[node], Drive::unmount);
+            if fails_over {
+                cluster.restart(cluster.active_controller());
+                cluster.world.run_for(30 * SECOND);
+            }
+        }
+        write_and_mount(&cluster, &volume, &ALL);
+        cluster.attach(&volume, 1).write(0..16);
+    }
+}
+
+#[test]
+fn one_emptied_node_takes_data_unasked_through_failovers_and_blackouts_before_an_upgrade_is_finished() {
+    let (cluster, volume) = cluster_at_version_8();
+    restart_with(&cluster, &[0], Drive::wipe);
+    let fail_over = || cluster.restart(cluster.active_controller());
+    let black_out = || (cluster.black_out(), cluster.heal()).1;
+    for fault in [&(|| ()) as &dyn Fn(), &fail_over, &black_out] {
+        fault();
+        cluster.world.run_for(30 * SECOND);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        assert!(cluster.extents().iter().rev().take(16).any(|extent| extent.nodes.contains(&"n0".into())));
+        cluster.read_back(&volume, 1);
+    }
 }

@@ -27,8 +27,8 @@ pub struct Drive(Rc<State>);
 struct State {
     kernel: Rc<Kernel>,
     size_bytes: u64,
-    /// Whether this is a file in the directory on which the drive would be mounted.
-    is_beneath_mount: Cell<bool>,
+    /// The mount point and the file system that it lies on.
+    mount: Cell<(&'static str, &'static str)>,
     /// A process that has the device open keeps these contents when the device is replaced.
     contents: RefCell<Rc<RefCell<Contents>>>,
     faults: Cell<DiskFaults>,
@@ -135,7 +135,7 @@ impl Drive {
         Self(Rc::new(State {
             kernel,
             size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
-            is_beneath_mount: Cell::new(false),
+            mount: Cell::new(("its own", "its own")),
             contents: RefCell::default(),
             faults: Cell::default(),
             reads: Cell::default(),

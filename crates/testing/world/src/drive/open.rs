@@ -28,7 +28,10 @@ impl Devices for Grant {
             Some(mut drive) => {
                 if let presence @ (Presence::Unmounted | Presence::Displaced) = drive.0.presence.get() {
                     drive = Drive::blank(drive.0.kernel.clone(), drive.size_bytes());
-                    drive.0.is_beneath_mount.set(presence == Presence::Unmounted);
+                    drive.0.mount.set((
+                        if presence == Presence::Unmounted { "the root" } else { "its own" },
+                        "another",
+                    ));
                 }
                 Ok(Rc::new(Handle {
                     contents: drive.contents(),
@@ -129,7 +132,8 @@ impl BlockDevice for Handle {
     }
 
     fn site(&self) -> Site {
-        Site::Mount(if self.drive.0.is_beneath_mount.get() { "the root" } else { "its own" }.into())
+        let (place, file_system) = self.drive.0.mount.get();
+        Site::Mount { place: place.into(), file_system: file_system.into() }
     }
 
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {

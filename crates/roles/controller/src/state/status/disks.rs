@@ -22,6 +22,19 @@ impl ControllerState {
         let more = more.map(|more| format!("{more} more disks need attention. `weir disk list` shows them."));
         unhealthy.into_iter().map(|(_, warning)| warning).take(MAX_DISKS_NAMED).chain(more).collect()
     }
+
+    pub(super) fn trust_warning(&self) -> Option<String> {
+        let members = || self.nodes.iter().map(|(_, node)| node).filter(|node| !node.record.forgotten);
+        let trusted = members().find(|node| node.trust.is_given() && !node.lacks_trust())?;
+        let waiting = members().find(|node| node.lacks_trust() && node.domain != trusted.domain)?.name();
+        let trusted = trusted.name();
+        self.is_validated().then(|| {
+            format!(
+                "{trusted} took new disks unasked, and its former ones could still be mounted over them. So {waiting} \
+                 does not do the same. If the former disks of {trusted} are gone for good, give `weir node resume {trusted}`."
+            )
+        })
+    }
 }
 
 pub(super) fn has_lost_every_slow_disk(node: &Node) -> bool {

@@ -78,6 +78,7 @@ impl ControllerState {
                  own disks, or if those are gone for good, give `weir node resume` for each."
             ));
         }
+        warnings.extend(self.trust_warning());
         let inconsistent = self.scrubbing.inconsistent();
         if !inconsistent.is_empty() {
             warnings.push(format!(
