@@ -167,3 +167,16 @@ Until then it gives no inventory and takes no disk. What it held was rebuilt els
 **The cost.** The reply to a heartbeat has a new field from version 9.
 
 **What was rejected.** The node could answer fences for any blank file. But a disk that is only not mounted would then be passed over, and a log could end on the word of a copy that has gone back.
+
+## A late journal made its node forget a version
+
+**How it showed.** An independent review suspected it, and two tests of a node proved it. No older bytes were seen in a simulated cell.
+
+**The cause.** Of the metadata versions on its devices, a node took the copy with the highest revision. But a journal that is late and the tables that go on without it count their revisions apart.
+So the tables could replace a later version that only the journal had, and the journal one that the node had saved as a witness meanwhile. Either could have exposed a store that had gone back.
+
+**The fix.** A node keeps the versions of all its devices. If the newest is not in the copy with the highest revision, it begins its account of deletions afresh.
+
+**The tests.** `a_version_that_only_a_late_journal_had_is_still_reported` and `a_version_that_was_saved_while_the_journal_was_late_is_still_reported`.
+
+**The cost.** After a start, a node may report versions of earlier terms once more.

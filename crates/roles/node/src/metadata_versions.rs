@@ -65,6 +65,22 @@ impl MetadataVersions {
         Ok(())
     }
 
+    /// Takes in what other devices have saved. The newest come first, in case there is no room for all.
+    pub fn absorb(&mut self, mut others: Vec<Self>) {
+        others.sort_by_key(|other| std::cmp::Reverse(other.seen.map(|seen| seen.revision)));
+        for other in others {
+            self.cluster_version = self.cluster_version.max(other.cluster_version);
+            let is_later =
+                |it: &MetadataVersion| self.seen.is_none_or(|seen| it.follows(seen) && *it != seen);
+            let mut earlier = other.seen;
+            if let Some(later) = other.seen.filter(is_later) {
+                // That device may know of later deletions too.
+                (earlier, self.deletions) = (self.seen.replace(later), Added::default());
+            }
+            other.relayed().chain(earlier).for_each(|version| _ = self.relay(version));
+        }
+    }
+
     /// Records a metadata version for the rollback quorum. It refuses while another term is known here,
     /// because the caller's store may have lost that term.
     pub fn record(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {

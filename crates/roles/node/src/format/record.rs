@@ -66,6 +66,20 @@ pub struct SavedMetadataVersions {
     pub metadata_versions: MetadataVersions,
 }
 
+impl SavedMetadataVersions {
+    /// Returns the copy with the highest revision, with every metadata version that another has. A device that was away
+    /// and those that went on without it have counted their revisions apart, so any of them may know most.
+    pub fn merge(copies: &[Self]) -> Self {
+        let latest = copies.iter().rev().max_by_key(|copy| copy.revision).copied().unwrap_or_default();
+        let mut metadata_versions = latest.metadata_versions;
+        metadata_versions.absorb(copies.iter().map(|copy| copy.metadata_versions).collect());
+        Self {
+            revision: latest.revision + u64::from(metadata_versions != latest.metadata_versions),
+            metadata_versions,
+        }
+    }
+}
+
 /// Which devices make up the node. Wherever copies differ, the one with the highest revision counts.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Membership {

@@ -3,7 +3,7 @@
 use weir_device::{DeviceConfig, LocalDisks, Tier};
 use weir_node::DiskError;
 use weir_wire::disk::{DiskAction, DiskState};
-use weir_wire::node::NodeError;
+use weir_wire::node::{NodeError, RecordMetadataVersion};
 use weir_world::Drive;
 
 use crate::disks::{
@@ -196,4 +196,53 @@ fn the_check_of_a_spindle_while_the_journal_is_late_overwrites_no_piece_that_onl
     rig.flash().revive();
     rig.world.run_for(20 * SECOND);
     assert_eq!(whole_pieces(&rig), pieces);
+}
+
+/// The store goes back while the flash is late, which only the flash could show.
+#[test]
+fn a_version_that_only_a_late_journal_had_is_still_reported() {
+    for is_running in [true, false] {
+        let mut rig = Rig::small(1);
+        rig.world.run_for(10 * SECOND);
+        witness(&rig, 1000);
+        rig.process.lose_power();
+        rig.flash().unmount();
+        rig.controller.changes.set(99);
+        rig.restart();
+        (100..120).for_each(|revision| witness(&rig, revision));
+        if !is_running {
+            rig.process.lose_power();
+        }
+        rig.flash().revive();
+        if !is_running {
+            rig.start();
+        }
+        rig.world.run_for(30 * SECOND);
+        assert_eq!(rig.next_heartbeat().seen, Some(metadata_version(1000)));
+    }
+}
+
+/// The journal has counted more changes than the tables, but they have the later version.
+#[test]
+fn a_version_that_was_saved_while_the_journal_was_late_is_still_reported() {
+    let mut rig = Rig::small(1);
+    rig.world.run_for(10 * SECOND);
+    for revision in 2..50 {
+        rig.call(&RecordMetadataVersion { metadata_version: metadata_version(revision) }).unwrap();
+    }
+    rig.process.lose_power();
+    rig.flash().unmount();
+    rig.restart();
+    witness(&rig, 1000);
+    rig.process.lose_power();
+    rig.flash().revive();
+    rig.controller.changes.set(99);
+    rig.restart();
+    assert_eq!(rig.next_heartbeat().seen, Some(metadata_version(1000)));
+}
+
+fn witness(rig: &Rig, revision: u64) {
+    rig.controller.changes.set(revision - 1);
+    rig.next_heartbeat();
+    rig.call(&RecordMetadataVersion { metadata_version: metadata_version(revision) }).unwrap();
 }

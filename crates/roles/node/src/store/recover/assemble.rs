@@ -33,7 +33,8 @@ pub struct DiskSet {
     pub disks: Vec<Disk>,
     pub metadata: BTreeMap<DeviceId, Metadata>,
     pub membership: Membership,
-    pub metadata_versions: SavedMetadataVersions,
+    /// What each device has saved.
+    pub metadata_versions: Vec<SavedMetadataVersions>,
 }
 
 /// Identifies the devices, reads the metadata of the node's own, and formats the new ones. `unopened` has the paths
@@ -51,7 +52,7 @@ pub async fn assemble(
         disks: Vec::new(),
         metadata: BTreeMap::new(),
         membership: Membership::default(),
-        metadata_versions: SavedMetadataVersions::default(),
+        metadata_versions: Vec::new(),
     };
     let (mut own, mut others, mut unusable) = (Vec::<(Device, Label)>::new(), Vec::new(), Vec::new());
     for (device, identity) in devices.into_iter().zip(identities) {
@@ -214,9 +215,7 @@ impl DiskSet {
         if let Some(membership) = membership.filter(|membership| age(membership) > age(&self.membership)) {
             self.membership = membership.clone();
         }
-        if metadata_versions.revision > self.metadata_versions.revision {
-            self.metadata_versions = metadata_versions;
-        }
+        self.metadata_versions.push(metadata_versions);
         self.metadata.insert(disk.id, metadata);
         self.disks.push(disk);
     }
