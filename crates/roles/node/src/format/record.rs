@@ -103,7 +103,7 @@ pub struct Member {
     pub size_bytes: u64,
     pub draining: bool,
     /// For a spindle, the journal sequence that its table has covered at least. A table that covers less has
-    /// been rolled back.
+    /// been rolled back. From version 9 on, flash has here the sequence after which the journal moved to it.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
     /// For a file, the mount on which it was last found.

@@ -223,6 +223,22 @@ fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_after_a
 }
 
 #[test]
+fn so_it_does_once_a_spindle_has_come_late() {
+    let mut rig = Rig::small(1);
+    let opened = rig.incarnation();
+    rig.append(1, 20, 0..10).unwrap();
+    command(&rig, FLASH, DiskAction::Drain).unwrap();
+    rig.world.run_for(SECOND);
+    rig.process.lose_power();
+    rig.drives(SPINDLE)[0].unplug();
+    rig.restart();
+    assert_eq!(rig.fence(1, opened), Err(NodeError::DiskFailed));
+    rig.drives(SPINDLE)[0].revive();
+    rig.world.run_for(10 * SECOND);
+    assert_eq!(rig.fence(1, opened).map(|it| (it.slots, it.intact)), Ok((10, true)));
+}
+
+#[test]
 fn a_spindle_that_is_draining_or_cannot_be_written_gets_no_pieces_and_asks_for_its_own_to_be_moved() {
     for is_drained in [true, false] {
         let mut rig = with_nine_pieces(Rig::small(1));
