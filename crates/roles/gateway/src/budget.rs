@@ -29,6 +29,8 @@ const ASSURED_BYTES: u64 = 64 << 10;
 /// However little a request moves, it has a task, and whole slots for the blocks that it touches. This also bounds
 /// the number of requests.
 pub const LEAST_REQUEST_BYTES: u64 = 16 << 10;
+/// While a peer has no more than this unread, a reply is as good as gone once it is queued.
+pub const UNRESERVED_REPLY_BYTES: usize = 256 << 10;
 /// A reply to block status has no more spans than this for each context. The client then asks for the rest.
 pub const MAX_SPANS: usize = 4096;
 /// One gateway never forwards this much for a volume, but several together can.

@@ -1,19 +1,25 @@
 //! Bounds what an owner holds for other gateways. Each of them keeps to its own budgets, but there may be hundreds.
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::VolumeId;
+use weir_host::{Host, Outbox};
 use weir_wire::forward::{Forward, Operation};
 
-use crate::budget::{SharedBudget, room_for};
+use crate::budget::{SharedBudget, UNRESERVED_REPLY_BYTES, room_for};
+
+/// A link is closed if nothing has been read from it for this long, while others were turned away for lack of room.
+const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(2);
 
 #[derive(Default)]
 pub struct ForwardedRoom {
     all: SharedBudget,
     /// Only volumes with a request under way are listed.
     volumes: RefCell<BTreeMap<VolumeId, SharedBudget>>,
+    times_short: Cell<u64>,
 }
 
 /// One request's room, which is given back when this is dropped.
@@ -29,12 +35,33 @@ impl ForwardedRoom {
         let (mut volumes, bytes) = (self.volumes.borrow_mut(), room_for(call.operation, call.bytes));
         let has_room =
             self.all.admits_forwarded(volumes.get(&call.volume).unwrap_or(&SharedBudget::default()), bytes);
+        self.times_short.update(|times| times + u64::from(!has_room));
         // An opening is answered at once, and a new writer must not be kept out by the readers.
         (has_room || matches!(call.operation, Operation::Open(_))).then(|| {
             volumes.entry(call.volume).or_default().take(bytes);
             self.all.take(bytes);
             Taken { room: self.clone(), volume: call.volume, bytes }
         })
+    }
+}
+
+impl Taken {
+    /// Keeps the room until the reply, which has been queued in `outbox`, has left.
+    pub async fn hold_until_sent(self, host: &Host, outbox: &Outbox) {
+        if outbox.queued_bytes() <= UNRESERVED_REPLY_BYTES {
+            return;
+        }
+        let mut sent = Box::pin(outbox.flushed());
+        loop {
+            let (times_read, times_short) = (outbox.times_unblocked(), self.room.times_short.get());
+            if host.timeout(TIMEOUT_WHEN_SHORT, &mut sent).await.is_ok() {
+                return;
+            }
+            if outbox.times_unblocked() == times_read && self.room.times_short.get() != times_short {
+                tracing::warn!("dropping a gateway that reads no replies while memory is short");
+                outbox.close();
+            }
+        }
     }
 }
 

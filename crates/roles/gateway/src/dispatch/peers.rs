@@ -29,6 +29,7 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             let answer = dispatcher.call(call.volume, move |shard: Rc<Shard>| {
                 shard.routes.clone().answer_forwarded(call, payload.freeze(), Rc::new(caller))
             });
+            let (host, replier) = (dispatcher.host.clone(), responder.replier());
             dispatcher.host.spawn(async move {
                 match answer.await {
                     Some(Ok((forwarded, payload))) => responder.reply_with(Ok(forwarded), payload),
@@ -36,7 +37,8 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
                     None if is_known => responder.reply(Err(ForwardError::Interrupted)),
                     None => responder.reply(Err(ForwardError::NotOwner)),
                 }
-                drop((client, taken));
+                drop(client);
+                taken.hold_until_sent(&host, replier.outbox()).await;
             });
         }
         GatewayCall::Cancel(Cancel { volume, fencing_token }, responder) => {

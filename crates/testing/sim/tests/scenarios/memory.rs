@@ -286,9 +286,7 @@ fn an_owner_holds_no_more_for_a_volume_however_many_gateways_forward_to_it() {
     assert!(mib < 450, "the owner holds {mib} MiB for other gateways");
 }
 
-// P57: a forwarded read gives its room back when its reply is queued, and not when that has left.
 #[test]
-#[should_panic(expected = "for replies to other gateways")]
 fn an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread() {
     let cluster = Cluster::new(1, Shape { gateways: 5, throttle: false, ..Shape::roomy(4) });
     cluster.create_volume("disk", 32 * 256, copies(2), true);
@@ -310,6 +308,28 @@ fn an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_u
     // The bound is 256 MiB, and one request more.
     let mib = (held_in_large_blocks() - before) >> 20;
     assert!(mib < 320, "the owner holds {mib} MiB for replies to other gateways");
+}
+
+#[test]
+fn gateways_that_leave_their_replies_unread_do_not_shut_out_another() {
+    let cluster = Cluster::new(1, Shape { gateways: 4, throttle: false, ..Shape::roomy(4) });
+    cluster.create_volume("disk", 32 * 256, copies(2), true);
+    let owner = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", owner.write(0, vec![1; 4096].into())).unwrap();
+    let frozen = [1, 2].map(|gateway| [(); 4].map(|()| plain_client(&cluster, gateway, "disk")));
+    cluster.process(Gateway(0)).pause();
+    let reads = Vec::from_iter(frozen.iter().flatten().map(|client| client.read(0, 32 << 20)));
+    cluster.world.run_for(SECOND / 50);
+    [1, 2].into_iter().for_each(|gateway| cluster.process(Gateway(gateway)).pause());
+    cluster.process(Gateway(0)).resume();
+    cluster.world.run_for(SECOND / 5);
+
+    let healthy = plain_client(&cluster, 3, "disk");
+    assert!(
+        cluster.world.try_block_on(5 * SECOND, healthy.read(0, 1 << 20)).is_some_and(|read| read.is_ok())
+    );
+    [1, 2].into_iter().for_each(|gateway| cluster.process(Gateway(gateway)).resume());
+    assert!(cluster.wait("the reads", join_all(reads)).iter().all(Result::is_ok));
 }
 
 /// Each pins its leaves, and those that the log acknowledges together are applied in one step.
