@@ -17,7 +17,7 @@ The seeds excuse nothing now, and have slow links and attachments of shared volu
 **What it cost.**
 
 - Through the plain URI, a new connection for each overwrite of another's bytes, and one after the volume has changed gateways. A busy writer of a block can keep others from it.
-- A round trip to the owner in each handshake, and up to 5 MiB for each shared volume.
+- A round trip to the owner in each handshake, and up to 6 MiB for each shared volume.
 - Multi-conn is no longer advertised for writing, so `nbdcopy` writes over one connection. `weir bench` can no longer tell from a URI that `--connections` will not work.
 - A detach has the owner release the volume, which can cost the other clients their connections.
 - Version 9 adds the attachments to the record, and one to each forwarded write. The rule for the plain URI needs no new format, so it holds at once, while its remedy has to

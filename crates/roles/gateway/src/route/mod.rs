@@ -9,6 +9,7 @@ mod busy_poll;
 mod claims;
 mod client;
 mod client_session;
+mod doubt;
 mod forwarding;
 mod opening;
 mod permit;
@@ -34,7 +35,7 @@ use weir_core::compat::Added;
 use weir_core::{Epoch, SessionId, VolumeId};
 use weir_host::{Backoff, Host, Instant, Signal};
 use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
-use weir_wire::forward::Operation;
+use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{AttachmentId, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
 
@@ -84,6 +85,10 @@ pub struct Route {
     owner_trusted_until: Cell<Instant>,
     /// The furthest that any owner elsewhere has said its log to be.
     log_position: Cell<Added<9, u64>>,
+    /// Likewise its write sequence.
+    sequence: Cell<WriteSequence>,
+    /// It goes with the clients to another thread, so that no connection gives a number twice.
+    last_write_number: Cell<u64>,
     /// This is kept here so that it outlasts an epoch, in case the next is ours too.
     last_writers: Rc<RefCell<LastWriters>>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
@@ -120,6 +125,8 @@ impl Route {
             inquire_again_at: Cell::default(),
             owner_trusted_until: Cell::default(),
             log_position: Cell::default(),
+            sequence: Cell::default(),
+            last_write_number: Cell::default(),
             last_writers: Rc::default(),
             clients: RefCell::default(),
             permits: Permits::default(),
@@ -145,6 +152,11 @@ impl Route {
             Operation::Trim | Operation::BlockStatus | Operation::Outline(_) | Operation::Open(_) => 0,
         };
         self.work.update(|work| work + 1 + u64::from(moved_bytes / BYTES_AS_COSTLY_AS_A_REQUEST));
+    }
+
+    fn number_write(&self) -> u64 {
+        self.last_write_number.update(|number| number + 1);
+        self.last_write_number.get()
     }
 
     /// Returns the volume's size when the route was made. A snapshot's never changes.

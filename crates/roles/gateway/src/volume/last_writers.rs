@@ -4,12 +4,13 @@
 //! another, so it may cost a client its connection, and never lets a write through.
 
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::Range;
 
 use weir_core::{Epoch, FencingToken};
 use weir_wire::forward::WriteSequence;
 
-/// These take about 5 MiB.
+/// These take about 6 MiB.
 const MAX_RANGES: usize = 1 << 16;
 
 #[derive(Default)]
@@ -26,6 +27,8 @@ struct Written {
     end: u64,
     /// This is `None` once ranges of different connections have been joined.
     by: Option<FencingToken>,
+    /// The number that its connection gave the write, unless it has been joined to another.
+    number: Option<NonZeroU64>,
     at: WriteSequence,
 }
 
@@ -46,15 +49,35 @@ impl LastWriters {
 
     /// Whether it is certain that no other connection has written any of these bytes since the sequence.
     pub fn are_untouched(&self, bytes: &Range<u64>, own: FencingToken, since: WriteSequence) -> bool {
+        self.have_only(bytes, since, |written| written.by == Some(own))
+    }
+
+    /// Whether it is certain that no write of any of these bytes since the sequence is another than the one with this `number`.
+    pub fn are_untouched_but_by(
+        &self,
+        bytes: &Range<u64>,
+        own: FencingToken,
+        number: NonZeroU64,
+        since: WriteSequence,
+    ) -> bool {
+        self.have_only(bytes, since, |written| (written.by, written.number) == (Some(own), Some(number)))
+    }
+
+    fn have_only(
+        &self,
+        bytes: &Range<u64>,
+        since: WriteSequence,
+        is_allowed: impl Fn(Written) -> bool,
+    ) -> bool {
         (self.known_since..=self.latest).contains(&since)
-            && self.overlapping(bytes).all(|(_, written)| written.by == Some(own) || written.at <= since)
+            && self.overlapping(bytes).all(|(_, written)| written.at <= since || is_allowed(written))
     }
 
     pub fn are_untouched_in_this_epoch(&self, bytes: &Range<u64>) -> bool {
         self.overlapping(bytes).all(|(_, written)| written.at.epoch < self.latest.epoch)
     }
 
-    pub fn note(&mut self, bytes: &Range<u64>, by: FencingToken) {
+    pub fn note(&mut self, bytes: &Range<u64>, by: FencingToken, number: Option<NonZeroU64>) {
         self.latest.writes += 1;
         loop {
             let Some((start, old)) = self.overlapping(bytes).next() else { break };
@@ -66,7 +89,7 @@ impl LastWriters {
                 self.ranges.insert(bytes.end, old);
             }
         }
-        self.ranges.insert(bytes.start, Written { end: bytes.end, by: Some(by), at: self.latest });
+        self.ranges.insert(bytes.start, Written { end: bytes.end, by: Some(by), number, at: self.latest });
         if self.ranges.len() > MAX_RANGES {
             self.join_neighbours(self.ranges.len() / 2);
         }
@@ -93,7 +116,7 @@ impl LastWriters {
             match joined.last_mut().filter(|_| harm(&border) <= last_closed) {
                 Some((_, left)) => {
                     let by = left.by.filter(|_| left.by == right.by);
-                    *left = Written { end: right.end, by, at: left.at.max(right.at) };
+                    *left = Written { end: right.end, by, number: None, at: left.at.max(right.at) };
                 }
                 None => joined.push((start, right)),
             }
@@ -133,7 +156,7 @@ mod tests {
                 let found = writers.are_untouched(&bytes, own, opened[who]);
                 assert!(found == expected || joins && !found, "seed {seed}");
                 if found {
-                    writers.note(&bytes, own);
+                    writers.note(&bytes, own, None);
                     place.fill(Some((own, writers.sequence())));
                 } else {
                     opened[who] = writers.sequence();
@@ -153,7 +176,7 @@ mod tests {
             let region = rng.random_range(0..4);
             let start = (region << 40) + rng.random_range(0..1 << 28) * 4096;
             assert!(writers.are_untouched(&(start..start + 4096), FencingToken(region), opened));
-            writers.note(&(start..start + 4096), FencingToken(region));
+            writers.note(&(start..start + 4096), FencingToken(region), None);
             assert!(writers.ranges.len() <= MAX_RANGES);
         }
     }
@@ -162,7 +185,7 @@ mod tests {
     fn what_is_known_outlasts_an_epoch_only_if_no_other_came_between() {
         let mut writers = under(3);
         let opened = writers.sequence();
-        writers.note(&(0..10), OTHER);
+        writers.note(&(0..10), OTHER, None);
         writers.begin(Epoch(4));
         assert!(
             writers.are_untouched(&(10..20), ONE, opened) && !writers.are_untouched(&(9..20), ONE, opened)

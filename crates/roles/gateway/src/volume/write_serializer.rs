@@ -8,6 +8,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::num::NonZeroU64;
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,12 +23,17 @@ use super::held_places::HeldPlaces;
 use super::range_locks::{RangeLock, RangeLocks};
 use crate::caller::Caller;
 
+/// Once this many connections have repeated a write in one epoch, the repeats of others are refused.
+const MAX_REPEATERS: usize = 4096;
+
 pub struct WriteSerializer {
     last_writers: Rc<RefCell<LastWriters>>,
     locks: Rc<RangeLocks>,
     /// The newest connection of each attachment that has written in this epoch. To end an attachment ends the epoch,
     /// so these are no more than the volume has.
     newest: RefCell<BTreeMap<AttachmentId, Rc<Cell<FencingToken>>>>,
+    /// The highest number that each connection has repeated. First attempts up to that may be stale ones.
+    repeated: RefCell<BTreeMap<FencingToken, NonZeroU64>>,
     places: RefCell<HeldPlaces>,
     places_changed: Signal,
 }
@@ -36,6 +42,8 @@ pub enum NotQueued {
     Conflict(Conflict),
     /// Its bytes are kept for another's write, until this time at most.
     HeldUntil(Instant),
+    /// It may have been repeated already, so it is taken only as a repeat.
+    Overtaken,
 }
 
 /// The caller of a write for an attachment. It counts as gone once a newer connection of the attachment has written.
@@ -51,12 +59,17 @@ impl Caller for AttachedCaller {
     }
 }
 
+fn number_of(writer: Writer) -> Option<NonZeroU64> {
+    NonZeroU64::new(*writer.number.get()?)
+}
+
 impl WriteSerializer {
     pub fn new(last_writers: Rc<RefCell<LastWriters>>) -> Self {
         Self {
             last_writers,
             locks: Rc::default(),
             newest: RefCell::default(),
+            repeated: RefCell::default(),
             places: RefCell::default(),
             places_changed: Signal::default(),
         }
@@ -82,6 +95,13 @@ impl WriteSerializer {
 
     /// Queues a write. The lock must be waited for, and then held until the write is over.
     pub fn enqueue(&self, bytes: Range<u64>, writer: Writer, now: Instant) -> Result<RangeLock, NotQueued> {
+        let (number, is_repeat) = (number_of(writer), writer.repeats_since.get().is_some());
+        if !is_repeat
+            && number.is_some()
+            && number <= self.repeated.borrow().get(&writer.fencing_token).copied()
+        {
+            return Err(NotQueued::Overtaken);
+        }
         if let Some(until) = self.must_wait(&bytes, writer, now) {
             return Err(NotQueued::HeldUntil(until));
         }
@@ -95,7 +115,14 @@ impl WriteSerializer {
                 age: Some(Duration::ZERO),
             }));
         }
-        self.last_writers.borrow_mut().note(&bytes, writer.fencing_token);
+        self.last_writers.borrow_mut().note(&bytes, writer.fencing_token, number);
+        if let Some(number) = number.filter(|_| is_repeat) {
+            let mut repeated = self.repeated.borrow_mut();
+            repeated
+                .entry(writer.fencing_token)
+                .and_modify(|last| *last = number.max(*last))
+                .or_insert(number);
+        }
         if places.leave(writer, &bytes) {
             self.places_changed.raise();
         }
@@ -116,7 +143,15 @@ impl WriteSerializer {
     }
 
     fn may_be_stale(&self, bytes: &Range<u64>, writer: Writer) -> bool {
-        writer.may_be_late.get().is_none()
-            && !self.last_writers.borrow().are_untouched(bytes, writer.fencing_token, writer.sequence)
+        let (last_writers, repeated, own) =
+            (self.last_writers.borrow(), self.repeated.borrow(), writer.fencing_token);
+        let may_repeat = |&since| {
+            (repeated.len() < MAX_REPEATERS || repeated.contains_key(&own))
+                && number_of(writer)
+                    .is_some_and(|number| last_writers.are_untouched_but_by(bytes, own, number, since))
+        };
+        let is_in_time =
+            writer.may_be_late.get().is_some() || last_writers.are_untouched(bytes, own, writer.sequence);
+        !(is_in_time && writer.repeats_since.get().is_none_or(may_repeat))
     }
 }

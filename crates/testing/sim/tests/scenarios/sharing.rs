@@ -472,9 +472,7 @@ fn an_attachment_keeps_its_connection_when_the_owner_dies_under_a_write_of_bytes
     assert_eq!(first.try_write(0..4), Outcome::Done, "an attachment was disconnected");
 }
 
-// P15: what is left of it. The first attempt may still be on its way to the same owner.
 #[test]
-#[should_panic(expected = "an attachment was disconnected")]
 fn an_attachment_keeps_its_connection_when_the_link_to_the_owner_breaks_under_its_write() {
     let (cluster, volume) = shared_volume(1);
     let (guest, _neighbour) = (cluster.share(&volume, 1), cluster.share(&volume, 0));
@@ -484,4 +482,48 @@ fn an_attachment_keeps_its_connection_when_the_link_to_the_owner_breaks_under_it
     cluster.world.run_for(30 * SECOND);
     cluster.heal();
     assert_eq!(cluster.wait("the write", write), Outcome::Done, "an attachment was disconnected");
+}
+
+/// The link dies at any moment, and the repeat goes through a relay. The first attempt may arrive once the link is back. Before
+/// the repeat, the blocks may be seen and then replaced by another client, or by the same one.
+#[test]
+fn a_write_whose_link_has_broken_under_it_is_repeated_only_if_that_undoes_nothing() {
+    for seed in 0..144 {
+        let (cluster, volume) = shared_volume(seed);
+        let other = cluster.share(&volume, 0);
+        let guest = match seed % 3 {
+            0 => cluster.attach(&volume, 1),
+            1 => cluster.connect(&volume, &cluster.uri_of_sharer(&volume, 1)).unwrap(),
+            _ => cluster.share(&volume, 1),
+        };
+        guest.write(0..8);
+        let write = guest.begin_write(0..4);
+        cluster.world.run_for(seed as u32 / 9 * MILLISECOND / 20);
+        cluster.world.partition_one_way(&Gateway(0).to_string(), &Gateway(1).to_string());
+        if seed % 2 == 0 {
+            cluster.partition(Gateway(0), Gateway(1));
+        }
+        cluster.world.run_for(20 * MILLISECOND);
+        other.verify(0..8);
+        match seed / 3 % 3 {
+            0 => {
+                assert_eq!(cluster.wait("the write", write), Outcome::Done, "seed {seed}");
+                guest.write(0..8);
+            }
+            1 => {
+                other.write(2..6);
+                cluster.wait("the write", write);
+            }
+            _ => {
+                guest.leave_write(2..6);
+                cluster.world.run_for(20 * MILLISECOND);
+                other.verify(0..8);
+                cluster.wait("the write", write);
+            }
+        }
+        other.verify(0..8);
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        other.verify(0..8);
+    }
 }
