@@ -455,10 +455,13 @@ impl Route {
     pub async fn hand_over(&self, epoch: Epoch) {
         let released_before = self.released.get();
         let _claiming = self.claiming.lock().await;
+        let holds_later =
+            matches!(&*self.owner.borrow(), Owner::Here(volume) if volume.ownership.epoch > epoch);
         match self.owned() {
             // However many asked while the volume was leaving, one release answers them all.
             _ if self.released.get() == Some(epoch) && released_before != Some(epoch) => return,
-            Some(volume) if volume.ownership.epoch > epoch => return,
+            // Even if that volume has closed, the controller takes us for its owner, so its claim is not settled.
+            _ if holds_later => return,
             Some(volume) => {
                 self.permits.revoke_all();
                 volume.leave().await;
