@@ -3,8 +3,10 @@
 //! Callers repeat a call until it is answered, so every call is safe to repeat, and an old repeat may arrive late.
 //! No call is held for as long as a second. All that a reply reveals is durable.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
+use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{
@@ -579,6 +581,29 @@ pub struct Extent {
     /// The length that it was sealed at, if it has been squeezed since. Its pieces then begin with a
     /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
     pub squeezed_from: Option<u32>,
+    /// Gateways sign its slots with this. It has none if it was opened without credentials, or before version 9.
+    pub key: Added<9, ExtentKey>,
+    /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
+    pub bitmap_signature: Added<9, NonZeroU64>,
+}
+
+/// The secret of one extent, which no node may learn. It is never all zeros.
+#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
+pub struct ExtentKey(pub [u8; 16]);
+
+impl ExtentKey {
+    /// Signs the slots that a squeeze puts first. They are whole slots, unlike what the signature of a slot is made of.
+    pub fn sign_bitmap(&self, slots: &[u8]) -> NonZeroU64 {
+        let signature = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), slots);
+        let start = u64::from_le_bytes(*signature.as_ref().first_chunk().expect("it has 32 bytes"));
+        NonZeroU64::new(start).unwrap_or(NonZeroU64::MIN)
+    }
+}
+
+impl std::fmt::Debug for ExtentKey {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str("ExtentKey")
+    }
 }
 
 /// Which part of a gateway wrote an extent.
@@ -654,6 +679,7 @@ pub enum Grade {
 
 /// The reply to [`Open`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "the large one is the usual one, and none is kept")]
 pub enum Opened {
     Extent {
         extent: Extent,

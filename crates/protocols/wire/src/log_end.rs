@@ -68,6 +68,13 @@ pub fn find_end(answers: &[Answer]) -> Option<u32> {
     }
 }
 
+/// Finds the end of an extent that has a key, whose nodes may lie. No copy is then cut short on another's word. A node
+/// may claim more than it was given, but it cannot sign those slots, so they are never taken for data.
+pub fn find_signed_end(answers: &[Answer]) -> Option<u32> {
+    find_end(answers)?;
+    answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).max()
+}
+
 /// Returns how much of the extent is left, once no copy is silent. Without an intact copy that may be less than was
 /// acknowledged, so it is the end only if an operator accepts that.
 pub fn longest_left(answers: &[Answer]) -> Option<u32> {
@@ -163,11 +170,10 @@ mod tests {
         assert_eq!(find_end(&[Answer::Silent, copy(2, false), copy(9, true)]), Some(9));
     }
 
-    // S2: what is left of it. A node hears that an append was acknowledged only with the next.
+    // A node hears that an append was acknowledged only with the next.
     #[test]
-    #[should_panic(expected = "one node has cut off the last append")]
     fn one_node_s_word_does_not_cut_off_the_last_append() {
-        let end = find_end(&[copy(0, true), copy(9, true), copy(9, true)]);
+        let end = find_signed_end(&[copy(0, true), copy(9, true), copy(9, true)]);
         assert!(end.is_none_or(|end| end == 9), "one node has cut off the last append");
     }
 

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::CellId;
+use weir_placement::RepairModel;
 use weir_wire::control::NodeProfile;
 
 #[derive(Clone, Debug)]
@@ -26,8 +27,8 @@ pub struct Config {
     pub failure_domain: FailureDomain,
     /// The operator wants `failure_domain` even if the cell has recorded a wider one.
     pub may_lower_failure_domain: bool,
-    /// No job is taken on its worker's word. That is pointless without credentials, since anybody can then delete
-    /// any piece.
+    /// No job is taken on its worker's word, and new extents get keys. That is pointless without credentials, since
+    /// anybody can then delete any piece.
     pub checks_jobs: bool,
     /// A leader ends its term once it has issued this many fencing tokens. A term has room for fewer than 2^32.
     pub fencing_tokens_per_term: u32,
@@ -38,6 +39,10 @@ pub struct Config {
 }
 
 impl Config {
+    pub(crate) fn repair_model(&self) -> RepairModel {
+        RepairModel { reads_a_witness: self.checks_jobs, ..RepairModel::default() }
+    }
+
     /// Returns the defaults for a controller that listens on `address` and is reached there.
     pub fn new(name: &str, address: &str) -> Self {
         Self {

@@ -2,10 +2,12 @@
 
 use std::time::Duration;
 
-use rand::rngs::SmallRng;
+use rand::Rng;
+use rand::rngs::{SmallRng, StdRng};
 use serde::Serialize;
 use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
 use weir_host::Instant;
+use weir_wire::control::ExtentKey;
 use weir_wire::disk::DiskCommand;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 
@@ -45,6 +47,8 @@ pub struct Context {
     /// How far the store is known to have come.
     pub metadata_version: MetadataVersion,
     pub rng: SmallRng,
+    /// The source of extents' keys, if they get any. What `rng` will give can be told from what it has given.
+    pub secrets: Option<StdRng>,
     effects: Effects,
 }
 
@@ -67,7 +71,11 @@ impl Context {
         metadata_version: MetadataVersion,
         rng: SmallRng,
     ) -> Self {
-        Self { config, term, now, metadata_version, rng, effects: Effects::default() }
+        Self { config, term, now, metadata_version, rng, secrets: None, effects: Effects::default() }
+    }
+
+    pub fn new_extent_key(&mut self) -> Option<ExtentKey> {
+        Some(ExtentKey(self.secrets.as_mut()?.random::<u128>().max(1).to_le_bytes()))
     }
 
     pub fn put(&mut self, key: Key, record: &impl Serialize) {

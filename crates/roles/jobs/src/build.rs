@@ -27,7 +27,7 @@ struct Units {
 }
 
 pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
-    let reader = Reader::new(shared, &build.source, build.class);
+    let reader = reader_for(shared, build);
     let contents = Contents::of(build, &reader).await?;
     let rows = rows(build, contents.slots());
     let made = stream::iter(rows).map(|row| make(&shared.compute, build, (&contents, &reader), row));
@@ -46,7 +46,7 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
 
 pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobError> {
     let build = &call.build;
-    let reader = Reader::new(shared, &build.source, build.class).comparing_pieces(call.compares_sources);
+    let reader = reader_for(shared, build).comparing_pieces(call.compares_sources);
     let contents = Contents::of(build, &reader).await?;
     let mut hashers = Vec::from_iter(build.targets.iter().map(|_| Hasher::new(&shared.compute)));
     for row in rows(build, contents.slots()) {
@@ -56,6 +56,10 @@ pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobE
         }
     }
     Ok(hashers.into_iter().map(Hasher::finish).collect())
+}
+
+fn reader_for<'a>(shared: &'a Shared, build: &'a Build) -> Reader<'a> {
+    Reader::new(shared, &build.source, build.class).with_witness(build.reads_a_witness.get() == Some(&true))
 }
 
 /// Whether the new pieces are the same as old ones, so that the job replaces only its targets.

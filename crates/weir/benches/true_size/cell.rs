@@ -102,6 +102,8 @@ fn stripes(
                 version: 1,
                 layout,
                 squeezed_from: None,
+                key: Default::default(),
+                bitmap_signature: Default::default(),
             },
         )
     }))

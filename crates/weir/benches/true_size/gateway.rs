@@ -121,6 +121,8 @@ pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Si
                 version: 0,
                 layout,
                 squeezed_from: None,
+                key: Default::default(),
+                bitmap_signature: Default::default(),
             },
         )
     }))

@@ -130,6 +130,8 @@ fn stripes(
             version: 1,
             layout: Layout::new(scheme, pieces).expect("the nodes are distinct"),
             squeezed_from: None,
+            key: Default::default(),
+            bitmap_signature: Default::default(),
         };
         (volume, extent)
     }))

@@ -28,6 +28,8 @@ pub struct RepairModel {
     /// A small piece takes little of a spindle, but its job still takes calls, commits and processor time. So no job
     /// counts for less than this.
     pub least_job: Duration,
+    /// A job reads one piece more than it needs, if its scheme can have one to spare after a loss.
+    pub reads_a_witness: bool,
 }
 
 /// The default is the stand-in spindle, and half of 10 Gbit/s.
@@ -39,6 +41,7 @@ impl Default for RepairModel {
             spindle_bytes_per_second: 180_000_000,
             network_bytes_per_second: 625_000_000,
             least_job: Duration::from_millis(100),
+            reads_a_witness: false,
         }
     }
 }
@@ -46,8 +49,14 @@ impl Default for RepairModel {
 impl RepairModel {
     /// The work of a job that rebuilds `pieces` pieces of one extent.
     pub fn job_seconds(&self, scheme: Scheme, piece_bytes: u64, pieces: usize) -> f64 {
-        let reads = scheme.data_pieces() as f64 * self.read_seconds(piece_bytes);
+        let reads = self.pieces_read(scheme) * self.read_seconds(piece_bytes);
         (reads + pieces as f64 * self.write_seconds(piece_bytes)).max(self.least_job.as_secs_f64())
+    }
+
+    fn pieces_read(&self, scheme: Scheme) -> f64 {
+        (scheme.data_pieces() + usize::from(self.reads_a_witness))
+            .min(scheme.width() - 1)
+            .max(scheme.data_pieces()) as f64
     }
 
     fn read_seconds(&self, piece_bytes: u64) -> f64 {
@@ -128,7 +137,7 @@ impl Rebuild {
             self.longest_write = SpindleTime { alone: write, at_share: write / urgency.share() };
         }
 
-        let needed = scheme.data_pieces() as f64;
+        let needed = self.model.pieces_read(scheme);
         let reads_of_each = count * needed / (sources.len() as f64).max(needed);
         let room_of = |node: &NodeId, work: &NodeWork| match target {
             Some(target) => f64::from(*node == target),

@@ -4,8 +4,7 @@
 use std::time::Duration;
 
 use weir_core::{ExtentId, NodeId, Piece, Urgency, slot};
-use weir_host::Instant;
-use weir_placement::{LostPiece, Nodes, Rebuild, RepairModel, Survivor};
+use weir_placement::{LostPiece, Nodes, Rebuild, Survivor};
 use weir_wire::control::Extent;
 use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
@@ -58,7 +57,7 @@ impl Repairs {
         }
         let (wait, rebuild) = (
             self.wait_before_repair(env.cx, env.nodes),
-            self.rebuild_of(env.cx.now, env.nodes, env.space, &suspects),
+            self.rebuild_of(env.cx, env.nodes, env.space, &suspects),
         );
         let sealing = if suspects.has_open { SEALING } else { Duration::ZERO };
         let bound = wait.max(sealing).saturating_add(rebuild.promise()).saturating_add(SLACK);
@@ -168,7 +167,7 @@ impl Repairs {
     /// Models the work of the rebuild, assuming that no absent node returns.
     fn rebuild_of(
         &self,
-        now: Instant,
+        cx: &Context,
         nodes: &Membership,
         space: &SpaceAccounts,
         suspects: &SuspectExtents,
@@ -178,7 +177,7 @@ impl Repairs {
             let free_bytes = node.record.profile.usable_bytes.saturating_sub(space.map().used_bytes(id));
             (id, Survivor { spindles: node.spindles() as u32, free_bytes })
         };
-        let mut rebuild = Rebuild::new(RepairModel::default(), nodes.survivors(now).map(survivor));
+        let mut rebuild = Rebuild::new(cx.config.repair_model(), nodes.survivors(cx.now).map(survivor));
         for (id, extent, weight) in &suspects.sample {
             let moves = self.pending.get(id).map_or(&[][..], |repair| &repair.moves);
             let (scheme, bytes) = (extent.layout.scheme(), piece_bytes(extent));

@@ -7,6 +7,7 @@
 //!   at any time. So a job with no other piece, as most repairs and moves are, has no check.
 //! - A checker is not the worker, and its own old piece is kept from the worker if the others are enough.
 //! - The holder of an old piece is found out in a rewrite, because the checker then compares it with others.
+//!   In a repair or a move the worker does that, and the checker too, if there is a piece to spare.
 //!
 //! A check that fails is a failure of the job, which is tried again. Nothing shows who has lied, so it counts against
 //! all who may have, and later jobs go to those with the lowest count.
@@ -18,7 +19,7 @@ use weir_core::compat::Gate;
 use weir_core::{NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::control::Extent;
-use weir_wire::node::{Build, Digest, DigestPiece, DryRun, JobError, NodeError};
+use weir_wire::node::{Announce, Build, Digest, DigestPiece, DryRun, JobError, NodeError};
 
 use super::{FailureCause, Job, JobId};
 use crate::context::{Context, NodeCommand};
@@ -98,7 +99,7 @@ impl Check {
         let best = candidates.into_iter().min_by_key(|&id| (is_needed(id), failed.count_of(id)));
         let checker = best.unwrap_or(first.node);
 
-        // A repair must make do with pieces that are damaged, so it cannot insist on reading more than it needs.
+        // A repair must make do with pieces that are damaged, so it reads a witness only where it can.
         let mut dry_run = DryRun { gate, build: build.clone(), compares_sources: job.kind.is_rewrite() };
         dry_run.build.targets.retain(|target| held.iter().any(|(piece, _)| piece.id == target.piece));
         if let Some(own) = place_on(checker).filter(|_| !is_needed(checker)) {
@@ -110,6 +111,13 @@ impl Check {
             offered.into_iter().skip(needed + 1).for_each(|at| dry_run.build.source.pieces[at].1 = None);
         }
         Some(Self { checker, worker, dry_run, held, expected: None, failure: None })
+    }
+
+    /// Returns what the nodes of the checked pieces must be told, before they will take them from the worker.
+    pub(super) fn announcements(&self, nodes: &Membership, slots: u32) -> Vec<(NodeId, Announce)> {
+        let (gate, worker) = (self.dry_run.gate, nodes[self.worker].name());
+        let announce = |piece: Piece| Announce { gate, piece: piece.id, slots, worker: worker.into() };
+        self.held.iter().map(|&(piece, _)| (piece.node, announce(piece))).collect()
     }
 
     pub(super) fn start(&self, cx: &mut Context, job: JobId, piece_slots: u32) {

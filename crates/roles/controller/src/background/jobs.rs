@@ -8,6 +8,7 @@
 //! are counted until it ends, and then deleted.
 
 use std::collections::{BTreeMap, VecDeque};
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
@@ -16,7 +17,7 @@ use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urg
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::log_end::SPARE;
-use weir_wire::node::{Build, Class, JobError, Selection, Source, Target};
+use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
@@ -68,6 +69,8 @@ pub struct Job {
     pub piece_bytes: u64,
     /// The length of the extent in the new layout.
     pub slots: u32,
+    /// The signature of the bitmap that the extent will then begin with, if it has both a bitmap and a key.
+    bitmap_signature: Added<9, NonZeroU64>,
     /// What the job was counted as against the pace. Only a repair is counted.
     pub(super) charge: Option<Charge>,
     check: Option<Check>,
@@ -121,6 +124,7 @@ impl Job {
             layout: self.layout.clone(),
             state: ExtentState::Sealed { slots: self.slots },
             squeezed_from: old.squeezed_from.or((self.kind == Kind::Squeeze).then_some(slots(old))),
+            bitmap_signature: self.bitmap_signature,
             ..old.clone()
         };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
@@ -253,8 +257,7 @@ impl Jobs {
     /// Says where a job may read an extent. Faulty pieces and suspect nodes are offered only if they may be needed.
     pub(super) fn source(&self, now: Instant, nodes: &Membership, extent: &Extent) -> Source {
         let layout = &extent.layout;
-        let good = layout.pieces().iter().filter(|&&piece| nodes.is_good(piece)).count();
-        let is_plenty = good > layout.scheme().data_pieces();
+        let is_plenty = has_good_piece_to_spare(nodes, extent);
         let offer = |&piece: &Piece| {
             let is_offered = nodes.is_good(piece) || (!is_plenty && nodes.may_be_readable(now, piece));
             (piece.id, is_offered.then(|| nodes[piece.node].record.profile.address.clone()))
@@ -314,7 +317,18 @@ impl Jobs {
         let source =
             Source { slots: open_slots.unwrap_or(slots(extent)), ..self.source(cx.now, nodes, extent) };
         let slots = selection.as_ref().map_or(source.slots, |selection| selection.live.stored_slots());
-        let mut build = Build { source, selection, scheme: layout.scheme(), targets, class };
+        let bitmap_signature = match &selection {
+            Some(selection) => extent.key.map(|key| key.sign_bitmap(&selection.live.to_slots())),
+            None => extent.bitmap_signature,
+        };
+        // A rewrite is compared by its check. A piece that is known to be faulty would disagree, and is offered only if
+        // there is none to spare.
+        let reads_a_witness =
+            match cx.config.checks_jobs && !kind.is_rewrite() && has_good_piece_to_spare(nodes, extent) {
+                true => Added::if_switched_on(self.cluster_version, true),
+                false => Added::default(),
+            };
+        let mut build = Build { source, selection, scheme: layout.scheme(), targets, class, reads_a_witness };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let mut job = Job {
             kind,
@@ -325,6 +339,7 @@ impl Jobs {
             new_pieces,
             piece_bytes,
             slots,
+            bitmap_signature,
             charge,
             check: None,
         };
@@ -346,6 +361,13 @@ impl Jobs {
         assert!(other.is_none(), "extent {id} has two jobs");
         self.all.insert(job_id, job);
         cx.send(worker, NodeCommand::Build(job_id, build));
+    }
+
+    /// Returns the calls that must be answered before the worker is given the job.
+    pub fn announcements(&self, nodes: &Membership, job_id: JobId) -> Vec<(NodeId, Announce)> {
+        let job = &self.all[&job_id];
+        let piece_slots = job.layout.scheme().piece_slots(job.slots);
+        job.check.as_ref().map_or(Vec::new(), |check| check.announcements(nodes, piece_slots))
     }
 
     /// The worker says that it has built the pieces. Returns whether that is now being checked, so that the job goes on.
@@ -426,4 +448,8 @@ impl Jobs {
             space.unreserve_rewrite(layout, piece_bytes);
         }
     }
+}
+
+fn has_good_piece_to_spare(nodes: &Membership, Extent { layout, .. }: &Extent) -> bool {
+    layout.pieces().iter().filter(|&&piece| nodes.is_good(piece)).count() > layout.scheme().data_pieces()
 }

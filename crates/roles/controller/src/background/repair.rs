@@ -13,7 +13,6 @@ use std::time::Duration;
 
 use weir_core::{ExtentId, Layout, NodeId, Piece, Scheme, Urgency};
 use weir_host::{Backoff, Instant};
-use weir_placement::RepairModel;
 use weir_wire::control::Notification;
 use weir_wire::latency::Latencies;
 use weir_wire::status::{Counters, NodeState};
@@ -135,7 +134,7 @@ impl Repairs {
             if self.can_repair(env, id, rank, worker) {
                 let (kind, layout) = (rank.kind(), self.repaired_layout(env, id));
                 let charge = (kind == Kind::Repair)
-                    .then(|| self.charge_repair(env.cx.now, env.nodes, env.extents, id, &layout));
+                    .then(|| self.charge_repair(env.cx, env.nodes, env.extents, id, &layout));
                 env.start_job(NewJob {
                     kind,
                     extent: id,
@@ -185,15 +184,16 @@ impl Repairs {
     /// Counts a repair that is starting against the pace.
     pub(super) fn charge_repair(
         &mut self,
-        now: Instant,
+        cx: &Context,
         nodes: &Membership,
         extents: &Extents,
         id: ExtentId,
         new: &Layout,
     ) -> Charge {
-        let extent = &extents[&id];
+        let (now, extent) = (cx.now, &extents[&id]);
         let pieces = new.pieces().iter().filter(|piece| !extent.layout.pieces().contains(piece)).count();
-        let seconds = RepairModel::default().job_seconds(extent.layout.scheme(), piece_bytes(extent), pieces);
+        let seconds =
+            cx.config.repair_model().job_seconds(extent.layout.scheme(), piece_bytes(extent), pieces);
         let spindles: usize = nodes.survivors(now).map(|(_, node)| node.spindles()).sum();
         let cell_seconds = seconds / spindles.max(1) as f64;
         let urgency = Urgency::of(self.pending[&id].redundancy.into());

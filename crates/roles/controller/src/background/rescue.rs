@@ -15,7 +15,9 @@ use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
 use weir_wire::control::{ExtentState, Origin};
-use weir_wire::log_end::{Answer, after_restore, asked_for, find_end, has_waited_out, presume_end};
+use weir_wire::log_end::{
+    Answer, after_restore, asked_for, find_end, find_signed_end, has_waited_out, presume_end,
+};
 use weir_wire::node::{Fence, Fenced, NodeError};
 
 use super::bound::SEALING;
@@ -172,10 +174,11 @@ impl Repairs {
         // After a power cut nodes return one by one, so the time counts from the return of those that answer.
         let has_waited =
             has_waited_out(now - doubted_since, asked_for(&answers), env.cx.config.rebuild_after);
-        let end = find_end(&answers).or(presume_end(&answers).filter(|_| has_waited));
+        let found = if extent.key.get().is_some() { find_signed_end(&answers) } else { find_end(&answers) };
+        let end = found.or(presume_end(&answers).filter(|_| has_waited));
         let awaited = silent().filter(|_| end.is_none()).map(|index| env.nodes[pieces[index].node].name());
         rescue.awaited = awaited.collect::<Vec<_>>().join(", ");
-        rescue.doubt = find_end(&answers).is_none().then(|| (are_silent.clone(), doubted_since));
+        rescue.doubt = found.is_none().then(|| (are_silent.clone(), doubted_since));
         let is_given_up =
             |index: usize| replies[index].has_failed || env.nodes.must_move(extent, pieces[index]);
         let may_copy = silent().all(is_given_up) && now >= self.pending[&id].not_before;
@@ -207,7 +210,9 @@ impl Repairs {
         let staying = extent.layout.pieces().iter().filter(|piece| !short.contains(piece));
         let mut targets = self.find_targets(env, id, staying.map(|piece| piece.node).collect(), short.len());
         if targets.is_empty() {
-            return Verdict::Seal(end);
+            // Slots that are kept only in case a node has lied must not become the reason why a failure loses the log.
+            let is_only_in_case = find_end(answers).is_some_and(|shortest| shortest < end);
+            return if is_only_in_case { Verdict::Nothing } else { Verdict::Seal(end) };
         }
         // A node that has a short copy may only get the piece that replaces it.
         targets.sort_by_key(|&to| short.iter().all(|piece| piece.node != to));
@@ -260,7 +265,7 @@ impl Repairs {
     fn start_copying(&mut self, env: &mut Resources, id: ExtentId, layout: Layout, slots: u32) {
         let (now, kind, worker) = (env.cx.now, Kind::Repair, self.pending[&id].moves[0].to);
         if env.jobs.running_on(worker, kind) < self.concurrency(now, env.nodes, worker, kind) {
-            let charge = Some(self.charge_repair(now, env.nodes, env.extents, id, &layout));
+            let charge = Some(self.charge_repair(env.cx, env.nodes, env.extents, id, &layout));
             let open_slots = Some(slots);
             env.start_job(NewJob { kind, extent: id, layout, worker, selection: None, charge, open_slots });
         }

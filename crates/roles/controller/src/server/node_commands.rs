@@ -3,14 +3,15 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::try_join_all;
 use weir_core::NodeId;
 use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Inventory, PieceList, RecordMetadataVersion, SealAndDelete};
+use weir_wire::node::{Announce, Inventory, JobError, PieceList, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::leader::Leader;
-use crate::background::Evidence;
+use crate::background::{Evidence, JobId};
 use crate::context::NodeCommand;
 use crate::space::SealDeleteBatch;
 use crate::state::Provenances;
@@ -83,7 +84,10 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
         }
         NodeCommand::Build(job, call) => {
-            let outcome = ask(&leader, node, &call, call.source.slots).await;
+            let outcome = match announce(&leader, job).await {
+                Ok(()) => ask(&leader, node, &call, call.source.slots).await,
+                Err(error) => Some(Err(error)),
+            };
             leader.decide(|state| state.job_ended(job, outcome));
         }
         NodeCommand::DryRun(job, call) => {
@@ -121,6 +125,15 @@ async fn with_provenances(
         provenances.extend(ask(leader, node, &call, 0).await?);
     }
     Some((list, provenances))
+}
+
+/// Tells the nodes that a job will write to, other than its worker, to expect its pieces.
+async fn announce(leader: &Rc<Leader>, job: JobId) -> Result<(), JobError> {
+    let tell = async |(node, call): (NodeId, Announce)| {
+        let why = "its node does not answer the controller".into();
+        ask(leader, node, &call, 0).await.ok_or(JobError::Unwritable { piece: call.piece, why })
+    };
+    try_join_all(leader.look(|state| state.announcements_of(job)).into_iter().map(tell)).await.map(drop)
 }
 
 /// Returns None if no answer came. The call may have taken effect all the same.

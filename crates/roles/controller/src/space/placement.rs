@@ -71,6 +71,8 @@ impl SpaceAccounts {
             version: 0,
             layout: self.new_layout(placement.scheme, &placement.nodes),
             squeezed_from: None,
+            key: Default::default(),
+            bitmap_signature: Default::default(),
         };
         self.note_placed(cx.now, policy, open.purpose, grade);
         Some((extent, grade.max(least_grade(open.purpose))))

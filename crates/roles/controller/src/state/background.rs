@@ -3,7 +3,7 @@
 use weir_core::{ExtentId, NodeId, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
-use weir_wire::node::{JobError, Scrubbed};
+use weir_wire::node::{Announce, JobError, Scrubbed};
 use weir_wire::versions::{Squeeze, Squeezed};
 
 use super::ControllerState;
@@ -119,6 +119,10 @@ impl ControllerState {
     }
 
     /// `outcome` is the worker's answer, if there was one.
+    pub fn announcements_of(&self, job_id: JobId) -> Vec<(NodeId, Announce)> {
+        self.jobs.announcements(&self.nodes, job_id)
+    }
+
     pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
         if outcome != Some(Ok(())) || !self.jobs.start_check(&mut self.cx, job_id) {
             self.finish_job(job_id, outcome);

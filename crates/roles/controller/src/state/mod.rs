@@ -30,7 +30,7 @@ use std::time::Duration;
 
 use found_stripes::FoundStripes;
 pub use found_stripes::Provenances;
-use rand::rngs::SmallRng;
+use rand::rngs::{SmallRng, StdRng};
 use status::Expiries;
 pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, Term, VolumeId};
@@ -57,6 +57,8 @@ pub struct TermStart {
     pub history: History,
     /// For how long, at least, the last term had committed and confirmed nothing.
     pub leaderless_interval: Duration,
+    /// The source of extents' keys, if they are to get any.
+    pub secrets: Option<StdRng>,
 }
 
 /// Each field guards its own invariants, and is given what it needs of the others as arguments.
@@ -103,10 +105,11 @@ impl ControllerState {
         rng: SmallRng,
     ) -> Self {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
-        let TermStart { term, metadata_version, history, leaderless_interval } = start;
+        let TermStart { term, metadata_version, history, leaderless_interval, secrets } = start;
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
         let mut cx = Context::new(Config { failure_domain, ..config }, term, now, metadata_version, rng);
+        cx.secrets = secrets;
         let piece_floor = records.cell.as_ref().map(|cell| cell.piece_floor).unwrap_or_default();
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);

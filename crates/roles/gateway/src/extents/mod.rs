@@ -3,6 +3,7 @@
 mod control;
 mod descriptions;
 mod location;
+mod signer;
 mod table;
 
 use std::cell::{Cell, Ref, RefCell};
@@ -11,6 +12,7 @@ use std::rc::Rc;
 pub use control::{OpenError, Placed};
 pub use descriptions::Descriptions;
 pub use location::Location;
+pub use signer::Signer;
 use table::ExtentTable;
 pub use table::{Entry, ExtentLayout, Stage};
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
@@ -47,7 +49,9 @@ fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
         ExtentState::Sealed { slots } => (Stage::Sealed, slots),
     };
     let Extent { number, origin, version, squeezed_from, .. } = *extent;
-    Entry { number, origin, stage, slots, squeezed_from, version, scheme: extent.layout.scheme(), written_at }
+    let (scheme, key) = (extent.layout.scheme(), extent.key.get().copied());
+    let bitmap_signature = extent.bitmap_signature.get().copied();
+    Entry { number, origin, stage, slots, squeezed_from, version, scheme, written_at, key, bitmap_signature }
 }
 
 impl Extents {
@@ -149,6 +153,7 @@ impl Extents {
                 (*layout, entry.version) = (extent.layout.clone(), extent.version);
                 if let ExtentState::Sealed { slots } = extent.state {
                     (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
+                    entry.bitmap_signature = extent.bitmap_signature.get().copied();
                 }
             }
         });

@@ -1,14 +1,15 @@
-//! A table of every extent of a volume, with its layout, in about twenty bytes each.
+//! A table of every extent of a volume, with its layout, in about twenty bytes each, and sixteen more for a key.
 //!
 //! All are kept, since a read must not wait for the controller. An extent's pieces are numbered in a row when it is
 //! placed, so one identifier stands for them all. A piece that has been rebuilt since is an exception, and is listed
 //! apart.
 
+use std::num::NonZeroU64;
 use std::time::Duration;
 
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
 use weir_host::Instant;
-use weir_wire::control::Origin;
+use weir_wire::control::{ExtentKey, Origin};
 
 use crate::packed::{Row, Table};
 
@@ -17,7 +18,7 @@ const MAX_PIECES: usize = Stripe::MAX_WIDTH;
 const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
 // These are the columns. Those of an entry come first.
-const FIRST_PIECE: usize = 9;
+const FIRST_PIECE: usize = 12;
 /// This has a bit for each piece that is an exception.
 const EXCEPTIONS: usize = FIRST_PIECE + 1;
 const NODES: usize = EXCEPTIONS + 1;
@@ -46,6 +47,9 @@ pub struct Entry {
     pub scheme: Scheme,
     /// About when its blocks were written by the guest, or else when we learned of it.
     pub written_at: Instant,
+    /// Its slots are [signed](super::Signer) with this.
+    pub key: Option<ExtentKey>,
+    pub bitmap_signature: Option<NonZeroU64>,
 }
 
 /// All that is needed to read an extent.
@@ -165,6 +169,7 @@ impl Entry {
     }
 
     fn pack(self) -> [u64; FIRST_PIECE] {
+        let key = self.key.map_or(0, |key| u128::from_le_bytes(key.0));
         [
             self.number.0,
             (self.origin == Origin::Cleaner).into(),
@@ -175,12 +180,28 @@ impl Entry {
             self.scheme.data_pieces() as u64,
             self.scheme.width() as u64,
             self.written_at.0 / TIME_UNIT,
+            key as u64,
+            (key >> 64) as u64,
+            self.bitmap_signature.map_or(0, NonZeroU64::get),
         ]
     }
 
     fn unpack(row: Row<'_, COLUMNS>) -> Self {
-        let [number, by_cleaner, sealed, slots, squeezed_from, version, data, width, written_at] =
-            std::array::from_fn(|column| row.get(column));
+        let [
+            number,
+            by_cleaner,
+            sealed,
+            slots,
+            squeezed_from,
+            version,
+            data,
+            width,
+            written_at,
+            low,
+            high,
+            bitmap,
+        ] = std::array::from_fn(|column| row.get(column));
+        let key = u128::from(high) << 64 | u128::from(low);
         let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
         Self {
             number: ExtentNumber(number),
@@ -191,6 +212,8 @@ impl Entry {
             version: version as u32,
             scheme: if data == 1 { Scheme::Copies(width as u8) } else { Scheme::Stripe(stripe()) },
             written_at: Instant(written_at * TIME_UNIT),
+            key: (key != 0).then(|| ExtentKey(key.to_le_bytes())),
+            bitmap_signature: NonZeroU64::new(bitmap),
         }
     }
 }
@@ -222,6 +245,8 @@ mod tests {
             version: rng.random_range(0..4),
             scheme,
             written_at: Instant(rng.random_range(0..365 * 86_400_000) * TIME_UNIT),
+            key: None,
+            bitmap_signature: None,
         };
         (entry, layout)
     }
@@ -236,6 +261,7 @@ mod tests {
             let number = rng.random_range(1..1000);
             let (entry, layout) = old_extent(rng, number, scheme, 0.3);
             let entry = Entry { squeezed_from: rng.random::<bool>().then_some(entry.slots + 9), ..entry };
+            let entry = Entry { key: rng.random::<bool>().then(|| ExtentKey(rng.random())), ..entry };
             table.put(entry, &layout);
             model.insert(entry.number, (entry, layout));
         }

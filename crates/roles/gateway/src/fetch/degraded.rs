@@ -155,7 +155,11 @@ impl ExtentReader {
 
     /// Returns the extent of a read. It fails if the layout has changed since the read was made, so that the read
     /// starts again.
-    fn extent_for(&self, first: Location, piece_read: &PieceRead) -> Result<ExtentLayout, Failure> {
+    pub(super) fn extent_for(
+        &self,
+        first: Location,
+        piece_read: &PieceRead,
+    ) -> Result<ExtentLayout, Failure> {
         let extent = self.extents.get(first.extent()).ok_or(Failure::Gone)?;
         let piece = extent.layout.pieces().get(piece_read.index);
         if piece.is_some_and(|piece| piece.id == piece_read.read.piece) {

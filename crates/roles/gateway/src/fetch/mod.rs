@@ -3,7 +3,7 @@
 //! A healthy read touches only its [`preferred`] piece. At any trouble, [`degraded`] decides when to turn to that
 //! piece's [`peers`], or to the [`reconstruction_cache`] that one of them keeps. If those fail too, the caller
 //! [retries](retry). [`rewarming`] brings the hot slots of a node that is away to other nodes' flash. In a
-//! [`squeezed`] extent, a slot's number is first translated to its place.
+//! [`squeezed`] extent, a slot's number is first translated to its place. Slots that are [`signed`] are checked last.
 
 mod bitmap_cache;
 mod degraded;
@@ -14,9 +14,10 @@ mod reconstruction_cache;
 mod recovery;
 mod retry;
 mod rewarming;
+mod signed;
 mod squeezed;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::future::ready;
 use std::pin::pin;
 use std::rc::Rc;
@@ -34,7 +35,7 @@ pub use rewarming::Stretch;
 use squeezed::Numbering;
 use weir_core::slot::are_intact;
 use weir_core::{Geometry, Heat, Promotion, VolumeId};
-use weir_host::Host;
+use weir_host::{Host, Instant};
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
 use weir_wire::rpc::{Call, LinkError, Pending};
 
@@ -173,6 +174,7 @@ pub struct ExtentReader {
     /// The stretches of unreachable pieces that are being decoded, and whether for a client.
     decoding: SingleFlight<(Stretch, bool)>,
     hot_stretches: RefCell<HotStretches>,
+    reported_false_slot_at: Cell<Option<Instant>>,
 }
 
 impl ExtentReader {
@@ -183,6 +185,7 @@ impl ExtentReader {
             bitmaps,
             decoding: SingleFlight::default(),
             hot_stretches: RefCell::default(),
+            reported_false_slot_at: Cell::new(None),
         }
     }
 
@@ -206,8 +209,27 @@ impl ExtentReader {
     }
 
     /// Makes one attempt to read the slots, from whichever pieces can supply them. The checksums of the slots that
-    /// it returns are right.
+    /// it returns are right, and so were their signatures.
     pub async fn fetch(&self, first: Location, count: u32, options: ReadOptions) -> Result<Bytes, Failure> {
+        // A signature is for a slot's number, so whoever reads by place must check it.
+        let is_signed = options.numbering == Numbering::Original && self.is_signed(first.extent());
+        let stored = self.fetch_as_stored(first, count, options).await?;
+        match (is_signed, options.only_tags) {
+            (false, _) => Ok(stored),
+            (true, true) => Box::pin(self.tags_made_plain(first, stored, options)).await,
+            (true, false) => {
+                let numbers = Vec::from_iter(first.slot()..first.slot() + count);
+                Box::pin(self.made_plain(first.extent(), numbers, stored, options.class)).await
+            }
+        }
+    }
+
+    async fn fetch_as_stored(
+        &self,
+        first: Location,
+        count: u32,
+        options: ReadOptions,
+    ) -> Result<Bytes, Failure> {
         let piece_read = match self.piece_read(first, count, options) {
             Err(_) if options.numbering == Numbering::Original => {
                 Box::pin(self.load_bitmap(first.extent())).await?;
@@ -253,7 +275,10 @@ impl ExtentReader {
         options: ReadOptions,
     ) -> Result<Bytes, Failure> {
         let (front, back) = (options.within(u32::MAX, 0), options.within(0, u32::MAX));
-        let halves = [self.fetch(first, cut, front), self.fetch(first.plus(cut), count - cut, back)];
+        let halves = [
+            self.fetch_as_stored(first, cut, front),
+            self.fetch_as_stored(first.plus(cut), count - cut, back),
+        ];
         Ok(try_join_all(halves).await?.concat().into())
     }
 

@@ -83,6 +83,7 @@ impl ExtentReader {
     /// its piece has been replaced, or if its node is back.
     pub async fn rewarm(&self, stretch: Stretch, is_urgent: bool) -> Option<()> {
         let HotStretch { extent, runs, .. } = self.hot_stretches.borrow_mut().0.remove(&stretch)?;
+        let is_signed = self.is_signed(extent);
         let extent = self.extents.get(extent).filter(|_| !self.ownership.is_closed())?;
         let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
         let place = pieces.iter().position(|piece| piece.id == stretch.piece)?;
@@ -94,7 +95,11 @@ impl ExtentReader {
         }
         // A node that is still there has the slots on its flash, so no spindle is needed.
         let is_there = !usual.is_ejected();
-        let source = self.source_of(&extent, |other| (other == place) == is_there);
+        // A node cannot check signatures, so it must not take another's slots for those of its own copy.
+        let source = match scheme {
+            Scheme::Copies(_) if is_signed => self.source_of(&extent, |other| pieces[other] == kept),
+            _ => self.source_of(&extent, |other| (other == place) == is_there),
+        };
         let piece = if let Scheme::Copies(_) = scheme { kept.id } else { stretch.piece };
         let class = if is_urgent && !is_there { Class::Client } else { Class::Warming };
         // No client is waiting yet, so it need not go ahead of those who are.
@@ -120,7 +125,9 @@ impl ExtentReader {
         let hot = self.take_hot_runs(Stretch::around(usual.piece, usual.at));
         if !hot.is_empty() {
             let read = Read { count: 0, promotion: None, ..piece_read.read };
-            let source = self.source_of(&extent, |place| place != usual.index);
+            let is_signed = self.is_signed(first.extent());
+            let is_offered = |place| if is_signed { place == piece_read.index } else { place != usual.index };
+            let source = self.source_of(&extent, is_offered);
             drop(piece_read.node.call(&Rewarm { read, hot, source }, Bytes::new()));
         }
     }

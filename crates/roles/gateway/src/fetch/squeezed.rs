@@ -76,7 +76,13 @@ impl ExtentReader {
         // A bitmap is a 32,768th of its extent, and every gateway that reads the extent needs it first.
         let options = ReadOptions::map_page(Heat::HOTTEST, Class::Client).by_place(extent.slots);
         let count = SlotBitmap::slots_needed(original_slots);
-        let slots = Box::pin(self.fetch(Location::new(number, 0), count, options)).await?;
+        let signed = self.extents.all().entry(number).and_then(|entry| entry.key.zip(entry.bitmap_signature));
+        let is_true =
+            |slots: &[u8]| signed.is_none_or(|(key, signature)| key.sign_bitmap(slots) == signature);
+        let mut slots = Box::pin(self.fetch(Location::new(number, 0), count, options)).await?;
+        if !is_true(&slots) {
+            slots = Box::pin(self.find_true_bitmap(number, &extent, count, is_true)).await?;
+        }
         let bitmap = SlotBitmap::from_slots(&slots, original_slots, extent.slots).map_err(|error| {
             tracing::error!(extent = %key.extent, "{error}");
             Failure::Damaged
@@ -102,8 +108,13 @@ impl ExtentReader {
             return Ok(Vec::new());
         }
         let at = |slot| Location::new(first.extent(), slot);
-        let slots = self.fetch_metadata(at(places.start), places.len() as u32, options).await?;
+        let are_signed = bitmap.is_some() && self.is_signed(first.extent());
+        let mut slots = self.fetch_metadata(at(places.start), places.len() as u32, options).await?;
         let remaining = range.filter(|&slot| bitmap.as_ref().is_none_or(|bitmap| bitmap.contains(slot)));
+        if are_signed {
+            slots =
+                self.made_plain(first.extent(), remaining.clone().collect(), slots, options.class).await?;
+        }
         Ok(remaining.zip(0..).map(|(number, nth)| (at(number), slot::slice(&slots, nth, 1))).collect())
     }
 

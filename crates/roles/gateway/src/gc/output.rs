@@ -10,7 +10,7 @@ use weir_wire::node::{Class, Put};
 
 use crate::cell::Lane;
 use crate::cell::{Node, Nodes};
-use crate::extents::Location;
+use crate::extents::{Location, Signer};
 
 /// A node refused its piece, or stopped answering.
 pub struct Unwritten;
@@ -18,6 +18,7 @@ pub struct Unwritten;
 pub struct Output {
     pub number: ExtentNumber,
     scheme: Scheme,
+    signer: Option<Signer>,
     pieces: Vec<(PieceId, Rc<Node>)>,
     capacity_slots: u32,
     written_slots: u32,
@@ -30,6 +31,7 @@ impl Output {
         Self {
             number: extent.number,
             scheme: extent.layout.scheme(),
+            signer: Signer::of(extent),
             pieces: extent.layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
             capacity_slots: if let ExtentState::Open { capacity_slots, .. } = extent.state {
                 capacity_slots
@@ -61,7 +63,11 @@ impl Output {
             self.row.reserve(row_slots.min(self.room() as usize) * slot.len());
         }
         let at = Location::new(self.number, self.slots());
+        let start = self.row.len();
         self.row.extend_from_slice(slot);
+        if let Some(signer) = &self.signer {
+            signer.sign(at.slot(), &mut self.row[start..]);
+        }
         self.heat.push(heat);
         Ok(at)
     }

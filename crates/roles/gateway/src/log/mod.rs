@@ -20,6 +20,7 @@ mod record;
 mod remainder;
 mod replicas;
 mod sealer;
+mod signed_tail;
 mod state;
 mod takeover;
 mod writer;

@@ -16,7 +16,7 @@ use super::OpenCopy;
 use super::open_extent::{Copies, OpenExtent};
 use super::state::Sent;
 use crate::cell::{Appending, Node, Nodes};
-use crate::extents::Placed;
+use crate::extents::{Placed, Signer};
 
 /// The controller may have placed an extent by newer knowledge than our view of the nodes has.
 const VIEW_LAG: Duration = Duration::from_secs(1);
@@ -28,6 +28,7 @@ pub struct Replicas {
     avoided: Vec<NodeId>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
     metadata_version: Option<MetadataVersion>,
+    signer: Option<Signer>,
 }
 
 impl Copies for Replicas {
@@ -55,7 +56,12 @@ impl OpenExtent<Replicas> {
             extent.number,
             grade,
             capacity,
-            Replicas { copies, avoided, metadata_version: Some(metadata_version) },
+            Replicas {
+                copies,
+                avoided,
+                metadata_version: Some(metadata_version),
+                signer: Signer::of(&extent),
+            },
             now,
         )
     }
@@ -83,7 +89,7 @@ impl OpenExtent<Replicas> {
 
     /// Sends consecutive entries as one append.
     pub fn send(&mut self, entries: &[Sent], flow: Flow) -> Answers {
-        let slots = slots_of(entries);
+        let slots = slots_of(entries, self.copies.signer.as_ref());
         let (opened, copies) = (self.copies.metadata_version.take(), &self.copies.copies);
         // Only the copy that this gateway will read from is told what is hot.
         let reader = copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
@@ -108,12 +114,15 @@ impl OpenExtent<Replicas> {
     }
 }
 
-fn slots_of(entries: &[Sent]) -> Bytes {
-    if let [only] = entries {
+fn slots_of(entries: &[Sent], signer: Option<&Signer>) -> Bytes {
+    if let ([only], None) = (entries, signer) {
         return only.entry.slots.clone();
     }
     let mut slots = BytesMut::with_capacity(entries.iter().map(|sent| sent.entry.slots.len()).sum());
     entries.iter().for_each(|sent| slots.extend_from_slice(&sent.entry.slots));
+    if let Some(signer) = signer {
+        signer.sign(entries[0].first.slot(), &mut slots);
+    }
     slots.freeze()
 }
 

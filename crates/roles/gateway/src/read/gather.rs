@@ -33,6 +33,7 @@ struct RunRead {
     first: Location,
     options: ReadOptions,
     piece_read: PieceRead,
+    is_signed: bool,
 }
 
 struct Batch {
@@ -85,7 +86,14 @@ impl Reader {
             .piece_read(first, run.count, options)
             .ok()
             .filter(|piece_read| !piece_read.node.is_ejected())?;
-        Some(RunRead { run: Run { count: piece_read.read.count, ..run }, first, options, piece_read })
+        let is_signed = self.extent_reader.is_signed(first.extent());
+        Some(RunRead {
+            run: Run { count: piece_read.read.count, ..run },
+            first,
+            options,
+            piece_read,
+            is_signed,
+        })
     }
 
     async fn read_batch(
@@ -99,13 +107,21 @@ impl Reader {
             (node.call_in(self.ownership.lane_for(slots), &call, Bytes::new()), self.ownership.host.clone());
         let describe = |read: &RunRead| (self.extent_reader.creator_of(read.first), read.run.blocks());
         let wanted: Vec<_> = run_reads.iter().map(describe).collect();
+        // Signed slots are checked run by run, below.
+        let are_plain = run_reads.iter().all(|run_read| !run_read.is_signed);
+        let is_sound = move |all: &[u8]| match are_plain {
+            true => are_blocks(all, slots, wanted),
+            false => slot::are_intact(all, slots),
+        };
         let checked = async move {
             let Ok((Ok(served), all)) = reply.await else { return None };
             stopwatch::lap_for_read(&host, served);
-            host.offload_if_large(all.len(), move || are_blocks(&all, slots, wanted).then_some(all)).await
+            host.offload_if_large(all.len(), move || is_sound(&all).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
-        if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await {
+        if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await
+            && are_plain
+        {
             let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
             return run_reads.iter().try_for_each(|&RunRead { run, .. }| {
                 harvest.borrow_mut().note(run, Ok(blocks.by_ref().take(run.count as usize).collect()))
@@ -121,7 +137,7 @@ impl Reader {
         try_join_all(run_reads.iter().zip(starts).map(retry_run)).await.map(drop)
     }
 
-    /// Reads one run of a batch that is late or has failed. While the call is only late it is not made again, which
+    /// Reads one run of a batch that is signed, is late or has failed. While the call is only late it is not made again, which
     /// would add to the load of a busy disk.
     async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
         if answer.peek().is_none() {
@@ -131,13 +147,22 @@ impl Reader {
             if let Ok(slots) =
                 self.extent_reader.read_late(run_read.first, &run_read.piece_read, direct).await
             {
-                return Ok(slots);
+                return self.made_plain(run_read, slots).await;
             }
         }
         match answer.peek() {
-            Some(Some(all)) => Ok(run_read.cut_from(all, start)),
+            Some(Some(all)) => self.made_plain(run_read, run_read.cut_from(all, start)).await,
             _ => self.extent_reader.fetch(run_read.first, run_read.run.count, run_read.options).await,
         }
+    }
+
+    async fn made_plain(&self, run_read: &RunRead, slots: Bytes) -> Result<Bytes, Failure> {
+        let RunRead { run, first, options, is_signed, .. } = *run_read;
+        if !is_signed {
+            return Ok(slots);
+        }
+        let numbers = Vec::from_iter(first.slot()..first.slot() + run.count);
+        Box::pin(self.extent_reader.made_plain(first.extent(), numbers, slots, options.class)).await
     }
 }
 

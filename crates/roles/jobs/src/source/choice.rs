@@ -92,6 +92,13 @@ pub fn best_sources(
     Some(candidates)
 }
 
+/// Chooses one piece more than are needed, if that many are healthy. A job does not wait for a witness that is slow.
+pub fn with_witness(scheme: Scheme, candidates: &[Candidate]) -> Option<Vec<Candidate>> {
+    let mut healthy = Vec::from_iter(candidates.iter().copied().filter(|candidate| candidate.failures == 0));
+    healthy.sort_by_key(|candidate| (Reverse(candidate.reach), !candidate.buffered));
+    healthy.get(..=scheme.data_pieces()).map(<[_]>::to_vec)
+}
+
 pub fn as_stored(wanted: &[usize], candidates: &[Candidate]) -> Option<Vec<Candidate>> {
     wanted
         .iter()

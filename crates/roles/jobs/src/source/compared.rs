@@ -59,11 +59,19 @@ impl Reader<'_> {
         }
         let slots = self.as_stored(&offered, piece_slots.clone()).await?;
         let mut units = Vec::from_iter(offered.into_iter().zip(slots));
-        for (piece, unit) in units.split_off(scheme.data_pieces()) {
-            if self.derive(&units, piece).await? != unit {
+        self.check_agreement(&units).await?;
+        units.truncate(scheme.data_pieces());
+        Ok(ComparedRow { piece_slots, units })
+    }
+
+    /// Fails unless the pieces after the first k hold what those say that they should.
+    pub(super) async fn check_agreement(&self, units: &[(usize, Bytes)]) -> Result<(), JobError> {
+        let (needed, witnesses) = units.split_at(self.source.scheme.data_pieces().min(units.len()));
+        for (piece, unit) in witnesses {
+            if self.derive(needed, *piece).await? != unit {
                 return Err(JobError::Inconsistent);
             }
         }
-        Ok(ComparedRow { piece_slots, units })
+        Ok(())
     }
 }

@@ -41,6 +41,7 @@ pub struct Reader<'a> {
     first_piece: usize,
     /// A reader that believes no single piece keeps here the row that it has last compared.
     compared: Option<RefCell<ComparedRow>>,
+    reads_a_witness: bool,
 }
 
 /// Slots that have been read from one piece.
@@ -75,12 +76,26 @@ impl<'a> Reader<'a> {
         };
         let states = (0..source.pieces.len()).map(state).collect();
         let first_piece = (shared.host.random() % source.pieces.len() as u64) as usize;
-        Self { shared, source, class, flow, states: RefCell::new(states), first_piece, compared: None }
+        Self {
+            shared,
+            source,
+            class,
+            flow,
+            states: RefCell::new(states),
+            first_piece,
+            compared: None,
+            reads_a_witness: false,
+        }
     }
 
     /// If asked to, the reader returns only what all the pieces on offer agree on.
     pub fn comparing_pieces(self, is_asked_to: bool) -> Self {
         Self { compared: is_asked_to.then(RefCell::default), ..self }
+    }
+
+    /// If asked to, the reader reads a piece more than it needs wherever it can, and fails if that disagrees.
+    pub fn with_witness(self, reads_a_witness: bool) -> Self {
+        Self { reads_a_witness, ..self }
     }
 
     /// Reads slots of the extent, whatever its scheme.
@@ -106,8 +121,10 @@ impl<'a> Reader<'a> {
         if let Some(last) = &self.compared {
             return self.compared_pieces(last, wanted, range).await;
         }
+        let scheme = self.source.scheme;
         self.assemble(wanted, range, |candidates| {
-            choice::best_sources(self.source.scheme, wanted, candidates)
+            let witnessed = self.reads_a_witness.then(|| choice::with_witness(scheme, &candidates));
+            witnessed.flatten().or_else(|| choice::best_sources(scheme, wanted, candidates))
         })
         .await
     }
@@ -152,6 +169,9 @@ impl<'a> Reader<'a> {
                 Some((candidate.piece, buffered[candidate.piece].as_ref()?.slice(at..end)))
             };
             let have: Vec<_> = chosen.iter().filter_map(slice).collect();
+            if self.reads_a_witness {
+                self.check_agreement(&have).await?;
+            }
             for (parts, &piece) in parts.iter_mut().zip(wanted) {
                 parts.push(self.derive(&have, piece).await?);
             }

@@ -4,7 +4,7 @@ use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
@@ -121,7 +121,14 @@ impl Cluster {
             node: Default::default(),
         };
         let targets = indexes.into_iter().map(target).collect();
-        Build { source: self.source.clone(), selection: None, scheme, targets, class: Class::Repair }
+        Build {
+            source: self.source.clone(),
+            selection: None,
+            scheme,
+            targets,
+            class: Class::Repair,
+            reads_a_witness: Default::default(),
+        }
     }
 
     /// Whenever the job claims success, every new piece is compared with what it should be.
@@ -148,6 +155,12 @@ impl Cluster {
 
     pub fn repair(&self, indexes: &[usize]) -> Result<(), JobError> {
         self.build(&self.request(self.source.scheme, indexes.iter().copied()))
+    }
+
+    /// Repairs as a cluster with credentials does.
+    pub fn repair_with_witness(&self, indexes: &[usize]) -> Result<(), JobError> {
+        let reads_a_witness = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, true);
+        self.build(&Build { reads_a_witness, ..self.request(self.source.scheme, indexes.iter().copied()) })
     }
 
     pub fn encode(&self, to: &str) -> Result<(), JobError> {

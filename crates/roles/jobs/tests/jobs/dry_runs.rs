@@ -36,14 +36,37 @@ fn a_dry_run_that_compares_its_sources_notices_any_one_that_is_false() {
     }
 }
 
-// S2: a repair reads no more pieces than it needs, and believes each of them.
 #[test]
-#[should_panic(expected = "new piece 0 is wrong")]
 fn a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them() {
     for false_piece in 1..6 {
         let mut cluster = Cluster::holding("4+2", 2000);
         cluster.lose(0);
         cluster.falsify(false_piece, 300);
-        _ = cluster.repair(&[0]);
+        assert_eq!(cluster.repair_with_witness(&[0]), Err(JobError::Inconsistent));
+    }
+    for false_copy in 0..2 {
+        let cluster = Cluster::holding("2", 2000);
+        cluster.falsify(false_copy, 1500);
+        assert_eq!(cluster.repair_with_witness(&[0]), Err(JobError::Inconsistent), "a move");
+    }
+}
+
+#[test]
+fn a_repair_goes_on_without_a_witness_where_there_is_none() {
+    for from in ["3", "4+2"] {
+        let mut cluster = Cluster::holding(from, 2000);
+        cluster.lose(0);
+        cluster.repair_with_witness(&[0]).unwrap();
+
+        let mut cluster = Cluster::holding(from, 2000);
+        cluster.lose(0);
+        cluster.damage(1, 7);
+        cluster.damage(2, 300);
+        cluster.repair_with_witness(&[0]).unwrap();
+
+        let mut cluster = Cluster::holding(from, 2000);
+        cluster.lose(0);
+        cluster.process(1).crash();
+        cluster.repair_with_witness(&[0]).unwrap();
     }
 }

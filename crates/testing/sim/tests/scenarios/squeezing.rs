@@ -7,6 +7,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
 use weir_wire::snapshots::FlattenVolume;
 
+use crate::false_slots::forge_at;
 use crate::{MILLISECOND, SECOND, replicated};
 
 const BLOCKS: u32 = 1024;
@@ -43,6 +44,25 @@ fn half_shared(cluster: &Cluster, policy: Policy) -> (Rc<Volume>, [Rc<Snapshot>;
 
 fn striped() -> Policy {
     Policy::with_usual_stripe(3).unwrap()
+}
+
+#[test]
+fn a_false_bitmap_is_read_around() {
+    for policy in [Policy::new(2, None).unwrap(), striped()] {
+        let cluster = Cluster::new(1, Shape { checks_jobs: true, ..shape() });
+        let (_volume, [old, new]) = half_shared(&cluster, policy);
+        let clone = cluster.clone_snapshot(&new, "clone");
+        cluster.delete_snapshot(&old);
+        cluster.wait_until("a squeeze", || squeezed(&cluster) > 0);
+        cluster.world.run_for(20 * SECOND);
+        let start_of_tag = [&[0; 64][..], &[15, 0, 0, 0]].concat();
+        for liar in 0..cluster.shape.nodes() {
+            forge_at(&cluster, liar, &start_of_tag, 68);
+            (0..2).for_each(|gateway| cluster.restart(Machine::Gateway(gateway)));
+            cluster.attach(&clone, 1).verify(0..BLOCKS);
+            forge_at(&cluster, liar, &start_of_tag, 68);
+        }
+    }
 }
 
 #[test]

@@ -93,10 +93,11 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
         seen.term_nonce == metadata_version.term_nonce || before.follows(seen)
     });
     let standby_state = crate::standby_state::StandbyState::of(records, config.failure_domain);
+    let secrets = config.checks_jobs.then(|| rand::rngs::StdRng::seed_from_u64(term.0));
     ControllerState::new(
         config,
         standby_state,
-        TermStart { term, metadata_version, history, leaderless_interval: Duration::ZERO },
+        TermStart { term, metadata_version, history, leaderless_interval: Duration::ZERO, secrets },
         now,
         SmallRng::seed_from_u64(term.0),
     )

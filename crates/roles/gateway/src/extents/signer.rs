@@ -1,0 +1,160 @@
+//! Signs the slots of an extent, so that no node can pass off other bytes for them.
+//!
+//! The controller gives each extent a key of its own, which nodes never see. In a signed slot, the last four bytes of
+//! the tag do not name the volume. They are the start of the HMAC-SHA256 of the slot's number and all that comes before
+//! them. So a slot is good in one place only, and an older version of its block cannot stand in for it. A node cannot
+//! try a guess by itself, and each wrong one is logged.
+//!
+//! A replay fetches only tags. So a record that has no argument holds there a second signature, of its tag alone.
+//!
+//! Slots are signed as they leave for the nodes and made plain again as they return, so nothing else sees a signed one.
+
+use std::ops::Range;
+
+use aws_lc_rs::hmac;
+use weir_core::VolumeId;
+use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
+use weir_wire::control::{Extent, ExtentKey};
+
+const SIGNED_BYTES: usize = BODY_BYTES - 4;
+/// These are places in a tag.
+const ARGUMENT: Range<usize> = 5..8;
+const CREATOR: Range<usize> = 8..TAG_BYTES;
+/// These are a block, map pages and a part of a summary.
+const KINDS_WITHOUT_ARGUMENT: [u8; 3] = [1, 3, 4];
+/// Its block is all zeros.
+const KIND_OF_TRIM: u8 = 2;
+
+/// The key is boxed, since it has over a kibibyte.
+pub struct Signer(Box<hmac::Key>);
+
+impl Signer {
+    pub fn new(key: ExtentKey) -> Self {
+        Self(Box::new(hmac::Key::new(hmac::HMAC_SHA256, &key.0)))
+    }
+
+    /// Returns `None` if the extent's slots are plain.
+    pub fn of(extent: &Extent) -> Option<Self> {
+        extent.key.get().copied().map(Self::new)
+    }
+
+    /// Signs plain slots for their places in the extent, which begin at `first`.
+    pub fn sign(&self, first: u32, slots: &mut [u8]) {
+        for (number, slot) in (first..).zip(slots.chunks_exact_mut(SLOT_BYTES)) {
+            let tag = &mut slot[BLOCK_BYTES..BODY_BYTES];
+            if let Some(signature) = self.signature_of_tag(number, tag) {
+                tag[ARGUMENT].copy_from_slice(&signature);
+            }
+            let signature: [u8; 4] = self.signature(number, &slot[..SIGNED_BYTES]);
+            slot[SIGNED_BYTES..BODY_BYTES].copy_from_slice(&signature);
+            slot::finish(slot);
+        }
+    }
+
+    /// Whether each of these slots was signed for its place.
+    pub fn has_signed(&self, first: u32, slots: &[u8]) -> bool {
+        let is_signed = |(number, slot): (u32, &[u8])| {
+            slot.len() == SLOT_BYTES
+                && slot[SIGNED_BYTES..BODY_BYTES] == self.signature::<4>(number, &slot[..SIGNED_BYTES])
+        };
+        (first..).zip(slots.chunks(SLOT_BYTES)).all(is_signed)
+    }
+
+    /// Makes one slot plain again, if it was signed for this place. Returns whether it was.
+    pub fn make_plain(&self, number: u32, creator: VolumeId, slot: &mut [u8]) -> bool {
+        let is_signed = self.has_signed(number, slot);
+        if is_signed {
+            remove_signatures(&mut slot[BLOCK_BYTES..BODY_BYTES], creator);
+            slot::finish(slot);
+        }
+        is_signed
+    }
+
+    /// Does the same for a tag alone. That of a partial block cannot be checked without its bytes, and always fails.
+    pub fn make_tag_plain(&self, number: u32, creator: VolumeId, tag: &mut Tag) -> bool {
+        let is_signed = match self.signature_of_tag(number, tag) {
+            Some(signature) => tag[ARGUMENT] == signature,
+            None => {
+                kind_of(tag) == KIND_OF_TRIM
+                    && self.has_signed(number, &[&[0; BLOCK_BYTES][..], tag, &[0; 4]].concat())
+            }
+        };
+        if is_signed {
+            remove_signatures(tag, creator);
+        }
+        is_signed
+    }
+
+    fn signature_of_tag(&self, number: u32, tag: &[u8]) -> Option<[u8; 3]> {
+        KINDS_WITHOUT_ARGUMENT.contains(&kind_of(tag)).then(|| self.signature(number, &tag[..ARGUMENT.start]))
+    }
+
+    fn signature<const BYTES: usize>(&self, number: u32, bytes: &[u8]) -> [u8; BYTES] {
+        let mut context = hmac::Context::with_key(&self.0);
+        context.update(&number.to_le_bytes());
+        context.update(bytes);
+        *context.sign().as_ref().first_chunk().expect("it has 32 bytes")
+    }
+}
+
+fn kind_of(tag: &[u8]) -> u8 {
+    tag[0] % 16
+}
+
+fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
+    if KINDS_WITHOUT_ARGUMENT.contains(&kind_of(tag)) {
+        tag[ARGUMENT].fill(0);
+    }
+    tag[CREATOR].copy_from_slice(&creator.serial.to_le_bytes());
+}
+
+#[cfg(test)]
+mod tests {
+    use bytes::BytesMut;
+
+    use super::*;
+
+    #[test]
+    fn a_signed_slot_is_good_only_unchanged_and_in_its_own_place() {
+        let (signer, volume) =
+            (Signer::new(ExtentKey([1; 16])), VolumeId { serial: 7, ..Default::default() });
+        let mut plain = BytesMut::new();
+        slot::push(&mut plain, b"data", [1, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0]);
+        let mut signed = plain.clone();
+        signer.sign(9, &mut signed);
+        assert!(slot::is_intact(&signed) && signer.has_signed(9, &signed));
+
+        assert!(!signer.has_signed(9, &plain) && !signer.has_signed(8, &signed));
+        assert!(!Signer::new(ExtentKey([2; 16])).has_signed(9, &signed));
+        for at in 0..BODY_BYTES {
+            let mut changed = signed.clone();
+            changed[at] ^= 1;
+            slot::finish(&mut changed);
+            assert!(!signer.make_plain(9, volume, &mut changed), "byte {at}");
+        }
+        assert!(signer.make_plain(9, volume, &mut signed));
+        assert_eq!(signed, plain);
+    }
+
+    #[test]
+    fn a_tag_is_checked_without_its_block_unless_it_is_of_a_partial_one() {
+        let (signer, volume) =
+            (Signer::new(ExtentKey([1; 16])), VolumeId { serial: 7, ..Default::default() });
+        for (kind, argument, block) in
+            [(1, 0, "data"), (2, 9, ""), (3, 0, "pages"), (4, 0, "sum"), (5, 9, "part")]
+        {
+            let (plain, mut slot) = ([kind, 3, 0, 0, 0, argument, 0, 0, 7, 0, 0, 0], BytesMut::new());
+            slot::push(&mut slot, block.as_bytes(), plain);
+            signer.sign(9, &mut slot);
+            let check = |number, mut tag: Tag| signer.make_tag_plain(number, volume, &mut tag).then_some(tag);
+            let signed = *slot::tag_of(&slot).unwrap();
+            assert_eq!((check(9, signed), check(8, signed)), ((kind != 5).then_some(plain), None));
+            for bit in 0..8 * ARGUMENT.end {
+                let mut changed = signed;
+                changed[bit / 8] ^= 1 << (bit % 8);
+                assert_eq!(check(9, changed), None, "bit {bit} of kind {kind}");
+            }
+            assert!(signer.make_plain(9, volume, &mut slot) && slot::tag_of(&slot) == Some(&plain));
+        }
+    }
+}
