@@ -165,6 +165,33 @@ fn volume_to_trim(seed: u64) -> (Cluster, Client, impl Iterator<Item = u64>) {
     (cluster, client, offsets)
 }
 
+/// The trims leave no garbage, and only they bring the log to the length at which a checkpoint is due.
+#[test]
+fn trimmed_blocks_count_towards_a_checkpoint() {
+    let shape = Shape {
+        throttle: false,
+        max_extent_slots: 4096,
+        map_cache_bytes: 64 * MIB,
+        ..Shape::of_mebibytes(&[256; 4])
+    };
+    let cluster = Cluster::new(1, shape);
+    let volume = replicated(&cluster, 2, 8);
+    cluster
+        .ask(&GrowVolume { name: "disk".into(), size_bytes: 256 * MIB, seen: Default::default() })
+        .unwrap();
+    let client = plain_client(&cluster, 0, "disk");
+    let write = |nth| cluster.wait("a write", client.write(nth * MIB, vec![1; MIB as usize].into())).unwrap();
+    (0..96).for_each(write);
+    cluster.snapshot(&volume, "before");
+    (96..96 + 63).for_each(write);
+    let shared_bytes = || cluster.report_on(&volume).inherited_bytes;
+    assert!(shared_bytes() >= 96 * MIB);
+
+    cluster.wait("a trim", client.trim(0, 96 << 20)).unwrap();
+    cluster.world.run_for(SECOND);
+    assert!(shared_bytes() < MIB, "no checkpoint has the trim");
+}
+
 /// From now on, notes the most work that the gateway does without yielding. No time passes for work, so it is counted
 /// in reallocations: a trim makes four as it lists the blocks that it finds.
 fn watch_longest_step(cluster: &Cluster, gateway: &'static str) -> Rc<Cell<u64>> {
