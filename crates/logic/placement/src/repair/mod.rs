@@ -2,6 +2,7 @@
 
 mod assign;
 mod drain;
+mod fit;
 mod time;
 
 use weir_core::NodeId;

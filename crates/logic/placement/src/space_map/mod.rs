@@ -151,6 +151,8 @@ pub struct SpaceMap {
     largest_piece_bytes: u64,
     piece_sizes: Multiset<u64>,
     widths: Multiset<usize>,
+    /// For each number of pieces, the size of one piece of all the extents that have so many.
+    pub(crate) piece_bytes_by_width: BTreeMap<usize, u64>,
 }
 
 impl SpaceMap {
@@ -166,6 +168,7 @@ impl SpaceMap {
             largest_piece_bytes,
             piece_sizes: Multiset::default(),
             widths: Multiset::default(),
+            piece_bytes_by_width: BTreeMap::new(),
         }
     }
 
@@ -232,6 +235,7 @@ impl SpaceMap {
         let nodes = sorted(nodes);
         self.piece_sizes.insert(piece_bytes);
         self.widths.insert(nodes.len());
+        *self.piece_bytes_by_width.entry(nodes.len()).or_default() += piece_bytes;
         self.add_group(nodes, Group { extents: 1, piece_bytes });
     }
 
@@ -240,6 +244,7 @@ impl SpaceMap {
         let nodes = sorted(nodes);
         self.piece_sizes.remove(piece_bytes);
         self.widths.remove(nodes.len());
+        *self.piece_bytes_by_width.entry(nodes.len()).or_default() -= piece_bytes;
         self.remove_group(nodes, Group { extents: 1, piece_bytes });
     }
 

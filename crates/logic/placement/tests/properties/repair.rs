@@ -44,6 +44,7 @@ proptest! {
         for &(_, domain) in &full.nodes {
             let mut cluster = full.clone();
             let loss = cluster.lose(|node| full.domain(node) == domain);
+            prop_assert!(!cluster.space_map.is_overfilled_without(&[]));
             prop_assert_eq!(rebuild(&mut cluster, loss), 0);
         }
     }

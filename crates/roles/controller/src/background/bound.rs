@@ -8,7 +8,7 @@ use weir_placement::{LostPiece, Nodes, Rebuild, Survivor};
 use weir_wire::control::Extent;
 use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
-use super::obstacle::Deadline;
+use super::obstacle::{Deadline, obstacle_after_losses};
 use super::{Repairs, Resources};
 use crate::context::Context;
 use crate::extents::{Extents, is_open, piece_bytes, slots};
@@ -64,8 +64,9 @@ impl Repairs {
         let pace = self.progress.part_of_spindles(self.pace.has_clients(env.cx.now));
         let estimate = wait.saturating_add(rebuild.estimate(pace)).min(bound);
         let degraded_bytes = suspects.degraded_bytes;
-        let bound = if let Some(obstacle) =
-            self.obstacle_to_repair(env.cx.now, env.cell, env.volumes, env.versions)
+        let bound = if let Some(obstacle) = self
+            .obstacle_to_repair(env.cx.now, env.cell, env.volumes, env.versions)
+            .or_else(|| obstacle_after_losses(env.cx.now, env.nodes, env.space))
         {
             self.deadline = Deadline::NoneStated;
             Err(obstacle)

@@ -8,12 +8,15 @@ use std::time::Duration;
 
 use weir_core::ExtentId;
 use weir_host::Instant;
+use weir_wire::status::NodeState;
 
 use super::Repairs;
 use super::bound::SEALING;
 use crate::cell_info::CellInfo;
 use crate::context::TICK;
+use crate::membership::Membership;
 use crate::ownership::Volumes;
+use crate::space::SpaceAccounts;
 use crate::versions::Versions;
 
 /// A repair that has been failing for this long is not just waiting for a failure to be noticed.
@@ -87,4 +90,18 @@ impl Repairs {
             }
         })
     }
+}
+
+/// A bound assumes that no absent node returns. The pieces of a suspect are given no room before it is lost, so
+/// this tells in advance whether they would find any.
+pub(super) fn obstacle_after_losses(
+    now: Instant,
+    nodes: &Membership,
+    space: &SpaceAccounts,
+) -> Option<String> {
+    let suspects = nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect && !node.answers(now));
+    let (suspects, map) = (Vec::from_iter(suspects.map(|(id, _)| id)), space.map());
+    let lacks_room = map.lacks_domains_without(&suspects) || map.is_overfilled_without(&suspects);
+    lacks_room
+        .then(|| "unless nodes come back, some extents will have no node with room to be rebuilt on".into())
 }

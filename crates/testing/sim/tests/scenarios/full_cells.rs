@@ -127,9 +127,7 @@ fn trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room() {
     assert_eq!(first_failure_of_trims_after_two_losses(), None, "a trim was refused");
 }
 
-// P5: a bound is stated while the nodes are suspect, and only their loss shows that there is no room to keep it.
 #[test]
-#[should_panic(expected = "the bound was not kept")]
 fn no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep() {
     let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
     fill(&cluster, 1, 3);

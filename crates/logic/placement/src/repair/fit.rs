@@ -1,0 +1,41 @@
+//! Whether all that is stored could have its full redundancy on the nodes that are left, however it were arranged.
+
+use weir_core::NodeId;
+
+use crate::SpaceMap;
+
+impl SpaceMap {
+    /// Whether the members, but for `without`, are too small for all the pieces, beside the room that each holds back.
+    /// That is never so after the loss of one domain while the headroom held.
+    ///
+    /// The `n` largest domains hold at most `n` pieces of an extent, so the others must hold the rest. Pieces for which
+    /// there is no domain at all are left out.
+    pub fn is_overfilled_without(&self, without: &[NodeId]) -> bool {
+        let mut capacities = self.capacities_without(without);
+        capacities.sort_unstable();
+        let domains = capacities.len();
+        (0..self.widest().min(domains)).any(|largest| {
+            let others: u128 = capacities[..domains - largest].iter().copied().map(u128::from).sum();
+            let rest = |(&width, &bytes): (&usize, &u64)| {
+                width.min(domains).saturating_sub(largest) as u128 * u128::from(bytes)
+            };
+            self.piece_bytes_by_width.iter().map(rest).sum::<u128>() > others
+        })
+    }
+
+    /// Whether some extent has more pieces than there would be domains.
+    pub fn lacks_domains_without(&self, without: &[NodeId]) -> bool {
+        self.capacities_without(without).len() < self.widest()
+    }
+
+    fn capacities_without(&self, without: &[NodeId]) -> Vec<u64> {
+        let mut capacities = vec![None; self.domain_count()];
+        for (_, account) in self.members().filter(|(node, _)| !without.contains(node)) {
+            let held_back =
+                account.capacity_bytes.saturating_sub(account.piece_bytes).min(self.held_back_bytes());
+            let sum: &mut u64 = capacities[account.domain].get_or_insert(0);
+            *sum = sum.saturating_add(account.capacity_bytes - held_back);
+        }
+        capacities.into_iter().flatten().collect()
+    }
+}
