@@ -156,6 +156,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-endless-waits](bug-endless-waits.md) (H5, R11): reads and repair waited for ever after losses that the policy survives
 - [bug-trims-of-shared-blocks](bug-trims-of-shared-blocks.md) (H3): trims of shared blocks stopped a full cell
 - [bug-full-cell-hangs](bug-full-cell-hangs.md) (H4): overwrites hung on a full cell, and what could not be placed was never refused
+- [bug-repair-takes-all-room](bug-repair-takes-all-room.md) (P20, P5): after two losses, a full cell refused trims, and withdrew its bound
 - [bug-snapshot-freezes-garbage](bug-snapshot-freezes-garbage.md) (H9): a snapshot made a nearly full cell refuse every overwrite
 - [bug-idle-checkpoints](bug-idle-checkpoints.md) (H13): a large idle volume took checkpoints for ever
 - [bug-revocation-lists](bug-revocation-lists.md) (S7): a damaged list shut everybody out, and an older one or a second let revoked keys in

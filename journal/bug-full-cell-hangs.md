@@ -17,7 +17,7 @@ It is 10 s if there is no room even to clean, and nothing is under way. The time
 **The tests.** Those in `full_cells.rs` now demand that each overwrite is carried out. The review's trial fix had only the last row, and with the first two as well, 27 of their 168 seeds without a fault
 ended in ENOSPC. Three in `endless_waits.rs` have the refusals. `weir-sim --full` runs random full cells with snapshots, clones and a node in maintenance, and its clients never give up.
 
-**The cost.** A trim can get ENOSPC after a loss, since repair still takes all the room that it needs. `Opened` has a new variant, so those refusals begin at `weir upgrade finish`.
+**The cost.** A trim gets ENOSPC if too few failure domains take writes. It also did when repair had taken all the room, which is [mended](bug-repair-takes-all-room.md). `Opened` has a new variant, so those refusals begin at `weir upgrade finish`.
 When an absent node returns, a rebuild can use its written-off room only once it has deleted the pieces. Progress is still argued and not proved, but a mistake now ends in a refusal.
 
 **An independent review** found that writes and trims got ENOSPC 10 s after the nodes of a mass failure counted as lost, while repair and admission still expected them back. They now wait with those, for up to six times `rebuild_after`.

@@ -51,7 +51,11 @@ impl Candidates {
             });
             start += members.len();
         }
-        domains.sort_by_key(|domain| Reverse(domain.room_bytes));
+        // Where only held-back room is left, it must be used evenly, or too few domains would have the last of it.
+        let last_bytes = |domain: &Candidate| {
+            if domain.room_bytes == 0 { able[domain.nodes.start].1.free_bytes() } else { 0 }
+        };
+        domains.sort_by_key(|domain| Reverse((domain.room_bytes, last_bytes(domain))));
         let nodes = able.into_iter().map(|(node, account)| (node, account.free_bytes())).collect();
         Self { width: request.scheme.width(), nodes, domains }
     }

@@ -33,7 +33,7 @@ pub use cells::{AssignError, Candidate, assign_cells};
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, PieceMove};
 pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
-pub use reserves::{Reserves, less_block_maps, less_copied_leaves};
+pub use reserves::{OWN_MAP_BYTES, Reserves, less_block_maps, less_copied_leaves, shared_trim_bytes};
 pub use shares::Share;
 pub use space::Breakdown;
 pub use space_map::{Availability, NodeSpec, Nodes, SpaceMap, Tables};

@@ -31,6 +31,17 @@ pub fn less_copied_leaves(bytes: u64, shared_bytes: u64) -> u64 {
     with_all_leaves.max(bytes / (block + LEAF_BYTES)) * block
 }
 
+/// A volume's last checkpoints may keep this much, with the garbage that is too little to clean.
+pub const OWN_MAP_BYTES: u64 = 24 * SLOT_BYTES as u64;
+
+/// Returns the room that a volume takes for good once it has trimmed some block in each leaf of its `shared_bytes`.
+pub fn shared_trim_bytes(shared_bytes: u64) -> u64 {
+    match shared_bytes {
+        0 => 0,
+        _ => shared_bytes / BLOCK_BYTES as u64 * LEAF_ENTRY_BYTES + OWN_MAP_BYTES,
+    }
+}
+
 /// The two thresholds to compare with [`SpaceMap::free_bytes`](crate::SpaceMap::free_bytes) for the same
 /// scheme.
 #[derive(Clone, Debug, PartialEq, Eq)]

@@ -72,11 +72,12 @@ impl SpaceMap {
         Some(clamp(level).min(bound))
     }
 
-    /// Whether the members could take half of what they could when empty, if no room were kept for a rebuild.
-    pub fn is_half_empty(&self, scheme: Scheme) -> bool {
-        let frees = self.sum_by_domain(|_, account| account.free_bytes());
+    /// Returns what the members could take if no room were kept for a rebuild, once each of `taking` had been given
+    /// `piece_bytes`.
+    pub fn bare_room_bytes(&self, scheme: Scheme, taking: &[NodeId], piece_bytes: u64) -> u64 {
+        let taken = |node| if taking.contains(&node) { piece_bytes } else { 0 };
+        let frees = self.sum_by_domain(|node, account| account.free_bytes().saturating_sub(taken(node)));
         bound_without_headroom_bytes(&Vec::from_iter(frees.into_iter().flatten()), scheme)
-            >= bound_without_headroom_bytes(&self.domain_capacities(), scheme) / 2
     }
 
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that

@@ -345,6 +345,8 @@ pub struct Space {
     /// Overwrites need the room that is left, so a trim that frees nothing, because snapshots hold its blocks, must
     /// ask for room as new blocks do.
     pub refuses_shared_trims: Added<9, bool>,
+    /// Not all lost pieces can be rebuilt, so cleaning an extent that lacks some may take more room than it frees.
+    pub is_overfilled: Added<9, bool>,
 }
 
 /// What a gateway may write without asking. It may be out of date, so only the answer to an [`Open`] refuses a write.

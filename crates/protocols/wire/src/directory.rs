@@ -231,6 +231,8 @@ pub struct Declined {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckClone {
     pub snapshot: String,
+    /// How many clones are wanted. Without this, one is.
+    pub count: Added<9, u32>,
 }
 
 /// Checks that the volumes can be deleted. The call is refused if one of them has a snapshot.

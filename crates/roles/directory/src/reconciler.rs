@@ -102,6 +102,11 @@ impl Reconciler {
         answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
     }
 
+    /// Returns a field for a call to the cell, which is empty unless that is known to read it.
+    pub fn if_switched_on<T>(&self, value: T) -> Added<9, T> {
+        self.gate.get().map(|gate| Added::new(gate, value)).unwrap_or_default()
+    }
+
     /// Calls the cell's leader, and keeps trying for as long as a failover in the cell may take.
     pub async fn call<C: Call<Reply = Answer<T>>, T>(
         &self,
@@ -287,7 +292,7 @@ impl Reconciler {
             let _recording = self.recording.lock().await;
             let doubts = leader.look(|volume_index| volume_index.doubts);
             let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
-            let directory = self.gate.get().map(|gate| Added::new(gate, version)).unwrap_or_default();
+            let directory = self.if_switched_on(version);
             let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
             let compared = volume_list.unsettled.get().map_or(0, |it| it.cells_compared.into());
             if compared > leader.cells() {

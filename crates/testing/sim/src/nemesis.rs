@@ -178,6 +178,7 @@ impl<'a> Nemesis<'a> {
         let tolerance =
             volumes.iter().map(|volume| usize::from(volume.policy.copies()) - 1).min().unwrap_or(0);
         let rng = cluster.world.host().rng();
+        cluster.timeline.has_faults.set(!faults.is_empty());
         let (harmed, slowed, may_slow_later, old_images, heals) = Default::default();
         Self {
             cluster,

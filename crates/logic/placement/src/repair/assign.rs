@@ -15,8 +15,8 @@ use crate::draw::cap_by_spindles;
 use crate::space_map::demand::{Domain, DomainSet};
 use crate::{Availability, Nodes, SpaceMap};
 
-pub(super) fn assign(space_map: &SpaceMap, damage: &[Damage]) -> Vec<Nodes> {
-    let mut assignment = Assignment::new(space_map, damage);
+pub(super) fn assign(space_map: &SpaceMap, left_bytes: u64, damage: &[Damage]) -> Vec<Nodes> {
+    let mut assignment = Assignment::new(space_map, left_bytes, damage);
     for (extent, Damage { missing, .. }) in damage.iter().enumerate() {
         for _ in 0..*missing {
             if !assignment.assign_one_piece(extent) {
@@ -73,7 +73,7 @@ struct Assignment<'a> {
 }
 
 impl<'a> Assignment<'a> {
-    fn new(space_map: &'a SpaceMap, damage: &'a [Damage]) -> Self {
+    fn new(space_map: &'a SpaceMap, left_bytes: u64, damage: &'a [Damage]) -> Self {
         let accepting: Vec<_> = space_map
             .members()
             .filter(|(_, account)| {
@@ -89,7 +89,7 @@ impl<'a> Assignment<'a> {
         for ((node, account), share) in accepting.into_iter().zip(shares) {
             bins[account.domain].targets.push(targets.len());
             let (domain, free_bytes, free_entries) =
-                (account.domain, account.free_bytes(), account.free_entries());
+                (account.domain, account.free_bytes().saturating_sub(left_bytes), account.free_entries());
             targets.push(Target {
                 node,
                 domain,

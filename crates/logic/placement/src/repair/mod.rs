@@ -38,7 +38,12 @@ impl SpaceMap {
     /// cannot take the room that the plan counts on. Or else check [`Self::can_take`] before each, and plan
     /// again if it fails.
     pub fn plan_repair(&self, damage: &[Damage]) -> RepairPlan {
-        let targets = assign::assign(self, damage);
+        self.plan_repair_leaving(0, damage)
+    }
+
+    /// Plans as if each node had `left_bytes` less room.
+    pub fn plan_repair_leaving(&self, left_bytes: u64, damage: &[Damage]) -> RepairPlan {
+        let targets = assign::assign(self, left_bytes, damage);
         let stranded = (0..damage.len()).filter(|&at| targets[at].len() < damage[at].missing).collect();
         RepairPlan { targets, stranded }
     }

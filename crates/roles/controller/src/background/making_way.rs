@@ -30,7 +30,8 @@ struct Round {
     /// The nodes with room for a largest piece, and those without that have not been looked at.
     roomy: Vec<NodeId>,
     full: BTreeSet<NodeId>,
-    largest_bytes: u64,
+    /// How much free room that takes.
+    needed_bytes: u64,
 }
 
 impl Repairs {
@@ -56,16 +57,17 @@ impl Repairs {
         let waiting = || self.unplaceable.iter().take(MAX_MOVES).map(|id| piece_bytes(&env.extents[id]));
         let largest_bytes =
             slot::piece_bytes(env.space.settings().max_extent_slots).max(piece_bytes(&env.extents[&id]));
+        let needed_bytes = largest_bytes + env.space.bytes_left_by_repair(env.volumes);
         let able = env.nodes.iter().filter(|(_, node)| node.takes_repairs()).map(|(node, _)| node);
         let (roomy, full): (Vec<_>, Vec<_>) =
-            able.partition(|&node| env.space.map().has_room(node, largest_bytes));
+            able.partition(|&node| env.space.map().has_room(node, needed_bytes));
         let mut round = Round {
             wanted_bytes: waiting().sum(),
             moves: 0,
             pieces_left: MAX_PIECES,
             roomy,
             full: full.into_iter().collect(),
-            largest_bytes,
+            needed_bytes,
         };
         let is_leaving = |&piece: &Piece| {
             env.nodes.must_move(&env.extents[&id], piece)
@@ -137,7 +139,7 @@ impl Repairs {
                 repair.map_or(env.nodes[*to].takes_pieces(), |repair| !repair.avoided.contains(to));
             is_wanted
                 && !Move { piece, to: *to }.is_rash(env.nodes)
-                && env.space.map().has_room(*to, bytes.max(round.largest_bytes))
+                && env.space.map().has_room(*to, bytes.max(round.needed_bytes))
                 && self.is_apart(env, id, piece, *to)
         };
         let free_bytes =

@@ -87,7 +87,8 @@ impl Repairs {
             siblings.extend(self.pending[id].avoided.iter().copied());
             Damage { piece_bytes: piece_bytes(extent), siblings, missing: unplaced.len() }
         });
-        let plan = env.space.map().plan_repair(&damage.collect::<Vec<_>>());
+        let left_bytes = env.space.bytes_left_by_repair(env.volumes);
+        let plan = env.space.map().plan_repair_leaving(left_bytes, &damage.collect::<Vec<_>>());
 
         for ((id, (mut moves, mut unplaced)), mut targets) in ids.into_iter().zip(needs).zip(plan.targets) {
             // A target in the domain of a lost piece replaces that very piece, which may yet come back.

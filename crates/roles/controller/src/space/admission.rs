@@ -80,14 +80,18 @@ pub struct Level {
     pub free_bytes: u64,
     /// The part of those that lies on nodes which take new pieces.
     reachable_bytes: u64,
-    /// Whether nothing is free only because a loss has broken the headroom, while the nodes are half empty.
-    lacks_only_headroom: bool,
+    /// What the nodes could take if no room were kept for a rebuild.
+    bare_room_bytes: u64,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
     /// The size of a largest extent.
-    extent_bytes: u64,
+    pub(super) extent_bytes: u64,
     /// The room that has been promised to the conversions that a change of policy has begun.
     conversion_bytes: u64,
+    /// The room that is kept for [trims of shared blocks](super::shared_trims).
+    pub(super) shared_trim_bytes: u64,
+    /// Since when that has been gone, and what is left has been needed for overwrites or for other trims.
+    scarce_since: Option<Instant>,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
     pub write_admission: WriteAdmission,
@@ -101,8 +105,6 @@ pub struct Level {
     could_grow: bool,
     /// Whether they will be admitted once the garbage of snapshots has been freed.
     awaits_squeezing: bool,
-    /// Whether overwrites have their [room](Self::overwrite_floor_bytes), or are sure to get it back.
-    has_room_to_overwrite: bool,
     /// Since when new blocks have been asked for, without the write admission ever allowing them.
     growth_wanted_since: Option<Instant>,
     /// Whether `could_grow` has held at some time since then. The estimate dips while the extents that a cleaner is
@@ -115,11 +117,13 @@ impl Default for Level {
         Self {
             free_bytes: 0,
             reachable_bytes: 0,
-            lacks_only_headroom: false,
+            bare_room_bytes: 0,
             growth_bytes: 0,
             gc_bytes: 0,
             extent_bytes: 0,
             conversion_bytes: 0,
+            shared_trim_bytes: 0,
+            scarce_since: None,
             capacity_after_losses: [0; 2],
             write_admission: WriteAdmission::Paused,
             shortage: None,
@@ -127,7 +131,6 @@ impl Default for Level {
             fault_at: None,
             could_grow: false,
             awaits_squeezing: false,
-            has_room_to_overwrite: true,
             growth_wanted_since: None,
             growth_was_in_sight: false,
         }
@@ -158,8 +161,13 @@ impl Level {
         self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
     }
 
-    fn refuses_shared_trims(&self) -> bool {
-        !self.has_room_to_overwrite && !self.lacks_only_headroom
+    /// Room seems scarce for a moment whenever garbage has been made and not yet reported.
+    fn refuses_shared_trims(&self, now: Instant) -> bool {
+        self.scarce_since.is_some_and(|since| now - since >= TIMEOUT)
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.write_admission == WriteAdmission::Everything
     }
 
     fn may_grow_soon(&self) -> bool {
@@ -178,7 +186,9 @@ impl Level {
     fn writable_bytes(&self, volumes: usize, extent_slots: u32) -> u64 {
         let gc_floor_bytes = (volumes as u64 * slot::bytes_of(GC_FLOOR_SLOTS)).min(self.growth_bytes / 8);
         let slots = slot::slots_in(
-            self.reachable_bytes.saturating_sub(self.growth_bytes + gc_floor_bytes),
+            self.reachable_bytes
+                .saturating_sub(self.growth_bytes + gc_floor_bytes)
+                .saturating_sub(self.shared_trim_bytes),
             extent_slots,
         );
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
@@ -186,17 +196,17 @@ impl Level {
 
     /// Returns the free bytes that new data must leave.
     pub(super) fn new_data_floor_bytes(&self) -> u64 {
-        self.growth_bytes + self.conversion_bytes
+        (self.growth_bytes + self.conversion_bytes).saturating_add(self.shared_trim_bytes)
     }
 
-    /// Returns the free bytes that conversions, snapshots and trims of shared blocks must leave to overwrites. New data
+    /// Returns the free bytes that conversions, snapshots and clones must leave to overwrites. New data
     /// may have gone somewhat below its own floor, since it is admitted a whole extent at a time, so this lies lower.
     pub(super) fn overwrite_floor_bytes(&self) -> u64 {
         self.gc_bytes.midpoint(self.growth_bytes)
     }
 
     pub(super) fn tight_bytes(&self) -> u64 {
-        self.growth_bytes + self.growth_bytes / 2
+        (self.growth_bytes + self.growth_bytes / 2).saturating_add(self.shared_trim_bytes)
     }
 
     /// Whether new blocks are about to be refused, so that all that can be encoded should be.
@@ -205,7 +215,11 @@ impl Level {
     }
 
     fn is_under_pressure(&self) -> bool {
-        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
+        self.free_bytes <= self.pressure_bytes()
+    }
+
+    fn pressure_bytes(&self) -> u64 {
+        self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
     }
 }
 
@@ -241,8 +255,7 @@ impl SpaceAccounts {
         heads: &BTreeSet<VolumeId>,
     ) -> Result<(), String> {
         let own_bytes: u64 = heads.iter().map(|&head| volumes.sure_garbage_of(head)).sum();
-        let is_open = |level: &Level| level.write_admission == WriteAdmission::Everything;
-        self.check_can_spare(volumes, own_bytes, self.sure_bytes(volumes) - own_bytes, is_open)
+        self.check_can_spare(volumes, own_bytes, self.sure_bytes(volumes) - own_bytes, Level::is_open)
     }
 
     /// A volume is overwritten until its log is cut, so its garbage is known only then. It counts as frozen already.
@@ -300,6 +313,7 @@ impl SpaceAccounts {
 
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
         self.watch_garbage(now, volumes, now < self.waiting_until);
+        self.keep_room_for_shared_trims(volumes);
         self.read_levels();
     }
 
@@ -314,8 +328,7 @@ impl SpaceAccounts {
                     .reachable_bytes(Scheme::Copies(copies))
                     .unwrap_or(u64::MAX)
                     .min(level.free_bytes);
-                level.lacks_only_headroom = (self.deficit_bytes > 0 || self.domains <= copies.into())
-                    && self.map.is_half_empty(Scheme::Copies(copies));
+                level.bare_room_bytes = self.map.bare_room_bytes(Scheme::Copies(copies), &[], 0);
             }
         }
     }
@@ -378,8 +391,10 @@ impl SpaceAccounts {
         };
         let small_extent_slots = self.small_extent_slots(extents);
 
-        let lacks_room = volumes.copies_in_use().any(|copies| self.level(copies).refuses_shared_trims());
+        let lacks_room =
+            volumes.copies_in_use().any(|copies| self.level(copies).refuses_shared_trims(cx.now));
         let refuses_shared_trims = Added::if_switched_on(self.settings.cluster_version, lacks_room);
+        let is_overfilled = self.deficit_bytes > 0 && self.map.is_overfilled_without(&[]);
         let write_admission = self.levels.map(|level| level.write_admission);
         cx.wake_if(
             (write_admission, under_pressure) != (self.summary.write_admission, self.summary.under_pressure),
@@ -390,9 +405,11 @@ impl SpaceAccounts {
             small_extent_slots,
             under_pressure,
             refuses_shared_trims,
+            is_overfilled: Added::if_switched_on(self.settings.cluster_version, is_overfilled),
         };
         self.is_tight = is_tight;
-        self.reserve_grant = self.reserve_grant.filter(|_| is_tight);
+        let is_broken = volumes.policies().any(|policy| self.is_broken(policy));
+        self.reserve_grant = self.reserve_grant.filter(|_| is_tight || is_broken);
     }
 
     /// Merging extents moves data that may never be written again, so it is done only where it saves seeks, or as
@@ -515,16 +532,24 @@ impl SpaceAccounts {
         } else {
             self.pending_frees_on_roomy_nodes(nodes)
         };
-        level.has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
+        let has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
         let has_domains = self.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;
+        // Open extents count as free, since the room that trims have been given is in them.
+        let under_way_bytes = (sure_bytes + extents.open_raw_bytes()) / u64::from(copies);
+        let is_scarce = if !has_headroom || level.has_lost_its_reserve(now) {
+            self.domains >= copies.into() && level.bare_room_bytes + under_way_bytes < level.extent_bytes
+        } else {
+            level.free_bytes + under_way_bytes <= level.pressure_bytes()
+        };
+        level.scarce_since = is_scarce.then(|| level.scarce_since.unwrap_or(now));
         let is_stalled = has_headroom && with(likely_bytes) <= level.gc_bytes && !backlog.is_encoding_likely;
         level.stalled_at = is_stalled.then(|| level.stalled_at.unwrap_or(now));
         let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
             let will_have_room = with(returning_bytes - useless_bytes) > level.new_data_floor_bytes();
-            let may_grow = will_have_room && level.has_room_to_overwrite;
+            let may_grow = will_have_room && has_room_to_overwrite;
             level.awaits_squeezing = will_have_room && !may_grow;
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };

@@ -4,6 +4,7 @@
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
 //! - `pending_frees` counts the space that nodes have yet to give back.
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
+//! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
@@ -15,6 +16,7 @@ mod refusals;
 mod reserve;
 mod rewrites;
 mod settings;
+mod shared_trims;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -92,6 +94,7 @@ impl SpaceAccounts {
                 small_extent_slots: 0,
                 under_pressure: false,
                 refuses_shared_trims: Default::default(),
+                is_overfilled: Default::default(),
             },
             settings: Settings {
                 cluster_version: ClusterVersion::default(),

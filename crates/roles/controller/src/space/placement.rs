@@ -221,10 +221,12 @@ impl SpaceAccounts {
         open: &Open,
         limits: &Limits,
     ) -> Option<Placement> {
-        let (piece_bytes, Limits { mode, protected }) =
+        let (piece_bytes, Limits { mode, protected, .. }) =
             (slot::piece_bytes(scheme.piece_slots(slots)), limits);
         let mut place = |avoid: &[NodeId]| {
-            self.map.place(Request { scheme, piece_bytes, avoid, mode: *mode, protected }, &mut cx.rng).ok()
+            let chosen =
+                self.map.place(Request { scheme, piece_bytes, avoid, mode: *mode, protected }, &mut cx.rng);
+            chosen.ok().filter(|chosen| self.keeps_bare_floor(volumes, limits, chosen, piece_bytes))
         };
         let chosen = match place(&open.avoid) {
             None if !open.avoid.is_empty() => place(&[])?,

@@ -6,13 +6,15 @@
 //! every number of copies in use. A cleaner gets the last reserve only if its first victim fits whole.
 //!
 //! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
+//! What is left then is **bare room**, which is all that the nodes could take. It has a last reserve too, of one largest
+//! extent.
 
 use std::time::Duration;
 
 use smallvec::SmallVec;
-use weir_core::{Policy, Scheme, VolumeId};
+use weir_core::{NodeId, Policy, Scheme, VolumeId};
 use weir_host::Instant;
-use weir_placement::{Mode, ProtectedScheme};
+use weir_placement::{Mode, OWN_MAP_BYTES, ProtectedScheme};
 use weir_wire::control::{Open, Purpose};
 
 use super::SpaceAccounts;
@@ -22,6 +24,8 @@ use crate::ownership::Volumes;
 
 /// A holder of the reserve that has had nothing open for this long is taken to have died, or to have nothing to commit.
 const IDLE_GRANT: Duration = Duration::from_secs(1);
+/// However many volumes there are, repair leaves no more than this for their checkpoints. Most of so many are idle.
+const MOST_EXTENTS_FOR_MAPS: u64 = 4;
 
 #[derive(Clone, Copy)]
 pub struct ReserveGrant {
@@ -33,6 +37,18 @@ pub struct ReserveGrant {
 pub struct Limits {
     pub mode: Mode,
     pub protected: Vec<ProtectedScheme>,
+    /// The bare room that it must leave.
+    pub bare_floor_bytes: u64,
+}
+
+impl Limits {
+    fn above(mode: Mode, protected: Vec<ProtectedScheme>) -> Self {
+        Self { mode, protected, bare_floor_bytes: 0 }
+    }
+
+    fn in_bare_room(bare_floor_bytes: u64) -> Self {
+        Self { mode: Mode::RoomOnly, protected: Vec::new(), bare_floor_bytes }
+    }
 }
 
 impl SpaceAccounts {
@@ -40,9 +56,9 @@ impl SpaceAccounts {
     pub(super) fn common_limits(&self, volumes: &Volumes, policy: Policy, purpose: Purpose) -> Limits {
         let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
         if is_for_clients || !self.is_broken(policy) {
-            Limits { mode: Mode::KeepHeadroom, protected: self.floors(volumes, Level::last_bytes) }
+            Limits::above(Mode::KeepHeadroom, self.floors(volumes, Level::last_bytes))
         } else {
-            Limits { mode: Mode::RoomOnly, protected: Vec::new() }
+            Limits::in_bare_room(self.level(policy.copies()).extent_bytes)
         }
     }
 
@@ -57,10 +73,14 @@ impl SpaceAccounts {
         open: &Open,
     ) -> SmallVec<[Limits; 2]> {
         let level = self.level(policy.copies());
+        if self.is_reserve_granted_to_another(now, volumes, open.volume) {
+            return SmallVec::new();
+        }
+        if self.is_broken(policy) {
+            return Self::last_of_bare_room(level, open.purpose).into_iter().collect();
+        }
         let floor: fn(&Level) -> u64 = match open.purpose {
-            _ if !self.is_tight() || self.is_reserve_granted_to_another(now, volumes, open.volume) => {
-                return SmallVec::new();
-            }
+            _ if !self.is_tight() => return SmallVec::new(),
             Purpose::Gc => |_| 0,
             // A victim that is left half moved has taken room, and gives none back.
             Purpose::Cleaning { .. }
@@ -77,23 +97,54 @@ impl SpaceAccounts {
                 return SmallVec::new();
             }
         };
-        let within = Limits { mode: Mode::KeepHeadroom, protected: self.floors(volumes, floor) };
-        let beyond =
-            level.has_lost_its_reserve(now).then(|| Limits { mode: Mode::RoomOnly, protected: Vec::new() });
+        let within = Limits::above(Mode::KeepHeadroom, self.floors(volumes, floor));
+        let beyond = Self::last_of_bare_room(level, open.purpose).filter(|_| level.has_lost_its_reserve(now));
         [within].into_iter().chain(beyond).collect()
+    }
+
+    /// Returns the room that repair must leave on each node. Where it cannot finish anyway, only trims and cleaning can
+    /// make room for the rest, and they need some first.
+    pub fn bytes_left_by_repair(&self, volumes: &Volumes) -> u64 {
+        let extent_bytes = self.levels[0].extent_bytes;
+        let map_bytes = (volumes.heads() as u64 * OWN_MAP_BYTES).min(MOST_EXTENTS_FOR_MAPS * extent_bytes);
+        if self.map.is_overfilled_without(&[]) { 2 * extent_bytes + map_bytes } else { 0 }
+    }
+
+    fn last_of_bare_room(level: &Level, purpose: Purpose) -> Option<Limits> {
+        match purpose {
+            Purpose::Gc => Some(Limits::in_bare_room(0)),
+            Purpose::Trims => Some(Limits::in_bare_room(level.extent_bytes / 4)),
+            // A victim may give its room back on other nodes than those that have run out.
+            Purpose::Cleaning { .. } => Some(Limits::in_bare_room(level.extent_bytes / 2)),
+            Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => None,
+        }
+    }
+
+    /// Whether a placement leaves the bare room that `limits` ask for, to the most copies that can still be written.
+    pub(super) fn keeps_bare_floor(
+        &self,
+        volumes: &Volumes,
+        limits: &Limits,
+        nodes: &[NodeId],
+        piece_bytes: u64,
+    ) -> bool {
+        let copies = volumes.copies_in_use().filter(|&copies| self.domains >= copies.into()).max();
+        copies.filter(|_| limits.bare_floor_bytes > 0).is_none_or(|copies| {
+            self.map.bare_room_bytes(Scheme::Copies(copies), nodes, piece_bytes) >= limits.bare_floor_bytes
+        })
     }
 
     /// A stripe is built in the last reserve too, since it needs no checkpoint to give it back. But where room is
     /// tight, it must give back all that it takes.
     pub fn encoding_limits(&self, volumes: &Volumes, policy: Policy) -> Limits {
         let mode = if self.is_broken(policy) { Mode::RoomOnly } else { Mode::KeepHeadroom };
-        Limits { mode, protected: self.floors(volumes, Level::tight_bytes) }
+        Limits::above(mode, self.floors(volumes, Level::tight_bytes))
     }
 
     /// A conversion that `grows` never takes the headroom.
     pub fn conversion_limits(&self, volumes: &Volumes, policy: Policy, grows: bool) -> Limits {
         let mode = if grows { Mode::KeepHeadroom } else { self.encoding_limits(volumes, policy).mode };
-        Limits { mode, protected: self.floors(volumes, Level::overwrite_floor_bytes) }
+        Limits::above(mode, self.floors(volumes, Level::overwrite_floor_bytes))
     }
 
     pub(super) fn grant_reserve(&mut self, now: Instant, volumes: &Volumes, to: VolumeId) {

@@ -226,7 +226,8 @@ impl Leader {
             self.learn_all_names().await?;
             let cell = self.volume_index.borrow().cell_of(volume_name_of(&call.snapshot));
             let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
-            let check = CheckClone { snapshot: call.snapshot.clone() };
+            let count = self.reconciler(cell).if_switched_on(call.names.len() as u32);
+            let check = CheckClone { snapshot: call.snapshot.clone(), count };
             let snapshot = self.reconciler(cell).call(&self.host, &check, CELL_TIMEOUT).await??;
             check_seen(&call.seen, [&*call.snapshot].into_iter(), |_| Some(Bearer::Volume(snapshot.id)))?;
             let tenant = call.tenant.as_deref().or(snapshot.tenant.as_deref());

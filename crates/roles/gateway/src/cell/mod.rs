@@ -60,6 +60,7 @@ impl CellClient {
             small_extent_slots: 0,
             under_pressure: false,
             refuses_shared_trims: Default::default(),
+            is_overfilled: Default::default(),
         };
         Self {
             latency: LatencyRecorder::new(host),

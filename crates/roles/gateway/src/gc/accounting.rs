@@ -13,7 +13,7 @@ use weir_wire::versions::Review;
 use super::squeeze_plan::SnapshotExtent;
 use super::victims::{Candidate, GcStats};
 use crate::error::IoError;
-use crate::extents::{Entry, Extents, Stage};
+use crate::extents::{Entry, ExtentLayout, Extents, Stage};
 use crate::map::PagedMap;
 use crate::ownership::Ownership;
 
@@ -92,6 +92,15 @@ impl Accounting {
         let passing = extents.entries_from(self.extents.kept_from()).take_while(|entry| entry.number < cut);
         let frozen = passing.map(|entry| SnapshotExtent::of(entry, live_bytes(entry.number)));
         Garbage(frozen.map(|extent| extent.garbage_bytes()).sum())
+    }
+
+    /// Whether cleaning the extent would leave the nodes more room, although those that are lost give back none.
+    pub fn pays_for_its_copies(&self, extent: &Candidate) -> bool {
+        let Some(ExtentLayout { layout, .. }) = self.extents.get(extent.number) else { return false };
+        let left = layout.nodes().filter(|&node| !self.ownership.cell.nodes.get(node).is_lost()).count();
+        let freed_slots = left as u64 * u64::from(layout.scheme().piece_slots(extent.slots));
+        let taken_slots = u64::from(extent.live_slots()) * u64::from(self.ownership.limits.policy().copies());
+        left == layout.pieces().len() || freed_slots > taken_slots
     }
 
     fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {

@@ -209,6 +209,9 @@ impl Collector {
         let params = self.params(stats.live);
 
         candidates.retain(|extent| !self.cleaner.is_put_off(extent));
+        if space.is_overfilled.get() == Some(&true) {
+            candidates.retain(|extent| self.accounting.pays_for_its_copies(extent));
+        }
         let mut victims = victims::choose(&candidates, stats, params);
         drop(candidates);
         if victims.is_empty() && self.cleaner.forget_failures() {

@@ -142,13 +142,14 @@ impl Volume {
         self.timeline.note_change(if is_trim { blocks.min(3) } else { blocks });
     }
 
-    /// To trim a part of a shared block is to write it. A trim of whole ones may be refused only by a full cell.
+    /// To trim a part of a shared block is to write it. A trim of whole ones may be refused only once a loss
+    /// may have taken the room that was kept for it.
     /// Any trim may be refused where there are too few failure domains for its record.
     pub(super) fn may_refuse_trim_of(&self, registers: &Registers) -> bool {
         let is_whole =
             [registers.start, registers.end].iter().all(|at| at.is_multiple_of(REGISTERS_PER_BLOCK));
         let copies = self.copies.get().max(self.policy.copies());
-        (self.may_share_blocks() && (!is_whole || self.timeline.may_be_full()))
+        (self.may_share_blocks() && (!is_whole || self.timeline.may_have_lost_room()))
             || self.timeline.fewest_domains.get().is_some_and(|domains| domains < copies.into())
     }
 

@@ -60,7 +60,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub(crate) fn try_clone_snapshot(&self, snapshot: &Snapshot, name: &str) -> Result<Rc<Volume>, String> {
+    pub fn try_clone_snapshot(&self, snapshot: &Snapshot, name: &str) -> Result<Rc<Volume>, String> {
         Ok(self.wait("a clone", Admin::of(self).clone_snapshot(snapshot, &[name.into()], false))?.remove(0))
     }
 

@@ -9,7 +9,7 @@ use futures::future::{join_all, select};
 use rand::Rng;
 use weir_nbd::{ClientError, Errno};
 use weir_sim::Machine::{Gateway, Node};
-use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
 use weir_wire::admin::MaintainNode;
 use weir_wire::status::NodeState;
 
@@ -120,11 +120,32 @@ fn trims_are_answered_when_the_repair_of_two_nodes_has_taken_all_the_room() {
     );
 }
 
-// P20: repair takes the last room, which a trim needs for its record.
 #[test]
-#[should_panic(expected = "a trim was refused")]
 fn trims_go_on_when_the_repair_of_two_nodes_has_taken_all_the_room() {
     assert_eq!(first_failure_of_trims_after_two_losses(), None, "a trim was refused");
+}
+
+/// Every other block is trimmed, so that only cleaning can free anything.
+#[test]
+fn trims_make_the_room_that_the_repair_of_two_nodes_lacks() {
+    let shapes: [&[u64]; 3] = [&[8, 8, 4, 4, 4, 4], &[8; 5], &[24, 12, 6, 6, 6, 4, 4]];
+    for (seed, sizes) in (0..).zip(shapes) {
+        let cluster = Cluster::new(seed, shape(sizes, 32));
+        let guests = fill(&cluster, 3, 3);
+        (0..2).for_each(|node| cluster.destroy(node));
+        cluster.world.run_for(60 * SECOND);
+        assert!(cluster.status().degraded_bytes > 0);
+
+        let trim = async |(guest, blocks): &(Guest<'_>, u32)| {
+            for block in (0..*blocks).step_by(2) {
+                assert_eq!(guest.begin_trim(block..block + 1).await, Outcome::Done);
+            }
+        };
+        cluster.world.block_on(join_all(guests.iter().map(trim)));
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0, "on {sizes:?}");
+        guests.iter().for_each(|(guest, blocks)| guest.verify(0..*blocks));
+    }
 }
 
 #[test]
@@ -234,24 +255,75 @@ fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
     );
 }
 
-// P20: such a trim takes room and frees none.
-#[test]
-#[should_panic(expected = "a trim was refused")]
-fn a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds() {
-    const BLOCKS: u32 = 2048;
-    let cluster = Cluster::new(1, shape(&[32; 5], 32));
-    let disk = create(&cluster, "disk", BLOCKS);
-    cluster.attach(&disk, 0).write(0..BLOCKS);
-    cluster.snapshot(&disk, "nightly");
-    fill_with_another_volume(&cluster);
+const TEMPLATE_BLOCKS: u32 = 2048;
 
-    let client = plain_client(&cluster, 0, "disk");
-    for block in 0..u64::from(BLOCKS) {
-        match cluster.world.try_block_on(200 * SECOND, client.trim(block * 4096, 512)) {
-            Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })) => panic!("a trim was refused"),
-            answer => assert_eq!(answer, Some(Ok(()))),
+/// Returns a snapshot whose leaves are as large as they can be.
+fn scattered_snapshot(cluster: &Cluster) -> Rc<Snapshot> {
+    let template = create(cluster, "template", TEMPLATE_BLOCKS);
+    let guest = cluster.attach(&template, 0);
+    (0..TEMPLATE_BLOCKS)
+        .map(|turn| turn * 997 % TEMPLATE_BLOCKS)
+        .for_each(|block| guest.write(block..block + 1));
+    cluster.snapshot(&template, "base")
+}
+
+/// Trims every `step`th block in each of the volumes in turn.
+fn check_takes_trims(cluster: &Cluster, volumes: &[String], step: usize) {
+    for volume in volumes {
+        let client = plain_client(cluster, 0, volume);
+        for block in (0..u64::from(TEMPLATE_BLOCKS)).step_by(step) {
+            let answer = outcome_of(cluster, client.trim(block * 4096, 4096));
+            assert_eq!(answer, Some(Ok(())), "a trim was refused in {volume}");
         }
     }
+}
+
+fn clone_many(cluster: &Cluster, snapshot: &Rc<Snapshot>, most: usize) -> Vec<String> {
+    let clones = (0..most).map_while(|nth| cluster.try_clone_snapshot(snapshot, &format!("c{nth}")).ok());
+    clones.map(|clone| clone.name.clone()).collect()
+}
+
+#[test]
+fn a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds() {
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
+    assert_eq!(clones.len(), 100);
+    let neighbour = fill_with_another_volume(&cluster);
+    check_takes_trims(&cluster, &clones, 97);
+    check_takes_trims(&cluster, &["template".into()], 1);
+    neighbour.write(0..16);
+    cluster.check_headroom();
+}
+
+#[test]
+fn no_more_clones_are_made_than_can_be_trimmed() {
+    let cluster = Cluster::new(1, shape(&[12; 5], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 300);
+    assert!((20..300).contains(&clones.len()), "{} clones were made", clones.len());
+    check_takes_trims(&cluster, &clones, 97);
+    cluster.check_headroom();
+}
+
+#[test]
+fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss() {
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 10);
+    fill_with_another_volume(&cluster);
+    cluster.destroy(0);
+    cluster.world.run_for(60 * SECOND);
+    check_takes_trims(&cluster, &clones, 7);
+}
+
+// P20: the loss leaves the headroom whole, and beside it only what overwrites need.
+#[test]
+#[should_panic(expected = "a trim was refused")]
+fn it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom() {
+    let cluster = Cluster::new(1, shape(&[6, 32, 32, 32, 32, 32], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 3);
+    fill_with_another_volume(&cluster);
+    cluster.destroy(0);
+    cluster.world.run_for(60 * SECOND);
+    check_takes_trims(&cluster, &clones, 1);
 }
 
 #[test]

@@ -454,7 +454,7 @@ fn a_full_cell_refuses_snapshots_and_clones_but_rolls_back_and_deletes() {
 
 #[test]
 fn a_clone_s_records_are_small_however_many_snapshots_and_extents_are_behind_it() {
-    let mut rig = rig();
+    let mut rig = Rig::new(&[256; 8]);
     let (_, head) = rig.attach(copies(3));
     for day in 0..50 {
         let written = rig.write(head, 1);
