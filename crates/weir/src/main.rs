@@ -43,11 +43,17 @@ struct Cli {
     #[arg(long, global = true, env = "WEIR_CLUSTER", value_name = "DIR|ADDRESSES", display_order = 100)]
     cluster: Option<String>,
 
+    // It keeps a process from acting on another cluster that has taken its address, a gain that is not one to
+    // measure. It is off because only the operator knows which cluster is meant. Give it wherever there is no TLS and
+    // an address may be used again. See journal/bug-foreign-cell.md.
     /// A name that all of one cluster's processes are given, and no other's. With it, another cluster at the same
     /// addresses is left alone. A local cluster has one already
     #[arg(long, global = true, env = "WEIR_CLUSTER_NAME", value_name = "NAME", value_parser = parse_cluster_name, display_order = 100)]
     cluster_name: Option<String>,
 
+    // It gains secrecy, tenants, and checks on what nodes say. It is off because it needs an authority, and TLS cost
+    // 7 to 12% of the op/s at 4 KiB. The cost of signing slots has not been measured. Give it wherever anything
+    // listens beyond loopback. See journal/security.md and journal/bug-rogue-node.md.
     /// A directory from `weir ca issue`. With it, everything is over mutual TLS
     #[arg(long, global = true, env = "WEIR_CREDENTIALS", value_name = "DIR", display_order = 100)]
     credentials: Option<PathBuf>,
@@ -66,6 +72,8 @@ struct Cli {
     /// Print JSON instead of text. A role writes its log as JSON
     #[arg(long, global = true, display_order = 101)]
     json: bool,
+    // It makes one machine's figures more like those of several. It is off because a Unix socket is the shorter way,
+    // though the difference could not be told from the noise. Turn it on only to measure. See journal/wake-ups.md.
     /// Use TCP between processes on one machine too, to measure what separate machines would do. Set it in the
     /// environment of `weir up` for a whole local cluster
     #[arg(long, global = true, env = "WEIR_TCP_ONLY", hide_short_help = true, value_parser = clap::builder::FalseyValueParser::new())]

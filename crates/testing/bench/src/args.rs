@@ -18,6 +18,9 @@ pub struct Args {
     /// Volumes to overwrite: names, nbd[s]://HOST[:PORT]/NAME or nbd[s]+unix:///NAME?socket=PATH
     #[arg(required = true, value_name = "VOLUME")]
     pub volumes: Vec<String>,
+    // It lets a run use a volume again, a gain that has not been measured. It is off because a run destroys what the
+    // volume holds. Turn it on for volumes that only earlier runs have written. No journal entry weighs it, and
+    // journal/security.md describes such runs.
     /// Go ahead even if a volume holds data. THAT DATA IS DESTROYED
     #[arg(long)]
     pub overwrite: bool,
@@ -49,6 +52,9 @@ pub struct Args {
     #[arg(long, default_value_t = 0, help_heading = "Load")]
     pub seed: u64,
 
+    // It saves the time of the fill, which has not been measured. It is off because reads of holes flatter the
+    // figures. Turn it on for a load of writes alone. No journal entry weighs it, and journal/security.md describes
+    // runs without it.
     /// Begin by clearing the span instead of filling it. Quicker, but reading a hole costs next to nothing
     #[arg(long, help_heading = "Phases")]
     pub no_fill: bool,
@@ -58,6 +64,9 @@ pub struct Args {
     /// Load that is measured
     #[arg(long, default_value = "10s", value_parser = nonzero_duration, help_heading = "Phases")]
     pub duration: Duration,
+    // It checks the blocks that the load never read again, a gain that has not been measured. It is off because it
+    // makes the run longer and adds no figure. Turn it on when faults are dealt during the run. No journal entry
+    // weighs it, and journal/security.md describes runs without it.
     /// End by reading and checking the whole span
     #[arg(long, help_heading = "Phases")]
     pub read_back: bool,

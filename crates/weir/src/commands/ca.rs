@@ -58,6 +58,8 @@ pub struct Issue {
     hosts: Vec<String>,
     #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = humantime::parse_duration)]
     valid_for: Duration,
+    // It replaces credentials with no restart, a gain that has not been measured. It is off so that a mistyped
+    // directory loses no key. Turn it on before a certificate expires. See journal/security.md.
     /// Replace the credentials that are there. A running process takes the new ones within a second. Without --host,
     /// they have the host names of the holder's latest certificate
     #[arg(long)]

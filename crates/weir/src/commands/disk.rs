@@ -33,6 +33,9 @@ pub enum Command {
         /// Create a file of this size
         #[arg(long, value_name = "SIZE")]
         size: Option<Size>,
+        // It saves erasing a used disk by hand, a gain that has not been measured. It is off because a wrong path
+        // would then destroy somebody's data. Turn it on once the refusal has named the disk that is meant. See
+        // journal/bug-two-paths.md.
         /// Erase it even if it holds something else
         #[arg(long)]
         overwrite: bool,

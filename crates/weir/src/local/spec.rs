@@ -41,6 +41,9 @@ pub struct Spec {
     #[serde(with = "humantime_serde")]
     pub keep_deleted: Option<Duration>,
     pub throttle: bool,
+    // It gains what `--credentials` does, with an authority that is made for the cluster. It is off because a local
+    // cluster listens only on loopback, and TLS cost 7 to 12% of the op/s at 4 KiB. Turn it on to try tenants, or on
+    // a machine with users who are not trusted. See journal/security.md.
     pub tls: bool,
     nodes: Vec<NodeGroup>,
 }

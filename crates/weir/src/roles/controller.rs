@@ -29,12 +29,18 @@ pub struct Controller {
     /// How long data stays replicated after its last write [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     encode_after: Option<Duration>,
+    // It lets a deletion be taken back, a gain that has not been measured. It is off because a deleted volume then
+    // keeps its room, even in a full cell. Give it wherever data matters, as the systemd unit does. See
+    // journal/deleted-volumes.md.
     /// How long a deleted volume can be brought back, and takes its space. The last one given counts [default: 0s]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, overrides_with = "keep_deleted")]
     keep_deleted: Option<Duration>,
     /// What no two pieces of an extent may share. The cell records it, and keeps a wider one that it has
     #[arg(long, default_value = "node", value_name = "node|machine|rack")]
     failure_domain: FailureDomain,
+    // It lets pieces share a rack or a machine again, a gain in usable nodes that has not been measured. It is off
+    // because a controller with a forgotten flag once lowered the level in silence. Turn it on only for the start
+    // that is meant to lower it. See journal/bug-forgotten-failure-domain.md.
     /// Give the cell this --failure-domain although it has a wider one. Take the flag away again afterwards
     #[arg(long, requires = "failure_domain")]
     lower_failure_domain: bool,

@@ -38,6 +38,9 @@ pub struct Gateway {
     /// of the machine's cores, and 12 at most
     #[arg(long, default_value = "auto", env = "WEIR_GATEWAY_THREADS", value_name = "N|MIN-MAX")]
     threads: Threads,
+    // With it a killed gateway's QEMU guests paused for about 1.05 s instead of 6.5 s. It is off because it needs a
+    // local path that is this gateway's alone. Give it wherever a gateway is started again on the same machine. See
+    // journal/gateway-restarts.md.
     /// A local file to keep locked while it runs. The next gateway that gets the lock knows that this one is dead, and
     /// takes its volumes back without waiting 6 s for its lease
     #[arg(long, env = "WEIR_GATEWAY_LOCK_FILE", value_name = "PATH")]

@@ -35,12 +35,21 @@ struct CommonFlags {
     /// Where the rest of the cluster reaches this process [default: --listen]
     #[arg(long, value_name = "HOST:PORT")]
     advertise: Option<String>,
+    // It gains probes, metrics and the dashboard, for under 1 MiB on an idle node. The gain has not been measured. It
+    // is off because it opens a port that asks nobody who they are. Give it wherever the process is monitored. See
+    // journal/monitoring.md.
     /// Where to serve /alive, /ready and /metrics, and on a controller or directory the dashboard
     #[arg(long, value_name = "HOST:PORT")]
     http: Option<String>,
+    // It saves making an authority, and the 7 to 12% of the op/s that TLS cost at 4 KiB. It is off because anybody on
+    // the network can then read or destroy every volume. Turn it on only where all of them are trusted. See
+    // journal/security.md.
     /// Listen beyond loopback without TLS, trusting everybody on the network
     #[arg(long)]
     insecure: bool,
+    // It lets another machine collect the metrics, a gain that has not been measured. It is off because anybody on
+    // the network can then read them too. Turn it on where that network may know the cluster's state. See
+    // journal/security.md.
     /// Serve --http beyond loopback. It is read-only, but has no TLS and asks nobody who they are
     #[arg(long)]
     insecure_http: bool,

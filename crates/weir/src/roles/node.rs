@@ -44,9 +44,15 @@ pub struct Node {
     /// Each flash device, likewise
     #[arg(long, value_delimiter = ',', value_name = "PATH[=SIZE],...")]
     flash_disk: Vec<DiskFlag>,
+    // It saves erasing a used disk by hand, a gain that has not been measured. It is off because a wrong path would
+    // then destroy somebody's data. Turn it on for the one start that takes such a disk. See
+    // journal/bug-two-paths.md.
     /// Erase those of the disks that hold something else. Without it, only blank ones are formatted
     #[arg(long)]
     overwrite: bool,
+    // It gains a way around a kernel whose io_uring is allowed but faulty. The pool has not been measured against the
+    // ring. It is off because the ring submits a turn's requests in one system call, and a kernel that refuses it
+    // gets the pool anyway. Turn it on if the ring is suspected. See journal/direct-io.md.
     /// Use a pool of threads for the disks, even if the kernel allows io_uring
     #[arg(long, env = "WEIR_NO_IO_URING", value_parser = clap::builder::FalseyValueParser::new())]
     no_io_uring: bool,
@@ -66,6 +72,9 @@ pub struct Node {
     /// How many files slow/ has [default: one for each 4TB]
     #[arg(long, help_heading = STAND_INS, requires = "dir")]
     spindles: Option<u32>,
+    // It makes files behave like spindles and flash, so that a trial shows what those would. It gains no speed, and
+    // its likeness to real spindles has not been measured. It is off because it would only slow real disks. Turn it
+    // on for trials on files. See journal/device-scheduler.md.
     /// Make the disks as slow as the spindles and the flash that they stand in for
     #[arg(long, help_heading = STAND_INS)]
     throttle: bool,

@@ -21,6 +21,9 @@ const BETWEEN_ASKS: Backoff = Backoff { first: Duration::from_millis(5), longest
 pub struct Create {
     #[arg(required = true, value_name = "VOLUME@NAME", value_parser = snapshot_name)]
     names: Vec<String>,
+    // It gains snapshots that agree with each other, which has not been measured. It is off because each volume's
+    // writes then wait for the slowest, and all must be in one cell. Turn it on for the disks of one VM. See
+    // journal/snapshots.md.
     /// Take them all at one instant, so that the disks of one VM agree. The volumes must be in one cell
     #[arg(long)]
     together: bool,

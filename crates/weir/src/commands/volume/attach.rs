@@ -25,15 +25,28 @@ pub struct Attach {
     /// The gateway on the VM's hypervisor
     #[arg(long, value_name = "NAME")]
     gateway: String,
+    // It lets a VM move with no I/O error, a gain that has not been measured. It is off because a second attachment
+    // is otherwise a mistake, which would end the first. Turn it on for the target of a live migration. See
+    // journal/one-writer.md.
     /// Prepare a live migration: the present attachment ends at the first write of the new one
     #[arg(long, conflicts_with = "force")]
     migrate: bool,
+    // It frees a volume whose VM cannot be reached, a gain that has not been measured. It is off because that VM
+    // loses its disk if it is still running. Turn it on once its hypervisor is known to be dead. See
+    // journal/one-writer.md.
     /// End the present attachment now, even if its VM is still running
     #[arg(long)]
     force: bool,
+    // It keeps the held-up write of a failed migration from replacing the source's, a gain that has not been
+    // measured. It is off because `--migrate` promises that the first write succeeds, and a client that cannot
+    // connect again would get an error. Turn it on whenever the target has a `reconnect-delay`. See
+    // journal/bug-older-connection.md.
     /// Make the target of the migration connect again at its first write, which then cannot land on a resumed source's
     #[arg(long, requires = "migrate", conflicts_with = "accept_late_writes")]
     refuse_late_writes: bool,
+    // With it two clients wrote the same blocks 1,000 times in 1.5 to 1.7 s instead of about 10 s. It is off because
+    // a write that was given up on can then replace an acknowledged one. Turn it on only for a client that cannot
+    // connect again. See journal/bug-late-write-on-shared-volume.md.
     /// Never make a VM of a shared volume connect again because another has written. A write that it gives up on may then replace that one's
     #[arg(long)]
     accept_late_writes: bool,

@@ -22,6 +22,9 @@ pub struct MakeClones {
     snapshot: String,
     #[arg(required = true, value_name = "NEW")]
     names: Vec<String>,
+    // This gains what it does in `volume create`, which has not been measured, and is off for the same reason: two
+    // VMs on one ordinary file system destroy it. Turn it on for clients that share the disk on purpose. See
+    // journal/one-writer.md.
     /// Let clients write over several connections at once, through any gateways
     #[arg(long)]
     shared: bool,

@@ -25,6 +25,9 @@ pub struct Create {
     /// What write-cold data becomes [default: 4+2 after 3 copies, 4+1 after 2]
     #[arg(long, value_name = "4+2|4+1|none")]
     stripe: Option<String>,
+    // It lets several clients write at once, a gain that has not been measured. It is off because two VMs on one
+    // ordinary file system destroy it. Turn it on for a cluster file system, or for a tool that writes over several
+    // connections. See journal/one-writer.md.
     /// Let clients write over several connections at once, through any gateways
     #[arg(long)]
     shared: bool,

@@ -15,9 +15,14 @@ use crate::terminal::{Consent, Output};
 pub struct Delete {
     #[arg(required = true, value_name = "NAME", value_parser = volume_name)]
     names: Vec<String>,
+    // It saves detaching first, or waiting for a silent gateway, a gain that has not been measured. It is off because
+    // a running VM would lose its disk. Turn it on once the clients are known to be gone. See
+    // journal/bug-in-use-at-a-silent-gateway.md.
     /// Delete them even if they are attached or have clients
     #[arg(long)]
     force: bool,
+    // It gains the volumes' room at once, which has not been measured. It is off because the deletion then cannot be
+    // taken back. Turn it on when the cell is short of room and the names are sure. See journal/deleted-volumes.md.
     /// Free their space now, even if the cell keeps deleted volumes
     #[arg(long)]
     purge: bool,
