@@ -180,3 +180,18 @@ So the tables could replace a later version that only the journal had, and the j
 **The tests.** `a_version_that_only_a_late_journal_had_is_still_reported` and `a_version_that_was_saved_while_the_journal_was_late_is_still_reported`.
 
 **The cost.** After a start, a node may report versions of earlier terms once more.
+
+## The end of a maintenance vouched for blank files
+
+**How it showed.** An independent tester of these fixes found it on real processes. In a rolling restart each machine came up without its mount. The routine `weir node resume`, which `weir restart` gives too,
+ended each doubt, and repair moved every copy beneath the mounts. Once those came, nothing could be read.
+
+**The cause.** One command meant two things.
+
+**The fix.** A resume ends no doubt and no trust unless it has `--former-disks-gone`, and it prints the doubts that are left. Wherever this entry speaks of a resume for that purpose, the flag is meant.
+
+**The tests.** `a_rolling_restart_onto_blank_files_moves_nothing_beneath_their_mounts` and `former_disks_can_be_given_up_before_an_upgrade_is_finished`.
+
+**The cost.** A flag. It must work at version 8, so it is sent as a disk's removal with an empty path, and no format changed.
+
+**What was rejected.** To vouch only when the resume ends no maintenance would fail at its first repeat, after a lost reply or in a script.

@@ -11,7 +11,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
-use crate::disk::DiskCommand;
+use crate::disk::{DiskAction, DiskCommand};
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
 use crate::seen::{Bearer, FindBearers, Seen};
@@ -316,6 +316,19 @@ pub struct CommandDisk {
     pub command: DiskCommand,
 }
 
+impl CommandDisk {
+    /// Says that the disks which a node had before its present ones are gone for good, which ends any doubt of those.
+    /// This must work before version 9 is switched on, so it is a removal without a path. The controller keeps it to
+    /// itself. One of version 8 has no doubts, and passes it to a node that ignores it.
+    pub fn give_up_former_disks(node: String) -> Self {
+        Self { node, command: DiskCommand { path: String::new(), action: DiskAction::Remove } }
+    }
+
+    pub fn gives_up_former_disks(&self) -> bool {
+        self.command.path.is_empty() && self.command.action == DiskAction::Remove
+    }
+}
+
 /// Starts to move all data off a node. The call is refused at once if the other nodes could not hold everything with
 /// headroom.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -330,7 +343,7 @@ pub struct MaintainNode {
     pub period: Duration,
 }
 
-/// Ends a node's maintenance and its drain.
+/// Ends a node's maintenance and its drain. It says nothing about the node's disks.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct ResumeNode {
     pub name: String,

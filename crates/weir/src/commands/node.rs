@@ -6,7 +6,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode, UNSAVED};
+use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode, UNSAVED};
 use weir_wire::disk::{DiskAction, DiskReport};
 use weir_wire::status::{NodeReport, NodeState, Status};
 
@@ -41,8 +41,16 @@ pub enum Command {
         #[arg(long = "for", default_value = "30m", value_name = "DURATION", value_parser = humantime::parse_duration)]
         period: Duration,
     },
-    /// Take a node back into service, ending its maintenance, its drain or a doubt of its disks, or undoing `forget`
-    Resume { name: String },
+    /// Take a node back into service, ending its maintenance or its drain, or undoing `forget`
+    Resume {
+        name: String,
+        // It lets a node on new disks take data, a gain that has not been measured. It is off because those may be
+        // blank files that a late mount will hide. Turn it on only when the disks that the node had are gone for good.
+        // See journal/bug-late-disks.md.
+        /// Also end a doubt of its disks: those that it had before are gone for good, and not just unmounted
+        #[arg(long)]
+        former_disks_gone: bool,
+    },
     /// Give a node up for good, with everything on it
     Forget {
         name: String,
@@ -62,7 +70,7 @@ impl Command {
         let (Self::Throttle { name, .. }
         | Self::Drain { name, .. }
         | Self::Maintain { name, .. }
-        | Self::Resume { name }
+        | Self::Resume { name, .. }
         | Self::Forget { name, .. }) = &self;
         let client = client.cell_of_node(name).await?;
         match self {
@@ -103,8 +111,15 @@ impl Command {
                     )
                 })
             }
-            Self::Resume { name } => {
+            Self::Resume { name, former_disks_gone } => {
+                if former_disks_gone {
+                    client.order(&CommandDisk::give_up_former_disks(name.clone())).await?;
+                }
                 client.order(&ResumeNode { name: name.clone() }).await?;
+                let warnings = client.status().await.map(|status| status.warnings).unwrap_or_default();
+                for doubt in warnings.iter().filter(|warning| warning.contains("--former-disks-gone")) {
+                    eprintln!("weir: {doubt}");
+                }
                 output
                     .show(&json!({ "name": name, "resumed": true }), || format!("{name} is back in service."))
             }

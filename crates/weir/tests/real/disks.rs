@@ -91,7 +91,7 @@ fn only_one_node_takes_a_blank_file_on_another_file_system_until_it_is_resumed()
     std::thread::sleep(Duration::from_secs(10));
     assert_eq!(state(&cluster.json("status"), "n1"), "missing");
 
-    cluster.run("node resume n0");
+    cluster.run("node resume n0 --former-disks-gone");
     cluster.await_status("n1 has its new disk", |status| state(status, "n1") == "active");
     cluster.await_redundancy(&[]);
     cluster.verify("g0", "after-n0");

@@ -57,11 +57,11 @@ impl Node {
         self.record.swapped_up_to = Added::if_switched_on(version, self.swap.up_to);
     }
 
-    pub(super) fn forget_swap(&mut self) {
+    fn forget_swap(&mut self) {
         (self.swap.up_to, self.swap.held, self.record.swapped_up_to) = Default::default();
     }
 
-    pub(super) fn forget_blank_return(&mut self) {
+    fn forget_blank_return(&mut self) {
         (self.swap.left_disks, self.record.left_disks) = Default::default();
     }
 
@@ -83,12 +83,6 @@ impl Node {
         !reported.of_blank_files.is_empty() && reported.of_blank_files.iter().all(is_in_place)
     }
 
-    pub(super) fn accept_its_mounts(&mut self) {
-        if self.is_off_its_mounts() {
-            self.record.mounts = Added::default();
-        }
-    }
-
     fn looks_blank(&self) -> bool {
         let is_blank = |disk: &DiskReport| disk.has_stand_in() && !self.has_disk_in_service_at(&disk.path);
         let has_blank_disk = self.disks.stand_in_is_due.is_some() && self.disks.reports.iter().any(is_blank);
@@ -97,6 +91,21 @@ impl Node {
 }
 
 impl Membership {
+    /// An operator has said that no mount will hide the node's present disks. No other command may imply that, since
+    /// routine ones are given without a look at the disks.
+    pub fn give_up_former_disks(&mut self, cx: &mut Context, name: &str) -> Result<(), String> {
+        let id = self.named(name)?;
+        let node = self.node_mut(id);
+        if node.is_off_its_mounts() {
+            node.record.mounts = Added::default();
+        }
+        (node.trust, node.record.trust) = Default::default();
+        node.forget_swap();
+        node.forget_blank_return();
+        self.save_node(cx, id);
+        Ok(())
+    }
+
     /// Notes that a node has come back on `disks`, which are not those in its record. New disks are expected of one that a
     /// working cell has done without, and its own disks of one that had to ask for trust.
     pub(super) fn note_blank_return(

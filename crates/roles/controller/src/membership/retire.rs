@@ -52,7 +52,7 @@ impl Membership {
         Ok(Some(id))
     }
 
-    /// Ends its drain, its maintenance and any doubt of its disks. What has moved off it stays where it is. A node that
+    /// Ends its drain and its maintenance, but no doubt of its disks. What has moved off it stays where it is. A node that
     /// has been forgotten is taken back while some layout still names it, since it may have what no other has.
     pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, String> {
         let id = self.named(name)?;
@@ -60,12 +60,8 @@ impl Membership {
         if self[id].record.forgotten && is_empty {
             return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
-        self.node_mut(id).vouch_for_its_disks();
         let record = &mut self.node_mut(id).record;
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
-        self.node_mut(id).forget_swap();
-        self.node_mut(id).forget_blank_return();
-        self.node_mut(id).accept_its_mounts();
         self.save_node(cx, id);
         Ok(id)
     }

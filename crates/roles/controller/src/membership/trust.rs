@@ -3,7 +3,7 @@
 //! A blank file on the file system that its forerunner lay on shows that that one is gone. On another file system it may
 //! be a new disk, or one that the real disk will be mounted over, and nothing tells which. A node that uses such files
 //! does so **on trust**. Mounts can hide all that nodes on trust hold at any moment, so those must lie in one failure
-//! domain. Any other node waits, until an operator has resumed it or them, or their own disks are back.
+//! domain. Any other node waits, until an operator has given up its former disks or theirs, or those are back.
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
@@ -47,13 +47,6 @@ impl Node {
         self.trust.asked_since = (former != new_disks).then_some(former);
         if self.record.forgotten || self.record.draining && self.pieces.is_empty() {
             self.trust = Trust::default();
-        }
-    }
-
-    /// An operator has resumed the node. That says nothing about its disks if it only ends a drain or a maintenance.
-    pub(super) fn vouch_for_its_disks(&mut self) {
-        if self.trust.is_asked_for() || !self.is_cordoned() {
-            (self.trust, self.record.trust) = Default::default();
         }
     }
 

@@ -162,7 +162,7 @@ fn nodes_that_started_on_empty_disks_are_heard_once_their_own_return() {
     assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
     let warnings = cluster.status().warnings;
     assert!(warnings[0].contains("Only the former disks of"));
-    assert!(!warnings.iter().any(|warning| warning.contains("`weir node resume`")), "{warnings:?}");
+    assert!(!warnings.iter().any(|warning| warning.contains("`weir node resume")), "{warnings:?}");
 
     homes.iter().zip(&own).for_each(|(&node, image)| cluster.roll_back(node, image));
     cluster.heal();

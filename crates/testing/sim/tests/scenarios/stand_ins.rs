@@ -4,7 +4,6 @@ use std::rc::Rc;
 
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::ResumeNode;
 use weir_wire::disk::{DiskAction, DiskState};
 use weir_world::Drive;
 
@@ -162,7 +161,7 @@ fn a_late_disk_that_has_last_copies_is_waited_for_however_long() {
         cluster.destroy(gone);
         power_on_with(&cluster, &[late], part, hide);
         // Now only one node looks blank.
-        cluster.ask(&ResumeNode { name: Node(gone).to_string() }).unwrap();
+        cluster.give_up_former_disks(gone);
         cluster.world.run_for(300 * SECOND);
         assert!(!is_whole(&cluster, late), "{part}");
         cluster.heal_disks(late);

@@ -88,8 +88,8 @@ fn nodes_on_blank_disks_take_no_data_after_a_failover_either_until_an_operator_r
     let guest = cluster.attach(&other, 0);
     assert_ne!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
     let warnings = cluster.status().warnings;
-    assert!(warnings.iter().any(|warning| warning.contains("`weir node resume`")), "{warnings:?}");
-    (0..4).for_each(|node| cluster.ask(&ResumeNode { name: Node(node).to_string() }).unwrap());
+    assert!(warnings.iter().any(|warning| warning.contains("--former-disks-gone")), "{warnings:?}");
+    (0..4).for_each(|node| cluster.give_up_former_disks(node));
     cluster.wait_until("a write", || guest.try_write(0..16) == Outcome::Done);
     guest.verify(0..16);
 }
@@ -146,6 +146,23 @@ fn nothing_is_rebuilt_onto_nodes_that_start_on_blank_files_one_after_another() {
     cluster.read_back(&volume, 1);
 }
 
+/// Each resume comes twice, as it does after a lost reply.
+#[test]
+fn a_rolling_restart_onto_blank_files_moves_nothing_beneath_their_mounts() {
+    for hide in WAYS_TO_HIDE {
+        let (cluster, volume) = cluster_with_data(1, 2, 256);
+        for node in ALL {
+            let name = || Node(node).to_string();
+            let _refused_if_degraded = cluster.ask(&MaintainNode { name: name(), period: 600 * SECOND });
+            restart_with(&cluster, &[node], hide);
+            (0..2).for_each(|_| cluster.ask(&ResumeNode { name: name() }).unwrap());
+            cluster.world.run_for(30 * SECOND);
+        }
+        restart_with(&cluster, &ALL, Drive::revive);
+        cluster.read_back(&volume, 1);
+    }
+}
+
 #[test]
 fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed() {
     let (cluster, volume) = cluster_with_data(1, 2, BLOCKS);
@@ -155,7 +172,7 @@ fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed(
     cluster.restart(cluster.active_controller());
     cluster.world.run_for(30 * SECOND);
     assert!(is_in_doubt());
-    cluster.ask(&ResumeNode { name: Node(0).to_string() }).unwrap();
+    cluster.give_up_former_disks(0);
     cluster.world.run_for(30 * SECOND);
     assert!(!is_in_doubt());
     cluster.read_back(&volume, 1);
@@ -194,8 +211,9 @@ fn one_node_on_a_new_file_system_takes_data_unasked_and_the_next_once_the_first_
 
     cluster.ask(&MaintainNode { name: "n0".into(), period: 600 * SECOND }).unwrap();
     resume(0);
-    assert!(!takes_data(1), "the end of a maintenance says nothing about disks");
     resume(0);
+    assert!(!takes_data(1), "the end of a maintenance says nothing about disks");
+    cluster.give_up_former_disks(0);
     assert!(takes_data(1));
 }
 
@@ -265,4 +283,14 @@ fn one_emptied_node_takes_data_unasked_through_failovers_and_blackouts_before_an
         assert!(cluster.extents().iter().rev().take(16).any(|extent| extent.nodes.contains(&"n0".into())));
         cluster.read_back(&volume, 1);
     }
+}
+
+#[test]
+fn former_disks_can_be_given_up_before_an_upgrade_is_finished() {
+    let (cluster, volume) = cluster_at_version_8();
+    restart_with(&cluster, &ALL, Drive::wipe);
+    ALL.into_iter().for_each(|node| cluster.give_up_former_disks(node));
+    cluster.restart(cluster.active_controller());
+    cluster.world.run_for(30 * SECOND);
+    cluster.attach(&volume, 0).write(0..16);
 }

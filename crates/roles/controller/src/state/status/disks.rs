@@ -31,7 +31,8 @@ impl ControllerState {
         self.is_validated().then(|| {
             format!(
                 "{trusted} took new disks unasked, and its former ones could still be mounted over them. So {waiting} \
-                 does not do the same. If the former disks of {trusted} are gone for good, give `weir node resume {trusted}`."
+                 does not do the same. If the former disks of {trusted} are gone for good, give \
+                 `weir node resume {trusted} --former-disks-gone`."
             )
         })
     }

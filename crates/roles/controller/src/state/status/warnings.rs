@@ -75,7 +75,7 @@ impl ControllerState {
             warnings.push(format!(
                 "{in_doubt} came back on other disks, which are not mounted as before, or with more nodes doing so \
                  than a policy survives. They take no new data, which a late mount would hide. Start them on their \
-                 own disks, or if those are gone for good, give `weir node resume` for each."
+                 own disks, or if those are gone for good, give `weir node resume --former-disks-gone` for each."
             ));
         }
         warnings.extend(self.trust_warning());
