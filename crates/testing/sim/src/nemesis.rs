@@ -32,6 +32,8 @@ pub enum Fault {
     /// A gateway is stopped gracefully.
     Stop,
     PowerLoss,
+    /// The gateways and one node lose power just as a write is acknowledged, and the node is back last.
+    TornLog,
     Pause,
     /// One thread of a gateway is kept off the processor, while its others run.
     ThreadStall,
@@ -47,6 +49,8 @@ pub enum Fault {
     ClientPartition,
     /// The clients' requests trickle in at a gateway, with their hang-ups behind them.
     SlowClientLink,
+    /// The same strikes the first writes on new connections, so that the clients go back to their older ones.
+    SlowNewPath,
     ConnectionReset,
     /// A scrub is no fault, but it races with everything.
     Scrub,
@@ -88,7 +92,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 36] = {
+    pub const ALL: [Fault; 38] = {
         use Fault::*;
         [
             Crash,
@@ -100,6 +104,7 @@ impl Fault {
             MassFailure,
             SlowNode,
             PowerLoss,
+            TornLog,
             Pause,
             ThreadStall,
             Isolation,
@@ -108,6 +113,7 @@ impl Fault {
             DeadLink,
             ClientPartition,
             SlowClientLink,
+            SlowNewPath,
             ConnectionReset,
             StoreDown,
             StoreCutOff,
@@ -340,6 +346,14 @@ impl<'a> Nemesis<'a> {
                 }
                 Heal::EnsureRunning(victim)
             }
+            Fault::TornLog => {
+                self.run_until_an_acknowledgement();
+                let node = Machine::Node(self.any_node());
+                self.cluster.process(node).lose_power();
+                (0..shape.gateways).for_each(|gateway| self.cluster.restart(Machine::Gateway(gateway)));
+                self.advance(LEASE + LEASE_MARGIN);
+                Heal::EnsureRunning(node)
+            }
             Fault::ThreadStall => {
                 let gateway =
                     self.cluster.process(Machine::Gateway(self.rng.random_range(0..shape.gateways)));
@@ -383,6 +397,16 @@ impl<'a> Nemesis<'a> {
                 let gap = Duration::from_millis(self.rng.one_of([100, 800, 4000]));
                 world.slow_down("test", &gateway.to_string(), gap);
                 self.burst();
+                Heal::Network
+            }
+            Fault::SlowNewPath => {
+                let gateway = self.rng.random_range(0..shape.gateways);
+                self.workloads.iter().for_each(|workload| workload.open_new_path(gateway));
+                self.advance(Duration::from_secs(2));
+                let gap = Duration::from_millis(self.rng.one_of([800, 2500]));
+                world.slow_down("test", &Machine::Gateway(gateway).to_string(), gap);
+                self.workloads.iter().for_each(Workload::use_new_path);
+                self.advance(2 * gap);
                 Heal::Network
             }
             Fault::Scrub => {
@@ -658,15 +682,20 @@ impl<'a> Nemesis<'a> {
     }
 
     fn cut_power_at_an_acknowledgement(&mut self) {
+        self.run_until_an_acknowledgement();
+        self.cluster.black_out();
+    }
+
+    fn run_until_an_acknowledgement(&mut self) {
         let acknowledged = || self.volumes.iter().map(|volume| volume.tally().acknowledged).sum::<u64>();
-        let before = acknowledged();
+        // The first write of a burst is logged alone, and later ones with those that amend them.
+        let before = acknowledged() + self.rng.one_of([0, 1, 3, 8]);
         let next_acknowledgement = poll_fn(|cx| {
             self.volumes.iter().for_each(|volume| volume.acknowledged.register(cx));
             if acknowledged() > before { Poll::Ready(()) } else { Poll::Pending }
         });
         self.burst();
         self.cluster.world.try_block_on(Duration::from_secs(2), next_acknowledgement);
-        self.cluster.black_out();
     }
 
     fn black_out(&mut self) {

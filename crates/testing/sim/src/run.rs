@@ -91,7 +91,7 @@ fn run_seed(seed: u64, has_snapshots: bool, checks_jobs: bool) -> Report {
 
     let host = cluster.world.host();
     let start_load = |volume: &Rc<Volume>| {
-        volume.needs_attachment.set(rng.random_bool(0.35));
+        volume.needs_attachment.set(rng.random_bool(if volume.shared { 0.6 } else { 0.35 }));
         let orchestrator = volume.needs_attachment.get().then(|| cluster.orchestrator_of(volume));
         Workload::start(&host, volume, gateways, WorkloadProfile::random(rng), orchestrator)
     };

@@ -21,6 +21,9 @@ use super::registers::{self, REGISTERS_PER_BLOCK, Registers};
 use super::{Change, Connection, Orchestrator, Outcome, Uri, Volume};
 use crate::random_choices::RandomChoices;
 
+/// A client that has another connection to go back to does not wait long on a new one.
+const NEW_PATH_TIMEOUT: Duration = Duration::from_millis(200);
+
 #[derive(Clone, Debug)]
 pub struct WorkloadProfile {
     writing_connections: usize,
@@ -40,6 +43,8 @@ pub struct WorkloadProfile {
     migration_rate: f64,
     /// The probability that a writer keeps its connection when it moves on, to go back to if the next one fails.
     fallback_rate: f64,
+    /// The probability that a change is followed at once by one to a part of the same bytes.
+    amendment_rate: f64,
 }
 
 impl WorkloadProfile {
@@ -59,6 +64,7 @@ impl WorkloadProfile {
             max_request_blocks: rng.one_of([1, 4, 12]),
             migration_rate: rng.one_of([0.0, 0.0, 0.05, 0.3]),
             fallback_rate: rng.one_of([0.0, 0.0, 0.1, 0.5]),
+            amendment_rate: rng.one_of([0.0, 0.1, 0.5]),
         }
     }
 }
@@ -82,6 +88,8 @@ struct Vm {
     uris: RefCell<Vec<Uri>>,
     bursts_asked: Cell<u64>,
     moves_asked: Cell<u64>,
+    /// While this is set, a writer opens a second connection to that gateway, and does not use it yet.
+    new_path: Cell<Option<usize>>,
     asked: Signal,
 }
 
@@ -104,6 +112,7 @@ impl Workload {
             uris: RefCell::default(),
             bursts_asked: Cell::new(0),
             moves_asked: Cell::new(0),
+            new_path: Cell::new(None),
             asked: Signal::default(),
         });
         let connections = (0..writers + readers)
@@ -114,6 +123,17 @@ impl Workload {
     /// Has each connection replaced, after one more burst.
     pub fn migrate(&self) {
         self.vm.moves_asked.set(self.vm.moves_asked.get() + 1);
+        self.burst();
+    }
+
+    /// Has each writer connect to `gateway` too, after one more burst. It keeps the older connection to go back to.
+    pub fn open_new_path(&self, gateway: usize) {
+        self.vm.new_path.set(Some(gateway));
+        self.burst();
+    }
+
+    pub fn use_new_path(&self) {
+        self.vm.new_path.set(None);
         self.burst();
     }
 
@@ -134,9 +154,11 @@ impl Vm {
     async fn run(self: Rc<Self>, writes: bool) {
         let mut rng = self.host.rng();
         let (mut left_behind, mut older, mut own_uri) = (None, None, None);
+        let unanswered = &mut Vec::new();
         let stays_home = writes && !self.volume.shared;
         loop {
             let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
+            let gateway = self.new_path.get().filter(|_| writes).unwrap_or(gateway);
             let uri = match &self.orchestrator {
                 Some(orchestrator) if writes && self.volume.shared => {
                     self.pick_sharer(orchestrator, &mut own_uri, gateway, &mut rng).await
@@ -150,14 +172,24 @@ impl Vm {
                 left_behind =
                     Some(self.host.spawn_scoped(self.clone().run_as_cancelled_destination(unused, writes)));
             }
-            if older.is_some() && opened.is_some() && rng.random() {
+            if writes && self.new_path.get().is_some() {
+                self.asked.until(|| self.new_path.get().is_none()).await;
+                if let Some(new) = &opened {
+                    let first = self.burst(new, true, unanswered, &mut rng);
+                    if !self.host.timeout(NEW_PATH_TIMEOUT, first).await.is_ok_and(|is_kept| is_kept) {
+                        opened = None;
+                    }
+                }
+            } else if older.is_some() && opened.is_some() && rng.random() {
                 // A fault may strike meanwhile, so that the new connection's first write is the one that is given up on.
                 self.rest(&mut rng).await;
             }
             'connections: for connection in [opened, older.take()].into_iter().flatten() {
                 let moves_asked = self.moves_asked.get();
-                while self.burst(&connection, writes, &mut rng).await {
-                    if writes && rng.random_bool(self.profile.fallback_rate) {
+                while self.burst(&connection, writes, unanswered, &mut rng).await {
+                    if writes
+                        && (self.new_path.get().is_some() || rng.random_bool(self.profile.fallback_rate))
+                    {
                         older = Some(connection);
                         break 'connections;
                     }
@@ -226,7 +258,7 @@ impl Vm {
     /// Keeps sending requests as the source of a migration does if it has not been shut down.
     async fn run_as_old_source(self: Rc<Self>, connection: Connection, writes: bool) {
         let mut rng = self.host.rng();
-        while self.burst(&connection, writes, &mut rng).await {
+        while self.burst(&connection, writes, &mut Vec::new(), &mut rng).await {
             self.rest(&mut rng).await;
         }
     }
@@ -244,22 +276,43 @@ impl Vm {
         select(rested, select(is_asked, pin!(self.volume.until_burst_is_asked()))).await;
     }
 
-    /// Returns whether the connection is worth keeping.
-    async fn burst(&self, connection: &Connection, writes: bool, rng: &mut SmallRng) -> bool {
-        let mut unsent = rng.random_range(1..=self.profile.burst_requests);
+    /// Returns whether the connection is worth keeping. It begins by writing again where earlier changes went
+    /// `unanswered`, which is where one that lands late shows.
+    async fn burst(
+        &self,
+        connection: &Connection,
+        writes: bool,
+        unanswered: &mut Vec<Registers>,
+        rng: &mut SmallRng,
+    ) -> bool {
+        let mut planned = std::mem::take(unanswered);
+        let mut unsent = rng.random_range(1..=self.profile.burst_requests).max(planned.len() as u32);
         let mut in_flight = FuturesUnordered::new();
         loop {
             while unsent > 0 && in_flight.len() < self.profile.depth {
                 unsent -= 1;
-                in_flight.push(match self.pick_change(rng).filter(|_| writes) {
-                    Some(change) => connection.change(change, self.pick_registers(rng)).left_future(),
-                    None => connection.read(self.pick_registers(rng)).right_future(),
-                });
+                let (change, registers) = match planned.pop() {
+                    Some(registers) => (Some(Change::Write), registers),
+                    None => (self.pick_change(rng).filter(|_| writes), self.pick_registers(rng)),
+                };
+                let Some(change) = change else {
+                    in_flight.push(connection.read(registers).map(|outcome| (None, outcome)).left_future());
+                    continue;
+                };
+                if rng.random_bool(self.profile.amendment_rate) {
+                    let part = rng.random_range(registers.clone());
+                    planned.push(part..part + 1);
+                }
+                unanswered.push(registers.clone());
+                let answer = connection.change(change, registers.clone());
+                in_flight.push(answer.map(|outcome| (Some(registers), outcome)).right_future());
             }
             match self.host.timeout(self.profile.timeout, in_flight.next()).await {
                 Ok(None) => return true,
-                Ok(Some(Outcome::Done | Outcome::NoSpace)) => {}
-                Ok(Some(Outcome::Disconnected | Outcome::NotPermitted)) | Err(_) => return false,
+                Ok(Some((changed, Outcome::Done | Outcome::NoSpace))) => {
+                    unanswered.retain(|registers| Some(registers) != changed.as_ref())
+                }
+                Ok(Some((_, Outcome::Disconnected | Outcome::NotPermitted))) | Err(_) => return false,
             }
         }
     }

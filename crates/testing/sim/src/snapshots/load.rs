@@ -9,6 +9,7 @@ use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::FutureExt;
 use futures::future::{join, select};
 use rand::Rng;
 use rand::rngs::SmallRng;
@@ -294,19 +295,26 @@ impl Shared {
         let volumes: Vec<_> = heads.iter().map(|head| head.volume.clone()).collect();
         let together = count > 1 && rng.random_bool(0.8);
         // A cut must meet writes, and one of several volumes must meet a write that follows another's acknowledgement.
-        let bursts = rng.one_of([0, 1, if together { 12 } else { 4 }]);
+        let bursts = rng.one_of(if together { [1, 12, 60] } else { [0, 1, 4] });
+        let is_answered = Cell::new(false);
         let ask_for_burst = async {
-            for _ in 0..bursts {
+            for _ in (0..bursts).take_while(|_| !is_answered.get()) {
                 volumes.iter().for_each(|volume| volume.ask_for_burst());
                 self.admin.host.sleep(BETWEEN_BURSTS).await;
             }
         };
-        let (outcome, ()) =
-            join(self.admin.snapshot(&volumes, &self.new_name("s"), together), ask_for_burst).await;
+        let name = self.new_name("s");
+        let take = self.admin.snapshot(&volumes, &name, together).inspect(|_| is_answered.set(true));
+        let (outcome, ()) = join(take, ask_for_burst).await;
         let taken = self.count(outcome, |tally| {
             tally.snapshots += volumes.len() as u32;
             tally.taken_together += u32::from(together && volumes.len() > 1);
         });
+        // They can be found to disagree only if all are read before one is deleted.
+        for snapshot in taken.iter().flatten().filter(|_| together) {
+            let gateway = rng.random_range(0..self.admin.gateways);
+            snapshot.read(&self.admin.host, gateway, 0..snapshot.volume.blocks.min(48)).await;
+        }
         let listed = taken.into_iter().flatten().zip(heads);
         self.snapshots.borrow_mut().extend(listed.map(|(snapshot, head)| Rc::new(Listed { snapshot, head })));
     }
