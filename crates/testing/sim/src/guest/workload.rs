@@ -23,6 +23,8 @@ use crate::random_choices::RandomChoices;
 
 /// A client that has another connection to go back to does not wait long on a new one.
 const NEW_PATH_TIMEOUT: Duration = Duration::from_millis(200);
+/// So many of a writer's new paths to a shared volume get an attachment of their own, which lasts to the end.
+const NEW_PATH_ATTACHMENTS: u32 = 3;
 
 #[derive(Clone, Debug)]
 pub struct WorkloadProfile {
@@ -154,12 +156,18 @@ impl Vm {
     async fn run(self: Rc<Self>, writes: bool) {
         let mut rng = self.host.rng();
         let (mut left_behind, mut older, mut own_uri) = (None, None, None);
-        let unanswered = &mut Vec::new();
+        let (unanswered, mut spare_attachments) = (&mut Vec::new(), NEW_PATH_ATTACHMENTS);
         let stays_home = writes && !self.volume.shared;
         loop {
             let gateway = if stays_home { self.home.get() } else { rng.random_range(0..self.gateways) };
-            let gateway = self.new_path.get().filter(|_| writes).unwrap_or(gateway);
+            let new_path = self.new_path.get().filter(|_| writes);
+            let gateway = new_path.unwrap_or(gateway);
             let uri = match &self.orchestrator {
+                Some(orchestrator) if new_path.is_some() && self.volume.shared && spare_attachments > 0 => {
+                    spare_attachments -= 1;
+                    let uri = orchestrator.attach(gateway, AttachMode::Exclusive).await;
+                    uri.unwrap_or_else(|| self.volume.plain_uri(gateway))
+                }
                 Some(orchestrator) if writes && self.volume.shared => {
                     self.pick_sharer(orchestrator, &mut own_uri, gateway, &mut rng).await
                 }
@@ -226,7 +234,9 @@ impl Vm {
             if mode == AttachMode::Exclusive {
                 orchestrator.detach().await;
             }
-            if let Some(uri) = orchestrator.attach_with(gateway, mode, rng.random_bool(0.2)).await {
+            // A migration's target accepts late writes, unless it is attached with `--refuse-late-writes`.
+            let accepts_late_writes = rng.random_bool(if mode == AttachMode::Migrate { 0.5 } else { 0.2 });
+            if let Some(uri) = orchestrator.attach_with(gateway, mode, accepts_late_writes).await {
                 self.uris.borrow_mut().push(uri.clone());
                 return uri;
             }
