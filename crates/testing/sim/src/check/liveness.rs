@@ -7,7 +7,7 @@ use futures::FutureExt;
 use futures::future::join_all;
 use weir_host::Host;
 
-use crate::guest::{Change, Connection, Orchestrator, Outcome, registers};
+use crate::guest::{Change, Connection, Orchestrator, Outcome, Uri, registers};
 use crate::{Cluster, Volume};
 
 /// This allows for a controller's election, the lease that it must wait out, and a recovery.
@@ -64,7 +64,8 @@ impl Probe {
         let (what, began) = (if *writes { "write" } else { "read" }, host.now());
         volume.is_being_probed.update(|is_being_probed| is_being_probed || *writes);
         let until_answered = async {
-            while !self.is_answered().await {
+            let attachment = &mut None;
+            while !self.is_answered(attachment).await {
                 host.sleep(BETWEEN_TRIES).await;
             }
         };
@@ -77,16 +78,19 @@ impl Probe {
         tracing::info!(volume = volume.name, gateway, took = ?host.now() - began, "a trial {what} was answered");
     }
 
-    async fn connect(&self) -> Option<Connection> {
+    /// On a shared volume it comes back to the same `attachment`, as a VM does, since that is whose turn is kept.
+    async fn connect(&self, attachment: &mut Option<Uri>) -> Option<Connection> {
         let Some(orchestrator) = &self.orchestrator else {
             return Connection::open(&self.host, &self.volume, self.gateway).await;
         };
-        let uri = orchestrator.attach_regardless(self.gateway).await?;
-        Connection::open_at(&self.host, &self.volume, &uri).await
+        if attachment.is_none() || !self.volume.shared {
+            *attachment = orchestrator.attach_regardless(self.gateway).await;
+        }
+        Connection::open_at(&self.host, &self.volume, attachment.as_ref()?).await
     }
 
-    async fn is_answered(&self) -> bool {
-        let Some(connection) = self.connect().await else { return false };
+    async fn is_answered(&self, attachment: &mut Option<Uri>) -> bool {
+        let Some(connection) = self.connect(attachment).await else { return false };
         let registers = registers::of_blocks(0..1);
         let outcome = if self.writes {
             connection.change(Change::Write, registers).await
