@@ -73,6 +73,7 @@ impl Cluster {
             has_directory: shape.cells > 1,
             keep_deleted: shape.keep_deleted,
             rebuild_after: shape.rebuild_after,
+            heat_half_life: shape.heat_half_life,
             encode_after: shape.encode_after,
             failure_domain: if shape.nodes_per_machine > 1 {
                 FailureDomain::Machine

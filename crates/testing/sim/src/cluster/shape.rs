@@ -37,6 +37,8 @@ pub struct Shape {
     pub keep_deleted: Duration,
     pub rebuild_after: Duration,
     pub encode_after: Duration,
+    /// By default the controller chooses it.
+    pub heat_half_life: Option<Duration>,
     /// Whether the controllers check the work of jobs, as they do in a cluster with credentials.
     pub checks_jobs: bool,
     pub fencing_tokens_per_term: u32,
@@ -67,6 +69,7 @@ impl Shape {
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(3600),
+            heat_half_life: None,
             checks_jobs: false,
             fencing_tokens_per_term: u32::MAX / 2,
         }
@@ -114,6 +117,7 @@ impl Shape {
             keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(rng.one_of([2, 5, 20])),
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
+            heat_half_life: None,
             checks_jobs: false,
             fencing_tokens_per_term: u32::MAX / 2,
         }

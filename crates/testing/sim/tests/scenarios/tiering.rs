@@ -112,23 +112,25 @@ fn a_dead_nodes_hot_blocks_are_on_flash_again_before_anyone_reads_them() {
     }
 }
 
+/// A single read is forgotten when its count is halved, which may be a moment later. So no count is halved here.
 #[test]
 fn a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room() {
-    for node in 0..7 {
+    for (seed, node) in (1..4).flat_map(|seed| (0..7).map(move |node| (seed, node))) {
         let shape = Shape {
             encode_after: SECOND,
             rebuild_after: 600 * SECOND,
+            heat_half_life: Some(86_400 * SECOND),
             flash_bytes: 1 << 20,
             ..Shape::roomy(7)
         };
-        let cluster = Cluster::new(1, shape);
+        let cluster = Cluster::new(seed, shape);
         let volume = cluster.create_volume("disk", 8192, Policy::with_usual_stripe(3).unwrap(), false);
         cluster.attach(&volume, 0).write(0..4096);
         cluster.world.run_for(30 * SECOND);
         misses_of_hot_blocks(&cluster, &volume, 0);
         cluster.process(Machine::Node(node)).crash();
         cluster.world.run_for(3 * SECOND);
-        assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0, "node {node}");
+        assert_eq!(misses_of_hot_blocks(&cluster, &volume, 0), 0, "seed {seed}, node {node}");
     }
 }
 
