@@ -10,8 +10,10 @@ use std::ops::Range;
 use weir_core::{Epoch, FencingToken};
 use weir_wire::forward::WriteSequence;
 
-/// These take about 6 MiB.
+/// These take about 7 MiB.
 const MAX_RANGES: usize = 1 << 16;
+/// Two ranges of one connection are taken to be in one region if fewer than this many lie between them.
+const MAX_ENCLOSED: usize = 16;
 
 #[derive(Default)]
 pub struct LastWriters {
@@ -25,11 +27,36 @@ pub struct LastWriters {
 #[derive(Clone, Copy)]
 struct Written {
     end: u64,
-    /// This is `None` once ranges of different connections have been joined.
-    by: Option<FencingToken>,
+    by: FencingToken,
     /// The number that its connection gave the write, unless it has been joined to another.
     number: Option<NonZeroU64>,
     at: WriteSequence,
+    /// The last write of any other connection, among those that have been joined to this one.
+    others_at: WriteSequence,
+}
+
+impl Written {
+    fn joined_to(self, right: Self) -> Self {
+        let (earlier, later) = if self.at < right.at { (self, right) } else { (right, self) };
+        let others_at =
+            later.others_at.max(if earlier.by == later.by { earlier.others_at } else { earlier.at });
+        Self { end: right.end, number: None, others_at, ..later }
+    }
+}
+
+/// Returns the last write among the ranges that come before the next one of `writer`, if that is near.
+fn last_enclosed<'a>(
+    writer: FencingToken,
+    ranges: impl Iterator<Item = &'a (u64, Written)>,
+) -> Option<WriteSequence> {
+    let mut last = WriteSequence::default();
+    for (_, written) in ranges.take(MAX_ENCLOSED) {
+        if written.by == writer {
+            return Some(last);
+        }
+        last = last.max(written.at);
+    }
+    None
 }
 
 impl LastWriters {
@@ -49,7 +76,7 @@ impl LastWriters {
 
     /// Whether it is certain that no other connection has written any of these bytes since the sequence.
     pub fn are_untouched(&self, bytes: &Range<u64>, own: FencingToken, since: WriteSequence) -> bool {
-        self.have_only(bytes, since, |written| written.by == Some(own))
+        self.have_only(bytes, since, |written| written.by == own && written.others_at <= since)
     }
 
     /// Whether it is certain that no write of any of these bytes since the sequence is another than the one with this `number`.
@@ -60,7 +87,7 @@ impl LastWriters {
         number: NonZeroU64,
         since: WriteSequence,
     ) -> bool {
-        self.have_only(bytes, since, |written| (written.by, written.number) == (Some(own), Some(number)))
+        self.have_only(bytes, since, |written| (written.by, written.number) == (own, Some(number)))
     }
 
     fn have_only(
@@ -89,7 +116,10 @@ impl LastWriters {
                 self.ranges.insert(bytes.end, old);
             }
         }
-        self.ranges.insert(bytes.start, Written { end: bytes.end, by: Some(by), number, at: self.latest });
+        self.ranges.insert(
+            bytes.start,
+            Written { end: bytes.end, by, number, at: self.latest, others_at: WriteSequence::default() },
+        );
         if self.ranges.len() > MAX_RANGES {
             self.join_neighbours(self.ranges.len() / 2);
         }
@@ -101,23 +131,26 @@ impl LastWriters {
     }
 
     /// Closes `count` of the borders between ranges. The narrowest gaps between ranges of one connection go first, so
-    /// connections that keep to regions of their own lose nothing. Then go the borders between the oldest writes.
+    /// connections that keep to regions of their own lose nothing. Then go the borders between the oldest writes. What
+    /// earlier connections have left within a region counts by its own age, and not by that of the writes around it.
     fn join_neighbours(&mut self, count: usize) {
         let ranges: Vec<(u64, Written)> = std::mem::take(&mut self.ranges).into_iter().collect();
-        let harm = |border: &usize| {
-            let ((_, left), (start, right)) = (ranges[border - 1], ranges[*border]);
-            let is_mixed = left.by != right.by || left.by.is_none();
-            (is_mixed.then(|| left.at.max(right.at)), start - left.end, *border)
+        let harm = |border: usize| {
+            let ((_, left), (start, right)) = (ranges[border - 1], ranges[border]);
+            let age = (left.by != right.by).then(|| {
+                let (before, after) = ranges.split_at(border);
+                let enclosed =
+                    [last_enclosed(left.by, after.iter()), last_enclosed(right.by, before.iter().rev())];
+                enclosed.into_iter().flatten().fold(left.at.max(right.at), Ord::min)
+            });
+            (age, start - left.end, border)
         };
-        let mut borders: Vec<usize> = (1..ranges.len()).collect();
-        let last_closed = harm(borders.select_nth_unstable_by_key(count - 1, harm).1);
+        let mut harms = Vec::from_iter((1..ranges.len()).map(harm));
+        let last_closed = *harms.select_nth_unstable(count - 1).1;
         let mut joined: Vec<(u64, Written)> = Vec::new();
         for (border, &(start, right)) in ranges.iter().enumerate() {
-            match joined.last_mut().filter(|_| harm(&border) <= last_closed) {
-                Some((_, left)) => {
-                    let by = left.by.filter(|_| left.by == right.by);
-                    *left = Written { end: right.end, by, number: None, at: left.at.max(right.at) };
-                }
+            match joined.last_mut().filter(|_| harm(border) <= last_closed) {
+                Some((_, left)) => *left = left.joined_to(right),
                 None => joined.push((start, right)),
             }
         }
@@ -178,6 +211,25 @@ mod tests {
             assert!(writers.are_untouched(&(start..start + 4096), FencingToken(region), opened));
             writers.note(&(start..start + 4096), FencingToken(region), None);
             assert!(writers.ranges.len() <= MAX_RANGES);
+        }
+    }
+
+    #[test]
+    fn nor_are_they_for_what_earlier_connections_have_written() {
+        const BLOCKS: u64 = 3 * MAX_RANGES as u64;
+        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+        (0..BLOCKS)
+            .step_by(256)
+            .for_each(|block| writers.note(&(block * 4096..(block + 256) * 4096), ONE, None));
+        for (run, jobs) in [(1, 1), (2, 4), (3, 3), (4, 7)] {
+            let (opened, blocks) = (writers.sequence(), BLOCKS / jobs);
+            for _ in 0..2 * MAX_RANGES {
+                let job = rng.random_range(0..jobs);
+                let (start, own) =
+                    ((job * blocks + rng.random_range(0..blocks)) * 4096, FencingToken(10 * run + job));
+                assert!(writers.are_untouched(&(start..start + 4096), own, opened), "run {run}");
+                writers.note(&(start..start + 4096), own, None);
+            }
         }
     }
 

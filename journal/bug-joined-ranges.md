@@ -1,0 +1,12 @@
+# The only client of a shared volume was disconnected (P61)
+
+**How it showed.** An independent tester of the clients found it on real processes. One fio filled a shared volume, and a second wrote to it at random. After about 41,000 writes the gateway
+closed that one for "another connection may have written the same bytes", although no other was open.
+
+**The cause.** To bound its memory, the owner joins neighbouring ranges. A range of the old connection and one of the new became one of nobody's, with the time of the newer write.
+
+**The fix.** A joined range keeps its last writer, and beside that the last write of any other (`gateway/volume/last_writers`). What earlier connections have left within one writer's region is joined first.
+
+**The test.** `nor_are_they_for_what_earlier_connections_have_written`.
+
+**What it cost.** Up to 1 MiB more for each shared volume.
