@@ -14,13 +14,17 @@ pub struct Bucket {
 }
 
 impl Bucket {
+    pub fn empty(now: Instant) -> Self {
+        Self { full_at: now + BURST }
+    }
+
     /// Returns how long it is until the bucket has any tokens.
     pub fn pause(self, now: Instant) -> Duration {
         (self.full_at - now).saturating_sub(BURST)
     }
 
-    /// Takes tokens from the bucket. It may go into debt, so that a request larger than the bucket passes too, and
-    /// delays the next.
+    /// Takes tokens from the bucket. It may go into debt, so that a request larger than the bucket passes too, once
+    /// that has been paid.
     pub fn drawn(self, now: Instant, tokens: u64, per_second: Option<NonZeroU64>) -> Self {
         let Some(per_second) = per_second else { return self };
         let cost = Duration::from_nanos(tokens.saturating_mul(1_000_000_000).div_ceil(per_second.get()));

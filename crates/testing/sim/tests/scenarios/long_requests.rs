@@ -107,6 +107,24 @@ fn a_cap_holds_back_the_shortest_requests_for_block_status_through_another_gatew
 }
 
 #[test]
+fn a_cap_holds_for_a_client_that_takes_the_gateways_in_turn() {
+    for bytes in [4 * MIB, MIB / 8] {
+        let cluster =
+            Cluster::new(1, Shape { gateways: 4, throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
+        replicated(&cluster, 2, 1024);
+        let caps = Caps { ops_per_second: None, bytes_per_second: NonZeroU64::new(2 * MIB) };
+        cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+        let began = cluster.world.elapsed();
+        for gateway in (0..4).cycle().take(12) {
+            let client = plain_client(&cluster, gateway, "disk");
+            cluster.wait("a write", client.write(0, vec![1; bytes as usize].into())).unwrap();
+        }
+        let rate = (12 * bytes) as f64 / (cluster.world.elapsed() - began).as_secs_f64() / MIB as f64;
+        assert!(rate < 2.2, "{rate} MiB a second were written under a cap of 2");
+    }
+}
+
+#[test]
 fn one_request_for_block_status_looks_at_a_few_hundred_leaves_and_the_next_goes_on_from_there() {
     const LEAVES: u64 = 600;
     let cluster = Cluster::new(1, Shape::of_mebibytes(&[256; 4]));
