@@ -12,3 +12,13 @@ if the volume has been renamed a second time between the two questions.
 **Cost.** While any cell is down, a client whose attachment has ended waits in its handshake instead of being refused.
 
 **An independent review** read this, and saw one gap, which is part of the [open bug M16](open-bugs.md): a gateway asks only the cells that it has heard of.
+
+## The old name held it up (P52)
+
+**How it showed.** An independent tester of the operator's tools found it on real processes. The VM of a renamed volume could not connect while the directory was down, or the cell that had its old name by then.
+
+**The cause.** The gateway asked for the attachment only once the lookup of the old name had ended.
+
+**The fix.** While that lookup waits, it asks the cells twice a second, and gives the old name up if the attachment has another (`gateway/front/exports`).
+
+**The test.** `it_needs_neither_the_directory_nor_the_cell_that_has_its_old_name`. **The cost** is a question to each cell for each handshake that waits.

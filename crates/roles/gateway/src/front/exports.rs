@@ -2,8 +2,12 @@
 //!
 //! A tenant sees its own volumes and their snapshots, and an operator sees all. Without TLS, anybody sees all.
 
+use std::future::pending;
+use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
+use futures::future::select;
 use weir_core::{Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, Lookup, Standing, VolumeInfo};
@@ -16,6 +20,9 @@ use crate::changes::Base;
 use crate::discovery::{Found, SessionGuard};
 use crate::dispatch::Connecting;
 use crate::route::{Opened, Route};
+
+/// While the lookup of an attachment's name waits, the cells are asked this often whether it has another name now.
+const BETWEEN_QUESTIONS: Duration = Duration::from_millis(500);
 
 /// A volume that a client has been allowed to open.
 pub struct Export {
@@ -138,7 +145,17 @@ async fn find(
     let locator = &front.locator;
     let look_up = async |lookup: &Lookup| {
         let connecting = locator.dispatcher.handshakes.begin(lookup);
-        let found = locator.find(lookup).await?;
+        // The old name may wait for the directory or for another cell, which the volume does not need.
+        let renamed = async {
+            let Some(id) = attachment else { return pending().await };
+            loop {
+                front.host.sleep(BETWEEN_QUESTIONS).await;
+                if locator.name_of_attached(id).await.is_some_and(|name| name != lookup.name) {
+                    return None;
+                }
+            }
+        };
+        let found = select(pin!(locator.find(lookup)), pin!(renamed)).await.factor_first().0?;
         connecting.note_found(found.volume.info.id);
         Some((found, connecting))
     };

@@ -4,10 +4,13 @@ use std::time::Duration;
 
 use weir_core::Policy;
 use weir_nbd::Client;
-use weir_sim::Machine::Gateway;
+use weir_sim::Machine::{Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
 use weir_wire::admin::AttachMode;
 use weir_wire::names::RenameVolume;
+
+use crate::SECOND;
+use crate::directory_stores::create;
 
 fn reconnect(controllers: usize, commit_time: Duration, is_name_taken_again: bool) -> Result<(), String> {
     let cluster = Cluster::new(1, Shape { controllers, ..Shape::roomy(4) });
@@ -46,4 +49,29 @@ fn the_uri_of_a_renamed_volume_is_accepted_however_long_a_commit_takes() {
         }
     }
     assert!(refusals.is_empty(), "{refusals:#?}");
+}
+
+#[test]
+fn it_needs_neither_the_directory_nor_the_cell_that_has_its_old_name() {
+    for is_name_taken_again in [false, true] {
+        let cluster = Cluster::new(1, Shape { cells: 3, gateways: 1, ..Shape::roomy(12) });
+        let volume = cluster.create_volume("disk", 64, Policy::new(3, None).unwrap(), false);
+        let attaching = cluster.orchestrator_of(&volume);
+        let uri = cluster.wait("an attachment", attaching.attach(0, AttachMode::Exclusive)).unwrap();
+        let other_cell = (cluster.report_on(&volume).info.id.cell.0 + 1) % 3;
+        let (from, to) = ("disk".into(), "renamed".into());
+        cluster.ask_front(&RenameVolume { request: 1, from, to, seen: Default::default() }).unwrap();
+        let down = match is_name_taken_again {
+            true => {
+                assert!(create(&cluster, "disk", other_cell));
+                Controller(other_cell.into())
+            }
+            false => Directory(0),
+        };
+        cluster.process(down).crash();
+
+        let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+        let client = cluster.world.try_block_on(10 * SECOND, Client::connect(&host, &address, &uri.export));
+        assert!(client.is_some_and(|client| client.is_ok()), "the client waits for {down}");
+    }
 }
