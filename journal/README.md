@@ -189,3 +189,6 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-drained-flash-vouches-for-nothing](bug-drained-flash-vouches-for-nothing.md): a node whose only flash had been drained vouched for nothing after a restart
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew
+- [bug-joined-ranges](bug-joined-ranges.md) (P61): the only client of a shared volume was disconnected
+- [bug-caps-in-turn](bug-caps-in-turn.md) (P46): a client that took the gateways in turn had a cap at each
+- [bug-restore-above-other-stores](bug-restore-above-other-stores.md) (P49): a restore erased every store below its etcd prefix

@@ -22,6 +22,7 @@ pub mod snapshot;
 mod term_history;
 
 pub use compaction_lock::{CompactionLock, WriteError};
+use futures::future::try_join_all;
 pub use reader::{Follower, Reader};
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
@@ -35,6 +36,17 @@ pub const TERM_HISTORY: &str = "lineage";
 pub const SNAPSHOT: &str = "snapshot";
 /// This key sorts after every other.
 pub const COMPACTION_LOCK: &str = "turn";
+
+/// Returns a key that sorts among those of a history, and is none of them.
+pub async fn find_foreign_key(store: &RetryingStore) -> Result<Option<String>, StoreError> {
+    let mut from = String::new();
+    let gaps = ["chunk/", HEAD, TERM_HISTORY, "log/", SNAPSHOT, COMPACTION_LOCK].map(|own| {
+        let next = own.strip_suffix('/').map_or(format!("{own}\0"), |folder| format!("{folder}0"));
+        std::mem::replace(&mut from, next)..own.into()
+    });
+    let found = try_join_all(gaps.iter().map(|gap| store.range(gap, 1))).await?;
+    Ok(found.into_iter().flatten().next().map(|(key, _)| key))
+}
 
 /// The most that one value carries. etcd takes 1.5 MiB, but small commits queue behind large ones. It is
 /// just under a power of two, to which redb rounds values up.

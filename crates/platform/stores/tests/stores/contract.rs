@@ -51,6 +51,7 @@ for_every_store! {
     a_deposed_leader_neither_commits_nor_confirms,
     batches_and_records_may_exceed_any_request_limit,
     a_restore_replaces_the_state_only_when_forced,
+    a_restore_leaves_alone_the_stores_below_its_prefix,
 }
 
 pub fn run(test: impl AsyncFnOnce(Host)) {
@@ -193,4 +194,19 @@ async fn a_restore_replaces_the_state_only_when_forced(host: &Host, store: Rc<dy
     let (second, found) = lead(host, &store).await;
     assert_eq!(found, records([("early", "1"), ("edited", "3")]));
     assert!(second.term() > first.term() && second.follows(first.metadata_version()));
+}
+
+async fn a_restore_leaves_alone_the_stores_below_its_prefix(host: &Host, store: Rc<dyn Store>) {
+    let other = MemoryStore::default().connect(host, "test");
+    lead(host, &other).await.0.durable().await.unwrap();
+    let saved = backup(host, other).await.unwrap().unwrap();
+    for key in ["cell0/head", "directory/head", "head/head", "logs/head", "store/head"] {
+        let put = Transaction::default().delete(String::new().."z".into()).put(key, Bytes::from("1"));
+        until_answered(async || store.commit(&put).await).await;
+        for overwrite in [Overwrite::Never, Overwrite::Anything] {
+            let outcome = restore(host, store.clone(), saved.clone(), overwrite, Duration::ZERO).await;
+            assert_eq!(outcome, Err(RestoreError::Shared(key.into())));
+        }
+        assert!(until_answered(async || store.get(key).await).await.is_some());
+    }
 }
