@@ -46,3 +46,6 @@ A real Linux guest with the documented options migrates with no I/O error, in `a
 **What was undone.** The rule was the default at first. But `--migrate` is specified to take over at the target's first write, on the connection that it has, after the source has written the same block.
 Those are the very messages of the bad case, so no server can both keep that and refuse the late write. Without the flag the bug therefore stays, and
 `the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s` is expected to fail.
+
+**A migration across an upgrade.** An independent tester of this fix found on real processes that an attachment from before `weir upgrade finish` was taken to refuse late writes, so its first write failed.
+The field now says yes or no, and an attachment without it keeps the old rule (`the_first_write_of_a_migration_that_was_prepared_before_an_upgrade_succeeds`).

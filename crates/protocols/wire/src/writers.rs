@@ -36,13 +36,17 @@ pub struct Attachment {
     /// Where clients reach that gateway. It is kept only to show the attachment's URI.
     pub address: String,
     /// The operator has chosen that it is never disconnected for what another attachment has written. So a write that
-    /// its client has given up on may land on that.
-    pub accepts_late_writes: Added<9, ()>,
+    /// its client has given up on may land on that. Without a choice, only the target of a migration does.
+    pub accepts_late_writes: Added<9, bool>,
 }
 
 impl Attachment {
     pub fn accepts_late_writes(&self) -> bool {
-        self.accepts_late_writes.get().is_some()
+        self.accepts_late_writes.get() == Some(&true)
+    }
+
+    pub fn refuses_late_writes(&self) -> bool {
+        self.accepts_late_writes.get() == Some(&false)
     }
 
     /// The name under which a client opens `volume` with this attachment.

@@ -79,7 +79,7 @@ impl Writers {
         match (migration, last.zip(gate)) {
             // The migration may have failed, and its source have been resumed, while this write was held up.
             (Some(place), Some((last, gate)))
-                if writer < last.next_fencing_token && !successors[place].accepts_late_writes() =>
+                if writer < last.next_fencing_token && successors[place].refuses_late_writes() =>
             {
                 return Err(WriteRefusal::MustReconnect(gate));
             }

@@ -53,10 +53,7 @@ impl Orchestrator {
             id: AttachmentId(self.host.random()),
             gateway: Machine::Gateway(gateway).to_string(),
             address: String::new(),
-            accepts_late_writes: match accepts_late_writes {
-                true => Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, ()),
-                false => Added::default(),
-            },
+            accepts_late_writes: Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, accepts_late_writes),
         };
         let export = attachment.export_name(&self.volume.name);
         let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;

@@ -13,6 +13,7 @@ use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape, Uri, Volume};
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments};
+use weir_wire::writers::{Attachment, AttachmentId};
 use weir_world::{Conditions, Latency};
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};
@@ -222,6 +223,27 @@ fn nor_does_that_of_a_migration_that_failed_if_it_refuses_late_writes() {
 #[should_panic(expected = "the target's write has landed late")]
 fn the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s() {
     resume_the_source_of_a_migration(true, false);
+}
+
+/// An attachment from before version 9 says nothing about late writes.
+#[test]
+fn the_first_write_of_a_migration_that_was_prepared_before_an_upgrade_succeeds() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 3, 8);
+    let uri =
+        cluster.wait("an attachment", cluster.orchestrator_of(&volume).attach(0, AttachMode::Exclusive));
+    let (id, gateway) = (AttachmentId(7), "g1".into());
+    let attachment =
+        Attachment { id, gateway, address: String::new(), accepts_late_writes: Default::default() };
+    let (export, report) = (attachment.export_name(&volume.name), cluster.report_on(&volume));
+    let (revision, change) =
+        (report.attachments.revision, AttachmentChange::Attach(attachment, AttachMode::Migrate));
+    cluster.ask(&ChangeAttachments { volume: report.info.id, revision, change }).unwrap();
+
+    let (source, target) =
+        (plain_client(&cluster, 0, &uri.unwrap().export), plain_client(&cluster, 1, &export));
+    cluster.wait("the source's write", source.write(0, vec![1; 512].into())).unwrap();
+    cluster.wait("the target's write", target.write(0, vec![2; 512].into())).unwrap();
 }
 
 #[test]

@@ -81,14 +81,11 @@ impl Attach {
             None => address_of(client, cell, &self.gateway).await?,
         };
         let cluster_version = async || anyhow::Ok(cell.ask(&GetStatus).await?.upgrade.cluster_version);
-        let accepts_late_writes = if self.accept_late_writes {
-            Added::new(Gate::open(cluster_version().await?)?, ())
-        } else if self.refuse_late_writes {
-            Gate::<9>::open(cluster_version().await?)?;
-            Added::default()
+        let accepts_late_writes = if self.accept_late_writes || self.refuse_late_writes {
+            Added::new(Gate::open(cluster_version().await?)?, self.accept_late_writes)
         } else if self.migrate {
             // The target's first write must succeed, also for a client that cannot connect again.
-            Added::if_switched_on(cluster_version().await?, ())
+            Added::if_switched_on(cluster_version().await?, true)
         } else {
             Added::default()
         };
