@@ -4,6 +4,8 @@ use std::ops::Range;
 use std::time::Duration;
 
 use bytes::Bytes;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
 use weir_core::Policy;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::slot::BLOCK_BYTES;
@@ -340,4 +342,45 @@ fn nor_do_two_restores_in_a_row() {
     (0..2).for_each(|_| restore(&cluster, back_up(&cluster)));
     run_all_for(&cluster, SECOND);
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
+}
+
+/// Each write has a higher byte than the last.
+#[test]
+fn whatever_happens_after_the_backup_no_block_reads_as_older_bytes() {
+    let seeds = std::env::var("WEIR_SEEDS").map_or(12, |seeds| seeds.parse().unwrap());
+    for seed in 0..seeds {
+        let (cluster, mut rng) = (settled_volume(seed), SmallRng::seed_from_u64(seed));
+        let (mut written, mut byte) = ([0; 256], OLD);
+        written[..56].fill(OLD);
+        let mut go_on = |most_steps: u32| {
+            for _ in 0..rng.random_range(1..most_steps) {
+                match rng.random_range(0..10) {
+                    0 => restart_gateway(&cluster),
+                    1 => cluster.world.run_for(ENCODE_AFTER * rng.random_range(1..4)),
+                    2 => cluster.black_out(),
+                    3 => {
+                        let away = cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap();
+                        [Node(away), Gateway(0)].into_iter().for_each(|it| cluster.process(it).crash());
+                        cluster.ensure_running(Gateway(0));
+                        cluster.world.run_for(SECOND);
+                        read(&cluster, 0).unwrap();
+                    }
+                    _ => {
+                        let first = rng.random_range(0..192);
+                        let end = first + if rng.random() { 1 } else { rng.random_range(1..64) };
+                        byte += 1;
+                        write(&cluster, first as u64..end as u64, byte);
+                        written[first..end].fill(byte);
+                    }
+                }
+                run_all_for(&cluster, SECOND);
+            }
+            written
+        };
+        let known = go_on(16);
+        restore_after_doing(&cluster, seed % 2 == 0, || _ = go_on(8));
+        for (block, known) in (0..).zip(known) {
+            assert!(read(&cluster, block).is_none_or(|byte| byte >= known), "seed {seed}, block {block}");
+        }
+    }
 }
