@@ -53,11 +53,11 @@ async def blank(cluster, load, faults, rounds):
 @trial()
 async def owners(cluster, load, faults, rounds):
     """Gateways die under the writes of three VMs, which have the same blocks on one shared volume and their own on another."""
-    for name in "team", "apart":
+    for name, flag in ("team", "--accept-late-writes"), ("apart", ""):
         disk, load.guests[name] = await load.create(name, shared=True), []
         await Guest(cluster, disk).sweep("write")
         for index, gateway in enumerate(cluster.gateways):
-            export = (await cluster.insist(f"volume attach {name} --gateway {gateway} --accept-late-writes"))["out"]["export"]
+            export = (await cluster.insist(f"volume attach {name} --gateway {gateway} {flag}"))["out"]["export"]
             guest = Guest(cluster, disk, 30, export, [gateway])
             if name == "apart":
                 guest.draw = lambda guest=guest, base=index * MIB: (base + guest.random.randrange(64) * BLOCK, BLOCK)

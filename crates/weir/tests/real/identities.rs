@@ -26,8 +26,11 @@ fn a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_ow
     ours.store("disk", 1, "--copies 2 --shared");
     theirs.run("volume create disk --size 1MiB --copies 2 --shared");
     let (our_data, their_secret) = (pattern("disk", 0..4096), vec![7; 4096]);
-    // Through the plain URI, the first write after a change of owner would close the connection.
-    let export = ours.json("volume attach disk --gateway g1")["export"].as_str().unwrap().to_owned();
+    // Any other client's first write after a change of owner would close its connection.
+    let export = ours.json("volume attach disk --gateway g1 --accept-late-writes")["export"]
+        .as_str()
+        .unwrap()
+        .to_owned();
 
     let story = async |host: &Host| {
         let client = Client::connect(host, &at(&ours, "g1", "nbd"), &export).await.unwrap();

@@ -99,13 +99,16 @@ fn an_attachment_that_was_ended_a_second_before_the_blackout_never_writes_again(
 #[test]
 fn an_attachment_that_a_migration_s_first_write_has_ended_never_writes_again() {
     check("the source of a migration wrote again", |cluster, volume, wait| {
-        let attach =
-            |mode| cluster.wait("an attachment", cluster.orchestrator_of(volume).attach(0, mode)).unwrap();
+        let orchestrator = cluster.orchestrator_of(volume);
+        let attach = |mode| {
+            cluster
+                .wait("an attachment", orchestrator.attach_with(0, mode, mode == AttachMode::Migrate))
+                .unwrap()
+        };
         let (source, target) = (attach(AttachMode::Exclusive), attach(AttachMode::Migrate));
-        let old_client = connect(cluster, 0, &source.export).unwrap();
+        let [old_client, new_client] = [&source, &target].map(|it| connect(cluster, 0, &it.export).unwrap());
         cluster.world.run_for(10 * SECOND + wait);
         cluster.wait("a write", old_client.write(0, block())).unwrap();
-        let new_client = connect(cluster, 0, &target.export).unwrap();
         let old = cluster.stores[0].image();
         cluster.wait("a write", new_client.write(0, block())).unwrap();
         black_out_and_roll_back(cluster, old)

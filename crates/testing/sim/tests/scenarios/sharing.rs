@@ -459,6 +459,17 @@ fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
     assert_eq!(forwarded.try_write(0..8), Outcome::Done, "a client of the plain URI was disconnected");
 }
 
+// P15: the same for an attachment that does not accept late writes, which is the usual kind.
+#[test]
+#[should_panic(expected = "an attachment was disconnected")]
+fn nor_does_it_cost_a_usual_attachment_its_connection() {
+    let (cluster, volume) = shared_volume(1);
+    let guest = cluster.connect(&volume, &cluster.uri_of_sharer(&volume, 1)).unwrap();
+    guest.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    assert_eq!(guest.try_write(0..8), Outcome::Done, "an attachment was disconnected");
+}
+
 // P15: what is left of it. The write never arrived, but the log cannot show that.
 #[test]
 #[should_panic(expected = "an attachment was disconnected")]
