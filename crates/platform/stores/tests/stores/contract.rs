@@ -201,12 +201,14 @@ async fn a_restore_leaves_alone_the_stores_below_its_prefix(host: &Host, store: 
     lead(host, &other).await.0.durable().await.unwrap();
     let saved = backup(host, other).await.unwrap().unwrap();
     for key in ["cell0/head", "directory/head", "head/head", "logs/head", "store/head"] {
-        let put = Transaction::default().delete(String::new().."z".into()).put(key, Bytes::from("1"));
+        let put = Transaction::default().put(key, Bytes::from("1"));
         until_answered(async || store.commit(&put).await).await;
         for overwrite in [Overwrite::Never, Overwrite::Anything] {
             let outcome = restore(host, store.clone(), saved.clone(), overwrite, Duration::ZERO).await;
             assert_eq!(outcome, Err(RestoreError::Shared(key.into())));
         }
         assert!(until_answered(async || store.get(key).await).await.is_some());
+        let delete = Transaction::default().delete(String::new().."z".into());
+        until_answered(async || store.commit(&delete).await).await;
     }
 }
