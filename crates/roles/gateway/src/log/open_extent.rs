@@ -128,7 +128,9 @@ impl<C: Copies> OpenExtent<C> {
         let first = Location::new(self.number, self.sent);
         self.sent += entry.count();
         self.first_sent_at.get_or_insert(now);
-        self.has_taken_writes |= matches!(entry.need, Need::Overwrite | Need::NewBlocks);
+        // An extent of a lower grade takes only the writes that are sent again, and will never be filled by others.
+        self.has_taken_writes |=
+            self.grade >= Grade::Overwrites && matches!(entry.need, Need::Overwrite | Need::NewBlocks);
         first
     }
 

@@ -389,6 +389,18 @@ mod tests {
         assert_eq!(ends.collect::<Vec<_>>(), [1, 0]);
     }
 
+    /// While it is open, its volume keeps the last reserve from the cleaners for whom its next write waits.
+    #[test]
+    fn an_extent_that_takes_no_new_writes_becomes_idle_though_it_has_taken_an_abandoned_one() {
+        let (mut log, mut queue) = log_with(&[[0, 1]], &[1]);
+        send_all(&mut log, &mut queue);
+        log.abandon_appends(&mut queue, vec![NodeId(1)]);
+        log.add_extent(OpenExtent::new(ExtentNumber(2), Grade::Trims, 4, [2, 3], NOW));
+        assert_eq!(send_all(&mut log, &mut queue), [(2, 0, 1)]);
+        log.acknowledge(NOW);
+        assert!(log.extents()[1].is_idle_reservation(NOW + std::time::Duration::from_secs(1)));
+    }
+
     #[test]
     fn a_cut_is_passed_exactly_between_the_records_that_were_sent_before_it_and_those_after() {
         let (mut log, mut queue) = log_with(&[[0, 1], [2, 3]], &[1, 1]);
