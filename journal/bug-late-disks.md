@@ -18,7 +18,7 @@ appeared before the old ones, and nodes with `--dir` whose whole directory was a
 
 Three more victims of the same cause were found on the way.
 
-- Spare flash has the node's label but no membership. Alone, it began a new membership under the old identity. Now it waits too, and beside disks that are all blank it is formatted for a new identity.
+- Spare flash has the node's label but no membership. Alone, it began a new membership under the old identity. Now it waits too, and beside disks that are all blank it is [left as it is](#spare-flash-was-formatted).
 - Flash that once had the journal keeps a membership that says so. A few starts on it alone raised that revision above the true one, and the true journal was dropped.
   A move of the journal now raises the revision by 2^24, and a node that has read none of its spindles answers no fence about an unsealed piece.
 - `weir disk add --flash` at another path gave up a journal that was only late.
@@ -179,7 +179,7 @@ So the tables could replace a later version that only the journal had, and the j
 
 **The tests.** `a_version_that_only_a_late_journal_had_is_still_reported` and `a_version_that_was_saved_while_the_journal_was_late_is_still_reported`.
 
-**The cost.** After a start, a node may report versions of earlier terms once more.
+**The cost.** It broke restores at first, as [below](#a-restore-that-had-lost-nothing-gave-errors).
 
 ## The end of a maintenance vouched for blank files
 
@@ -195,3 +195,54 @@ ended each doubt, and repair moved every copy beneath the mounts. Once those cam
 **The cost.** A flag. It must work at version 8, so it is sent as a disk's removal with an empty path, and no format changed.
 
 **What was rejected.** To vouch only when the resume ends no maintenance would fail at its first repeat, after a lost reply or in a script.
+
+## A former stand-in was used again without trust
+
+**How it showed.** The same tester let three nodes in turn use the file beneath a mount, and get their own disks back. When the mounts were late a second time, all three used those files at once. The mounts then hid acknowledged writes.
+
+**The cause.** A node takes back any disk that has its label, and only blank files needed trust.
+
+**The fix.** A file in service at the path of a missing disk needs trust if it lies on another file system than the node's record has. Without it the node is in doubt, and the missing disk is not given up.
+If that disk is mounted while the node runs, the file that it hides is drained.
+
+**The tests.** `former_stand_ins_that_come_again_acknowledge_nothing_that_their_mounts_will_hide` and the one after it. The simulator's `lift` gives a file that lasts.
+
+**The cost.** A node's trust has a new field. A disk that comes back after it was given up by command needs trust too, since nothing tells it from a former stand-in. Until version 9 is on no mounts are known, so a file that `weir disk add` once took is used again unasked.
+
+**What was rejected.** The node could leave such a file closed, as it does a blank one. But it may be the real disk, with last copies on it.
+
+## Nodes in doubt stopped the cell after a blackout
+
+**How it showed.** The same tester let two nodes in doubt come back on their own disks in a blackout. Nothing was served again, and status advised erasing them.
+
+**The cause.** Their records named the blank files, so the new term took them for nodes that had come back empty, and waited for those files.
+
+**The fix.** Such a node counts as one that has restarted. The files have no data, but may have witnessed something. So the saves of nodes in doubt now count only where too few others are at hand.
+
+**The tests.** `nodes_in_doubt_that_come_back_on_their_own_disks_in_a_blackout_hold_nothing_up` and `no_command_is_confirmed_by_nodes_in_doubt_alone_while_another_answers`.
+
+**The cost.** While too few other nodes are at hand, a command may rest on nodes in doubt. Their mounts are then disks that go back, which matters only if the store goes back too, as in [M3](bug-late-witnesses.md#what-cannot-be-fixed).
+
+**What was rejected.** To excuse nodes in doubt, as drained ones are, fails when most are in doubt, since a quorum must stay.
+
+## A restore that had lost nothing gave errors
+
+**How it showed.** The same tester restarted a controller, and later killed the cell, backed its store up and restored it. Reads gave EIO (P49).
+
+**The cause.** Most tables keep the metadata versions that they got at the start. Since a node keeps the versions of all its devices, those brought back a term that had long been validated, and a node that knows of another term than the backup's does not vouch for what it never had.
+
+**The fix.** A copy is left out if the same incarnation has written a later one, or if it is on flash that the journal has left. Only a device that was away can know more.
+
+**The test.** `a_term_that_has_been_validated_is_not_reported_again_after_a_start`.
+
+**The cost.** Flash that once had the journal is recognised by the node's list of intact incarnations. Once that has been cleared or has run over, such a restore may again need `accept-loss`.
+
+## Spare flash was formatted
+
+**How it showed.** The same tester started a node once without its spindle and its journal. Its spare flash was formatted for the new identity, and later counted as another node's. Three such devices outvoted the real disks.
+
+**The fix.** Spare flash beside blank disks is left as it is, and all of an identity's flash has one vote.
+
+**The test.** `starts_on_blank_files_leave_spare_flash_as_it_is_however_much_there_is`.
+
+**The cost.** If the other disks are really gone, the node joins without that flash until it is erased, as status says.

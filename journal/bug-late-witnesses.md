@@ -64,6 +64,18 @@ whose logs were on those nodes. A node's standing has a new value. At version 8 
 But a takeover's own wait begins only when the term may give orders. So in cells of four and five, every blackout that cost one node stopped all volumes for `rebuild_after`, and some for twice that.
 Three tests in `blackout.rs` failed, and the answer was still wrong afterwards. It was taken out.
 
+## A late node that the store had in maintenance
+
+An independent tester of that fix found this on real processes. Of three nodes, one was resumed and took a write. The store and the other holder went back, the resumed node was late, and older bytes were served.
+
+**Cause.** Only nodes in service counted as silent, and the store that said which those were was the one in question.
+
+**Fix.** A silent witness counts whatever the store says of its service. The test is `nor_if_the_old_store_has_the_late_node_in_maintenance`.
+
+**Cost.** After a blackout, a small cell waits for a node that is stopped for maintenance as it does for any other.
+
+**What failed.** At first the lost witnesses that had been heard did not count towards the cell's size. Four nodes that had all been declared lost then waited for the last of them.
+
 ## What cannot be fixed
 
 The two runs above still cannot be told apart, so a small cell may be wrong wherever it must serve unaided. Each case takes more failures than the policy survives, and a store that has gone back too.

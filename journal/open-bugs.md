@@ -7,7 +7,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 |---|---|---|
 | L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
-| M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
+| M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 1 more there |
@@ -23,8 +23,8 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/directory_witnesses.rs) |
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
-| M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
-| M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
+| M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_do_they_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
+| M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.

@@ -43,3 +43,17 @@ Of 64 whose text changed, about half only follow a new field or argument, or ass
 | The history checker no longer excuses a late write whose hang-up was held up | Stricter, but for attachments that accept late writes: see [the rules](../docs/abandoned-writes.md) |
 | `a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room` has a heat that does not halve, and three seeds instead of one | It passed by luck. The counts are halved in turn, once a minute, so one of its single reads could be forgotten before the node died. It still fails if only hot blocks are rewarmed |
 | The seeds' trial write to a shared volume comes back to its attachment, instead of making a new one for each try | It has the same 15 s. Seeds 82000504 and 82100257 starved it: a turn is [kept for an attachment](../docs/abandoned-writes.md#which-uri-to-use-for-a-shared-volume), so each try gave up its turn, and then waited for that to lapse |
+
+## Tests that the later fixes for disks and witnesses changed
+
+An independent tester judged these from the changes and the code.
+
+| Change | Verdict |
+|---|---|
+| Several expected failures began to pass, and most got more cases | Stricter |
+| Two scenarios of stand-ins took the place of seeds 71100011 and 71400116 | Fair, but narrower. The seeds are back as passing tests, though the workload has changed since |
+| `a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide` chooses its node | The old one relied on chance placement. The assertions are the same |
+| `lose_the_last_extent` and `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` forget the absent nodes | As strict. They needed a write that two of seven had witnessed, which was the bug |
+| `nor_if_all_other_nodes_had_been_declared_lost` no longer needs its write to be taken | **Weaker in form**, since it passed if nothing was ever answered. It now reads the volume back. The old story is an expected failure, `nor_if_all_other_nodes_had_been_forgotten` |
+| `writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so` forgets the nodes | **Weaker.** The old case is an expected failure, `writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost` |
+| `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken` has eight nodes, not six | **Weaker.** The old case is an expected failure, `nor_do_they_in_a_cell_that_has_shrunk_to_three` |

@@ -29,6 +29,16 @@ fn the_same_seed_gives_the_same_run() {
 }
 
 #[test]
+fn a_node_that_logs_wait_for_takes_its_blank_flash() {
+    run(71_100_011);
+}
+
+#[test]
+fn a_node_in_doubt_takes_its_blank_disk() {
+    run_with_checked_jobs(71_400_116);
+}
+
+#[test]
 fn clusters_of_several_cells_keep_every_promise() {
     for seed in drawn(0..20) {
         assert!(std::panic::catch_unwind(|| run_cells(seed)).is_ok(), "seed {seed} of `run_cells`");

@@ -96,7 +96,7 @@ impl Membership {
     pub fn give_up_former_disks(&mut self, cx: &mut Context, name: &str) -> Result<(), String> {
         let id = self.named(name)?;
         let node = self.node_mut(id);
-        if node.is_off_its_mounts() {
+        if node.is_off_its_mounts() || node.trust.is_asked_for() {
             node.record.mounts = Added::default();
         }
         (node.trust, node.record.trust) = Default::default();

@@ -23,6 +23,8 @@ pub struct Trust {
     left: Option<DiskId>,
     /// The identities of the single disks that it has given up on trust.
     given_up: Vec<u64>,
+    /// It has put a file to use in the place of a missing one, and takes no data yet.
+    is_asked_for_a_file: bool,
 }
 
 impl Trust {
@@ -36,7 +38,12 @@ impl Trust {
     }
 
     pub(super) fn is_asked_for(&self) -> bool {
-        self.asked_since.is_some()
+        self.asked_since.is_some() || self.is_asked_for_a_file
+    }
+
+    /// Returns the disks that the node has left, if it has been in doubt ever since.
+    pub(super) fn asked_since(&self) -> Option<DiskId> {
+        self.asked_since
     }
 }
 
@@ -83,6 +90,20 @@ impl Node {
         missing.filter(|disk| is_elsewhere(&disk.path)).map(|disk| disk.identity).collect()
     }
 
+    /// Returns the missing disks whose paths lead to files on other file systems that are in service already. A node takes
+    /// back any disk that it has once had, and cannot tell its own from a former stand-in.
+    fn replaced_unasked(&self, disks: &Disks) -> Vec<u64> {
+        let Some((known, mounts)) = self.record.mounts.get().zip(disks.mounts.get()) else {
+            return Vec::new();
+        };
+        let is_elsewhere = |path: &String| {
+            disks.each.iter().any(|disk| disk.path == *path && !disk.state.is_lost())
+                && known.by_path.get(path).zip(mounts.of_members.get(path)).is_some_and(|(was, is)| was != is)
+        };
+        let missing = disks.each.iter().filter(|disk| disk.state == DiskState::Missing);
+        missing.filter(|disk| is_elsewhere(&disk.path)).map(|disk| disk.identity).collect()
+    }
+
     /// Whether its new files lie on the file systems of the former ones. This is None if trust would be of no use yet,
     /// since it has not said where they lie, or they are mounted in another way.
     fn is_on_its_file_systems(&self, disks: &Disks) -> Option<bool> {
@@ -115,6 +136,7 @@ impl Membership {
             Some(_) if self.may_trust(version, id) => trust.left = trust.asked_since.take(),
             _ => {}
         }
+        trust.is_asked_for_a_file = false;
         if !trust.is_asked_for() {
             let is_alone =
                 |disk: &DiskReport| disks.each.iter().filter(|it| it.path == disk.path).count() == 1;
@@ -126,6 +148,13 @@ impl Membership {
             };
             trust.left.take_if(|left| *left == node.record.disk);
             trust.given_up.retain(|identity| !is_back(identity));
+            let replaced = node.replaced_unasked(disks);
+            if !replaced.is_empty() && !trust.is_given() {
+                match self.may_trust(version, id) {
+                    true => trust.given_up = replaced,
+                    false => trust.is_asked_for_a_file = true,
+                }
+            }
         }
         self.node_mut(id).disks.replaceable_on_trust = node.replaceable_on_trust(disks);
         self.set_trust(cx, version, id, trust)
@@ -134,7 +163,7 @@ impl Membership {
     /// Returns whether the node may give up its missing disks, and records it if that is on trust.
     pub(super) fn trust_stand_ins(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) -> bool {
         let (mut trust, replaceable) = (self[id].trust.clone(), &self[id].disks.replaceable_on_trust);
-        if !replaceable.is_empty() && !self.may_trust(version, id) {
+        if trust.is_asked_for_a_file || !replaceable.is_empty() && !self.may_trust(version, id) {
             return false;
         }
         // The first that are given up are the node's own.

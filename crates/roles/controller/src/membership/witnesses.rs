@@ -303,14 +303,23 @@ impl Membership {
         }
     }
 
-    fn count_saves(&mut self, cx: &mut Context) {
-        let (mut savers, mut domains) = (self.witnesses().collect::<Vec<_>>(), BTreeSet::new());
+    /// Returns, for each number of failure domains from none on, the last ticket that so many of these nodes have saved.
+    fn saved_by<'a>(&self, nodes: impl Iterator<Item = &'a Node>) -> Vec<SaveTicket> {
+        let (mut savers, mut domains) = (nodes.collect::<Vec<_>>(), BTreeSet::new());
         savers.sort_by_key(|node| std::cmp::Reverse(node.seat.saved));
         let best = savers.into_iter().filter(|node| domains.insert(&node.domain));
-        let best: Vec<_> = [self.last_ticket].into_iter().chain(best.map(|node| node.seat.saved)).collect();
+        [self.last_ticket].into_iter().chain(best.map(|node| node.seat.saved)).collect()
+    }
+
+    /// Mounts may hide what nodes in doubt have saved, so those only make up for others that are not at hand.
+    fn count_saves(&mut self, cx: &mut Context) {
         let now = cx.now;
+        let sound = || self.witnesses().filter(|node| node.trust.asked_since().is_none());
+        let (best, best_sound) = (self.saved_by(self.witnesses()), self.saved_by(sound()));
+        let sound_at_hand = count_domains(sound().filter(|node| node.is_at_hand(now)));
         let mut raise = |saved: &mut SaveTicket, domains: usize| {
-            let now_saved = best.get(domains).copied().unwrap_or_default();
+            let now_saved =
+                best.get(domains).copied().unwrap_or_default().min(best_sound[domains.min(sound_at_hand)]);
             cx.wake_if(now_saved > *saved);
             *saved = now_saved.max(*saved);
         };

@@ -42,7 +42,12 @@ impl Store {
                     check_fit(&device, &label)?;
                     match self.disk_with(label.device) {
                         Some(disk) if disk.path == path && disk.permit().is_ok() => {}
-                        Some(_) => return self.reattach_disk(device, label.device),
+                        Some(disk) => {
+                            if disk.permit().is_err() {
+                                self.drain_hidden_disk(path).await?;
+                            }
+                            return self.reattach_disk(device, label.device);
+                        }
                         None => {
                             return self.readmit(Disk::unread(label.device, device, label.size_bytes)).await;
                         }
@@ -142,21 +147,23 @@ impl Store {
         self.rebuild_after.get().unwrap_or(Duration::from_secs(600))
     }
 
-    /// A disk that was given up has come after all, and joins as it would at a start. What had taken its place is now
-    /// hidden, and will be out of reach after the next start, so it is drained while it is still open.
+    /// A disk that was given up has come after all, and joins as it would at a start.
     async fn readmit(&self, returned: Disk) -> Result<(), DiskError> {
         self.check_ready()?;
-        if let [hidden] = &self.disks_with_path(&returned.path)[..]
-            && hidden.is_working()
-        {
-            tracing::warn!(
-                disk = hidden.path,
-                "the disk that was given up is back, and its stand-in is drained"
-            );
-            self.set_draining(&hidden.path, true).await?;
-        }
+        self.drain_hidden_disk(&returned.path).await?;
         self.disks.borrow_mut().push(Rc::new(returned));
         self.stop();
+        Ok(())
+    }
+
+    /// The path leads to another of the node's disks now. What is in service there will be out of reach after the next
+    /// start, so it is drained while it is still open.
+    async fn drain_hidden_disk(&self, path: &str) -> Result<(), DiskError> {
+        for hidden in self.disks_with_path(path).iter().filter(|it| it.is_working() && !it.is_draining.get())
+        {
+            tracing::warn!(disk = path, "a disk is back, and its stand-in is drained");
+            self.set_disk_draining(hidden, true).await?;
+        }
         Ok(())
     }
 

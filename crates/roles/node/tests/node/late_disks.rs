@@ -91,6 +91,35 @@ fn spare_flash_that_appears_first_does_not_pass_for_the_node() {
 }
 
 #[test]
+fn starts_on_blank_files_leave_spare_flash_as_it_is_however_much_there_is() {
+    let mut rig = Rig::small(1);
+    let (identity, late) = (rig.next_heartbeat().disk, rig.drives(""));
+    let spares = Vec::from_iter((0..=late.len()).map(|number| format!("spare-{number}")));
+    for path in spares.iter().cloned() {
+        rig.config.disks.push(DeviceConfig {
+            path,
+            tier: Tier::Flash,
+            file_bytes: Some(1 << 20),
+            stand_in: None,
+        });
+    }
+    rig.restart();
+    append_three_and_lose_power(&rig);
+    late.iter().for_each(Drive::lift);
+    let others = [(); 2].map(|()| {
+        rig.restart();
+        rig.next_heartbeat().disk
+    });
+    assert!(others[0] != identity && others[1] == others[0]);
+
+    rig.process.lose_power();
+    late.iter().for_each(Drive::revive);
+    rig.restart();
+    assert_eq!((rig.next_heartbeat().disk, whole_pieces(&rig)), (identity, vec![0, 1, 2]));
+    assert!(spares.iter().all(|path| state_of(&rig, path) == DiskState::Active));
+}
+
+#[test]
 fn flash_that_once_had_the_journal_and_appears_first_does_not_get_it_back() {
     let mut rig = with_two_flash_devices();
     command(&rig, FLASH, DiskAction::Drain).unwrap();
@@ -239,6 +268,34 @@ fn a_version_that_was_saved_while_the_journal_was_late_is_still_reported() {
     rig.controller.changes.set(99);
     rig.restart();
     assert_eq!(rig.next_heartbeat().seen, Some(metadata_version(1000)));
+}
+
+/// Most tables keep the versions that they got at the start, and flash those that it had when the journal left it.
+#[test]
+fn a_term_that_has_been_validated_is_not_reported_again_after_a_start() {
+    for has_journal_moved in [false, true] {
+        let mut rig = with_two_flash_devices();
+        rig.world.run_for(10 * SECOND);
+        rig.restart();
+        if has_journal_moved {
+            command(&rig, FLASH, DiskAction::Drain).unwrap();
+        }
+        rig.world.run_for(10 * SECOND);
+        rig.controller.failovers.set(1);
+        rig.controller.changes.set(10);
+        rig.world.run_for(10 * SECOND);
+        for _ in 0..2 {
+            rig.process.lose_power();
+            rig.controller.last_heartbeat.take();
+            rig.start();
+            rig.world.try_block_on(SECOND, async {
+                while rig.controller.last_heartbeat.borrow().is_none() {
+                    rig.world.host().sleep(SECOND / 10_000).await;
+                }
+            });
+            assert_eq!(rig.controller.last_heartbeat.take().unwrap().relayed, []);
+        }
+    }
 }
 
 fn witness(rig: &Rig, revision: u64) {

@@ -66,6 +66,7 @@ pub struct Controller {
     pub cluster_version: Cell<ClusterVersion>,
     /// How far its store has come beyond the first revision.
     pub changes: Cell<u64>,
+    pub failovers: Cell<u64>,
 }
 
 pub struct Rig {
@@ -97,7 +98,10 @@ impl Rig {
             };
             responder.reply(Ok(Ok(HeartbeatReply {
                 restoration: Default::default(),
-                metadata_version: metadata_version(1 + heard.changes.get()),
+                metadata_version: MetadataVersion {
+                    term_nonce: TermNonce(1 + heard.failovers.get()),
+                    ..metadata_version(1 + heard.changes.get())
+                },
                 settings,
                 reconciled: !heard.holds_back.get(),
                 is_provisional: Default::default(),

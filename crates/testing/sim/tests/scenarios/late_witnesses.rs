@@ -334,6 +334,27 @@ fn nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
 }
 
 #[test]
+fn nor_if_the_old_store_has_the_late_node_in_maintenance() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(3) });
+        let volume = replicated(&cluster, 2, 8);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 3600 * SECOND }).unwrap();
+        cut_off(&cluster, Node(2));
+        cluster.world.run_for(5 * SECOND);
+        let (old, image) = (cluster.stores[0].image(), cluster.image_of(0));
+        cluster.ask(&ResumeNode { name: Node(1).to_string() }).unwrap();
+        guest.write(0..8);
+        black_out_and_roll_back(&cluster, old);
+        cluster.roll_back(0, &image);
+        power_on_all_but(&cluster, &[1]);
+        assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND));
+    }
+}
+
+#[test]
 fn nor_after_a_further_failover_or_however_late_the_other_node_is() {
     let (cluster, volume) = go_back_after_a_write_that_waited(20 * SECOND, 2, 3, 2, 1, |_| ());
     cluster.restart(Controller(0));
@@ -391,7 +412,23 @@ fn only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is
 
 #[test]
 fn nor_if_all_other_nodes_had_been_declared_lost() {
-    go_back_after_a_write_that_waited(700 * SECOND, 2, NODES, 2, 1, |_| ());
+    let (cluster, volume) = go_back_after_a_write_that_waited(700 * SECOND, 2, NODES, 2, 1, |_| ());
+    cluster.heal();
+    cluster.read_back(&volume, 1);
+}
+
+// M3: writes do not wait for nodes that have been forgotten, so the cell has become as small.
+#[test]
+#[should_panic(expected = "not linearizable")]
+fn nor_if_all_other_nodes_had_been_forgotten() {
+    let (cluster, volume) = cluster_with_a_volume(1);
+    let mut images = Vec::new();
+    let holders = lose_the_last_extent(&cluster, &volume, || {
+        images.extend((0..NODES).map(|node| cluster.image_of(node)))
+    });
+    cluster.roll_back(holders[0], &images[holders[0]]);
+    power_on_all_but(&cluster, &holders[1..2]);
+    is_read_within(&cluster, &volume, 1, 15 * SECOND);
 }
 
 /// Four nodes are a quorum, but too few for 3 copies.
@@ -503,6 +540,20 @@ fn three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent() {
     (0..3).for_each(|node| cut_off(&cluster, Node(node)));
     let outcome = cluster.world.try_block_on(20 * SECOND, guest.begin_write(0..8));
     assert!(outcome.is_some(), "the write waits");
+}
+
+// M3: their loss is not saved by enough witnesses either.
+#[test]
+#[should_panic(expected = "the write is not taken")]
+fn writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(NODES) });
+    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+    guest.write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    (0..3).for_each(|node| cut_off(&cluster, Node(node)));
+    cluster.world.run_for(2 * SECOND);
+    let outcome = cluster.world.try_block_on(80 * SECOND, guest.begin_write(0..8));
+    assert_eq!(outcome, Some(Outcome::Done), "the write is not taken");
 }
 
 #[test]

@@ -209,6 +209,58 @@ fn stand_ins_that_come_one_after_another_acknowledge_nothing_that_their_mounts_w
     assert_eq!(were_taken, [true, false, false]);
 }
 
+/// Each of three nodes has once used the files beneath its spindles' mounts, and has got its own disks back.
+fn cluster_with_former_stand_ins() -> (Cluster, Rc<Volume>) {
+    let (cluster, volume, _) = black_out_with_data(1, 5, 2);
+    cluster.heal();
+    for node in 0..3 {
+        for change in [Drive::lift, Drive::revive] {
+            restart_with_spindles(&cluster, node, change);
+            assert!(is_whole(&cluster, node));
+        }
+    }
+    (cluster, volume)
+}
+
+fn restart_with_spindles(cluster: &Cluster, node: usize, change: Change) {
+    cluster.process(Node(node)).lose_power();
+    power_on_with(cluster, &[node], "slow", change);
+    cluster.world.run_for(120 * SECOND);
+}
+
+/// The mounts come in a blackout, or while the nodes run.
+#[test]
+fn former_stand_ins_that_come_again_acknowledge_nothing_that_their_mounts_will_hide() {
+    for are_running in [false, true] {
+        let (cluster, volume) = cluster_with_former_stand_ins();
+        (0..3).for_each(|node| restart_with_spindles(&cluster, node, Drive::lift));
+        cluster.restart(cluster.active_controller());
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!([0, 1, 2].map(|node| is_whole(&cluster, node)), [true, false, false]);
+        if are_running {
+            cluster.heal();
+            cluster.world.run_for(120 * SECOND);
+            assert!((0..3).all(|node| is_whole(&cluster, node)));
+        }
+        cluster.attach(&volume, 0).try_write(0..BLOCKS);
+        cluster.black_out();
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+        cluster.world.run_for(120 * SECOND);
+        assert_eq!(cluster.status().warnings, [""; 0]);
+    }
+}
+
+#[test]
+fn a_former_stand_in_is_used_once_the_disk_that_it_stands_in_for_is_given_up() {
+    let (cluster, _) = cluster_with_former_stand_ins();
+    (0..2).for_each(|node| restart_with_spindles(&cluster, node, Drive::lift));
+    assert!(cluster.status().warnings.iter().any(|it| it.starts_with("n1 came back on other disks")));
+    cluster.give_up_former_disks(1);
+    cluster.world.run_for(120 * SECOND);
+    assert_eq!(cluster.status().warnings, [""; 0]);
+}
+
 /// Of three nodes, too few are left to take writes without the late disks.
 #[test]
 fn a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide() {

@@ -9,7 +9,7 @@ use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{MaintainNode, ResumeNode};
 use weir_world::{Drive, DrivesImage};
 
-use crate::{SECOND, replicated, set_back_to_version_8};
+use crate::{SECOND, is_read_within, replicated, set_back_to_version_8};
 
 const BLOCKS: u32 = 4096;
 const ALL: [usize; 4] = [0, 1, 2, 3];
@@ -144,6 +144,33 @@ fn nothing_is_rebuilt_onto_nodes_that_start_on_blank_files_one_after_another() {
     }
     restart_with(&cluster, &ALL, Drive::revive);
     cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn nodes_in_doubt_that_come_back_on_their_own_disks_in_a_blackout_hold_nothing_up() {
+    for (nodes, hide) in [2, 3, 4].into_iter().flat_map(|count| WAYS_TO_HIDE.map(|it| (&ALL[..count], it))) {
+        let (cluster, volume) = cluster_with_data(1, 2, 256);
+        for &node in nodes {
+            restart_with(&cluster, &[node], hide);
+            cluster.world.run_for(30 * SECOND);
+        }
+        cluster.black_out();
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "{nodes:?}");
+        cluster.attach(&volume, 1).write(0..16);
+    }
+}
+
+/// Their mounts would hide that they had saved it.
+#[test]
+fn no_command_is_confirmed_by_nodes_in_doubt_alone_while_another_answers() {
+    let (cluster, _) = cluster_with_data(1, 2, 256);
+    restart_with(&cluster, &[0, 1, 2], Drive::unmount);
+    cluster.drives_of(3, "").iter().for_each(Drive::hang_writes);
+    let resume = ResumeNode { name: "n3".into() };
+    assert_eq!(cluster.try_ask(&resume), None);
+    cluster.heal_disks(3);
+    cluster.ask(&resume).unwrap();
 }
 
 /// Each resume comes twice, as it does after a lost reply.

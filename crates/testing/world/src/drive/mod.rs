@@ -3,7 +3,7 @@
 mod contents;
 mod open;
 
-use std::cell::{Cell, RefCell};
+use std::cell::{Cell, OnceCell, RefCell};
 use std::collections::BTreeMap;
 use std::ops::Range;
 use std::rc::Rc;
@@ -35,6 +35,8 @@ struct State {
     presence: Cell<Presence>,
     reads: Cell<Reads>,
     unwritable: RefCell<Range<u64>>,
+    /// The file that it is mounted over.
+    beneath: OnceCell<Drive>,
 }
 
 /// What has been read from a drive so far.
@@ -53,6 +55,7 @@ enum Presence {
     WritesHung,
     Unmounted,
     Displaced,
+    Lifted,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -140,6 +143,7 @@ impl Drive {
             faults: Cell::default(),
             reads: Cell::default(),
             unwritable: RefCell::default(),
+            beneath: OnceCell::new(),
             presence: Cell::new(Presence::Working),
         }))
     }
@@ -172,7 +176,10 @@ impl Drive {
 
     /// Whether the drive's path leads to it.
     pub fn is_present(&self) -> bool {
-        !matches!(self.0.presence.get(), Presence::Missing | Presence::Unmounted | Presence::Displaced)
+        !matches!(
+            self.0.presence.get(),
+            Presence::Missing | Presence::Unmounted | Presence::Displaced | Presence::Lifted
+        )
     }
 
     pub fn is_unplugged(&self) -> bool {
@@ -197,6 +204,11 @@ impl Drive {
     /// Does the same, but the file lies on a blank disk that is mounted in the drive's place.
     pub fn displace(&self) {
         self.0.presence.set(Presence::Displaced);
+    }
+
+    /// Does the same, but the file lasts, so it is blank only the first time.
+    pub fn lift(&self) {
+        self.0.presence.set(Presence::Lifted);
     }
 
     /// Every write that would change these bytes fails, in the place of any earlier such range.

@@ -25,14 +25,18 @@ impl Devices for Grant {
     fn open(&self, path: &str, file_bytes: Option<u64>) -> Completion<Rc<dyn BlockDevice>> {
         let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
         let outcome = match drive.filter(|drive| !drive.is_unplugged()) {
-            Some(mut drive) => {
-                if let presence @ (Presence::Unmounted | Presence::Displaced) = drive.0.presence.get() {
-                    drive = Drive::blank(drive.0.kernel.clone(), drive.size_bytes());
-                    drive.0.mount.set((
-                        if presence == Presence::Unmounted { "the root" } else { "its own" },
-                        "another",
-                    ));
-                }
+            Some(drive) => {
+                let blank_at = |place| {
+                    let blank = Drive::blank(drive.0.kernel.clone(), drive.size_bytes());
+                    blank.0.mount.set((place, "another"));
+                    blank
+                };
+                let drive = match drive.0.presence.get() {
+                    Presence::Unmounted => blank_at("the root"),
+                    Presence::Displaced => blank_at("its own"),
+                    Presence::Lifted => drive.0.beneath.get_or_init(|| blank_at("its own")).clone(),
+                    _ => drive,
+                };
                 Ok(Rc::new(Handle {
                     contents: drive.contents(),
                     drive,

@@ -130,19 +130,31 @@ fn after_the_grace_period_a_volume_is_granted_as_soon_as_most_nodes_have_called_
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
 }
 
-#[test]
-fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken() {
-    let mut rig = Rig::new(&[64; 8]);
+/// Half of the nodes are lost. After a blackout, all of the others return but one.
+fn is_granted_after_losses_and_a_blackout(nodes: usize) -> bool {
+    let mut rig = Rig::new(&vec![64; nodes]);
     let (session, owned) = rig.attach(copies(2));
-    (0..4).for_each(|node| rig.kill(node));
+    (0..nodes / 2).for_each(|node| rig.kill(node));
     rig.run(60.0);
-    (4..8).for_each(|node| rig.kill(node));
+    (nodes / 2..nodes).for_each(|node| rig.kill(node));
     rig.fail_over();
     rig.run(60.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
-    (4..7).for_each(|node| rig.restart(node));
+    (nodes / 2..nodes - 1).for_each(|node| rig.restart(node));
     rig.hear_nodes();
-    assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
+    matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_))
+}
+
+#[test]
+fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken() {
+    assert!(is_granted_after_losses_and_a_blackout(8));
+}
+
+// M3: it waits as one does that has always had three.
+#[test]
+#[should_panic(expected = "the grant waits")]
+fn nor_do_they_in_a_cell_that_has_shrunk_to_three() {
+    assert!(is_granted_after_losses_and_a_blackout(6), "the grant waits");
 }
 
 /// They may have come back and taken writes, in a history that the store has lost.

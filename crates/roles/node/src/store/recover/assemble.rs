@@ -8,7 +8,7 @@ use std::collections::BTreeMap;
 use std::io;
 
 use futures::future::join_all;
-use weir_core::DiskId;
+use weir_core::{DiskId, Incarnation};
 use weir_device::{Device, Tier};
 use weir_host::Host;
 
@@ -27,14 +27,35 @@ pub enum Metadata {
     Journal(Box<JournalRecords>),
 }
 
+impl Metadata {
+    fn membership(&self) -> Option<&Membership> {
+        match self {
+            Self::Table(table) => table.batches.iter().rev().find_map(|batch| batch.membership.as_ref()),
+            Self::Journal(journal) => journal.membership.as_ref().map(|(_, it)| it),
+        }
+    }
+
+    /// The incarnation that wrote it last, if that is known.
+    fn writer(&self) -> Option<Incarnation> {
+        self.membership()?.intact_incarnations.first().copied()
+    }
+
+    fn metadata_versions(&self) -> SavedMetadataVersions {
+        match self {
+            Self::Table(table) => {
+                table.batches.last().map(|batch| batch.metadata_versions).unwrap_or_default()
+            }
+            Self::Journal(journal) => journal.metadata_versions,
+        }
+    }
+}
+
 pub struct DiskSet {
     pub node: DiskId,
     /// Every member, and every device that was given and cannot be used.
     pub disks: Vec<Disk>,
     pub metadata: BTreeMap<DeviceId, Metadata>,
     pub membership: Membership,
-    /// What each device has saved.
-    pub metadata_versions: Vec<SavedMetadataVersions>,
 }
 
 /// Identifies the devices, reads the metadata of the node's own, and formats the new ones. `unopened` has the paths
@@ -47,13 +68,8 @@ pub async fn assemble(
 ) -> Result<DiskSet, DiskError> {
     let identities = join_all(devices.iter().map(identify)).await;
     let node = choose_node(&devices, &identities, format_foreign)?.unwrap_or_else(|| DiskId(host.random()));
-    let mut disk_set = DiskSet {
-        node,
-        disks: Vec::new(),
-        metadata: BTreeMap::new(),
-        membership: Membership::default(),
-        metadata_versions: Vec::new(),
-    };
+    let mut disk_set =
+        DiskSet { node, disks: Vec::new(), metadata: BTreeMap::new(), membership: Membership::default() };
     let (mut own, mut others, mut unusable) = (Vec::<(Device, Label)>::new(), Vec::new(), Vec::new());
     for (device, identity) in devices.into_iter().zip(identities) {
         let Some(label) = identity.label().filter(|label| label.node == node) else {
@@ -86,7 +102,8 @@ pub async fn assemble(
             return Err(DiskError::Incomplete { path: path.clone() });
         } else if unusable.is_empty() && own.iter().all(|(_, label)| label.tier == Tier::Flash) {
             // Spare flash holds nothing. It must not lend its identity to blank disks, which would pass for the old.
-            others.extend(own.drain(..).map(|(device, _)| (device, Identity::Blank)));
+            // Nor may it take theirs, since the old may only be late.
+            others.extend(own.drain(..).map(|(device, label)| (device, Identity::Labelled(label))));
             (disk_set.node, disk_set.disks, disk_set.metadata) =
                 (DiskId(host.random()), Vec::new(), BTreeMap::new());
         }
@@ -120,7 +137,11 @@ fn choose_node(
     format_foreign: bool,
 ) -> Result<Option<DiskId>, DiskError> {
     let labels = || identities.iter().filter_map(Identity::label);
-    let votes = |node| labels().filter(|label| label.node == node).count();
+    let votes = |node| {
+        let count = |tier| labels().filter(|label| label.node == node && label.tier == tier).count();
+        // Only one flash device has the journal, so the others only break a tie.
+        (count(Tier::Slow) + count(Tier::Flash).min(1), count(Tier::Flash))
+    };
     let node = labels().map(|label| label.node).min_by_key(|&node| Reverse(votes(node)));
     for (device, identity) in devices.iter().zip(identities) {
         match identity {
@@ -164,6 +185,26 @@ pub async fn read_metadata(device: &Device, label: Label) -> io::Result<Metadata
 }
 
 impl DiskSet {
+    /// Merges the metadata versions of all devices, but for copies that a later one has grown out of. Those would bring
+    /// back terms that have long been validated, which makes any restore look harmful.
+    pub fn metadata_versions(&self) -> SavedMetadataVersions {
+        let is_outdated = |&(&id, copy): &(&DeviceId, &Metadata)| {
+            let Some(writer) = copy.writer() else { return false };
+            let is_later =
+                |other: &&Metadata| other.metadata_versions().revision > copy.metadata_versions().revision;
+            // The incarnation that moved the journal away had read it.
+            let is_former_journal = matches!(copy, Metadata::Journal(_))
+                && self.membership.journal != Some(id)
+                && self.membership.intact_incarnations.contains(&writer);
+            self.metadata
+                .values()
+                .filter(is_later)
+                .any(|later| is_former_journal || later.writer() == Some(writer))
+        };
+        let copies = self.metadata.iter().filter(|copy| !is_outdated(copy));
+        SavedMetadataVersions::merge(&Vec::from_iter(copies.map(|(_, copy)| copy.metadata_versions())))
+    }
+
     /// Formats a device that is not the node's yet, unless it only has the path of a member that is absent.
     async fn adopt(
         &mut self,
@@ -201,21 +242,13 @@ impl DiskSet {
     }
 
     fn add(&mut self, disk: Disk, metadata: Metadata) {
-        let (membership, metadata_versions) = match &metadata {
-            Metadata::Table(table) => (
-                table.batches.iter().rev().find_map(|batch| batch.membership.as_ref()),
-                table.batches.last().map(|batch| batch.metadata_versions).unwrap_or_default(),
-            ),
-            Metadata::Journal(journal) => {
-                (journal.membership.as_ref().map(|(_, it)| it), journal.metadata_versions)
-            }
-        };
         let age =
             |it: &Membership| (it.revision, it.members.iter().map(|member| member.covered_sequence).max());
-        if let Some(membership) = membership.filter(|membership| age(membership) > age(&self.membership)) {
+        if let Some(membership) =
+            metadata.membership().filter(|membership| age(membership) > age(&self.membership))
+        {
             self.membership = membership.clone();
         }
-        self.metadata_versions.push(metadata_versions);
         self.metadata.insert(disk.id, metadata);
         self.disks.push(disk);
     }
