@@ -7,7 +7,8 @@ use std::io;
 use std::rc::Rc;
 
 use futures::future::join_all;
-use weir_device::{Device, Tier};
+use weir_core::checksum;
+use weir_device::{Device, PAGE_BYTES, Tier};
 use weir_wire::node::Class;
 
 use super::Store;
@@ -16,6 +17,7 @@ use crate::format::{DeviceId, Frames, Table, TableBatch};
 
 /// Recovery reads all of an area, so the next generation begins once the batches take this much more than their snapshot.
 const MAX_EXCESS_BYTES: u64 = 1 << 20;
+const SCRUB_STEP_BYTES: u64 = 1 << 20;
 
 /// The position of the next write to a spindle's table, and the revisions that the table has.
 #[derive(Default)]
@@ -24,6 +26,8 @@ pub struct TableCursor {
     area: usize,
     /// Where the area's frames end. It is None if that is not certain, and then a snapshot must come next.
     end_bytes: Option<u64>,
+    /// The [digest](digest_of) of the area up to that end.
+    digest: u64,
     snapshot_bytes: u64,
     covered_sequence: u64,
     metadata_versions_revision: u64,
@@ -35,6 +39,11 @@ impl TableCursor {
         let covered_sequence = table.covered_sequence();
         Self { generation: table.generation, area: table.area, covered_sequence, ..Self::default() }
     }
+}
+
+/// The digest of a range of pages is the sum of those of its parts.
+fn digest_of(pages: &[u8]) -> u64 {
+    pages.chunks(PAGE_BYTES).map(|page| u64::from(checksum(page))).sum()
 }
 
 impl Store {
@@ -83,6 +92,25 @@ impl Store {
         }
     }
 
+    /// Reads a spindle's table back, and writes it afresh if it is damaged. Only a start would otherwise read it, and
+    /// would find pieces gone.
+    pub(super) async fn scrub_table(&self, disk: &Disk) -> io::Result<()> {
+        let TableCursor { generation, area, end_bytes, digest, .. } = *disk.table.lock().await;
+        let (Some(end_bytes), Some(geometry)) = (end_bytes, disk.spindle_geometry()) else { return Ok(()) };
+        let (device, mut found) = (disk.for_reading()?, 0);
+        for at in (0..end_bytes).step_by(SCRUB_STEP_BYTES as usize) {
+            let bytes = SCRUB_STEP_BYTES.min(end_bytes - at) as usize;
+            let pages = device.read(Class::Scrub, geometry.table_offset(area) + at, bytes).await;
+            found += pages.map_or(0, |pages| digest_of(&pages));
+        }
+        // Checkpoints do not wait for this, but they only add to a generation.
+        if found != digest && disk.table.lock().await.generation == generation {
+            tracing::warn!(disk = disk.path, "a spindle's table is damaged, and is written afresh");
+            self.write_table(disk, disk.for_writing(disk.permit()?)?, true, Class::Destage).await?;
+        }
+        Ok(())
+    }
+
     pub(super) async fn write_table(
         &self,
         disk: &Disk,
@@ -115,9 +143,10 @@ impl Store {
             return Err(io::Error::other("the store has stopped"));
         }
         let membership_revision = self.membership.borrow().revision;
+        let digest = digest_of(&frame) + if start == 0 { 0 } else { cursor.digest };
         device.write_durably(class, geometry.table_offset(area) + start, vec![frame]).await?;
 
-        (cursor.area, cursor.end_bytes) = (area, Some(end_bytes));
+        (cursor.area, cursor.end_bytes, cursor.digest) = (area, Some(end_bytes), digest);
         (cursor.metadata_versions_revision, cursor.membership_revision) =
             (batch.metadata_versions.revision, membership_revision);
         cursor.covered_sequence = batch.covered_sequence;

@@ -23,6 +23,10 @@ const FETCH_ATTEMPTS: u32 = 8;
 
 impl Store {
     pub async fn scrub(&self, scrub: Scrub) -> Result<Scrubbed, NodeError> {
+        if scrub.after.is_none() {
+            // A disk that fails this is out of service, which is reported anyway.
+            join_all(self.disks().iter().map(|disk| self.scrub_table(disk))).await;
+        }
         let (pieces, resume_after) = self.next_to_scrub(scrub);
         // Consecutive pieces tend to be on different spindles.
         let spindles = self.catalog.borrow().space.writable_spindles().max(1);

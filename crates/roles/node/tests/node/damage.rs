@@ -35,6 +35,31 @@ fn a_scrub_finds_a_damaged_slot_and_its_neighbours_are_still_served() {
 }
 
 #[test]
+fn no_damage_to_a_table_outlives_a_scrub() {
+    let with_pieces = || {
+        let rig = Rig::new(1, config(16, 512, false));
+        for piece in 1..=9 {
+            rig.put(piece, 5).unwrap();
+            rig.world.run_for(10 * SECOND);
+        }
+        let spindle = rig.drives("slow").remove(0);
+        (rig, spindle)
+    };
+    let spindle = with_pieces().1;
+    let tables =
+        (3 * 4096..spindle.find(b"<slot 0 of").into_iter().min().unwrap() / 4096 * 4096).step_by(4096);
+    let frames = Vec::from_iter(tables.filter(|&at| spindle.read(at, 8) != [0; 8]));
+    assert!(frames.len() > 1);
+    for at in frames {
+        let (mut rig, spindle) = with_pieces();
+        spindle.overwrite(at, &[0xff; 512]);
+        assert_eq!(scrub(&rig), [0; 0]);
+        rig.restart();
+        assert_eq!(rig.piece_list().len(), 9, "the sector at {at}");
+    }
+}
+
+#[test]
 fn a_copy_that_is_damaged_in_the_journal_is_not_authoritative_and_comes_back_short() {
     let mut rig = Rig::small(1);
     rig.append(1, 20, 0..10).unwrap();
