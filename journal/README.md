@@ -194,3 +194,4 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-caps-in-turn](bug-caps-in-turn.md) (P46): a client that took the gateways in turn had a cap at each
 - [bug-restore-above-other-stores](bug-restore-above-other-stores.md) (P49): a restore erased every store below its etcd prefix
 - [bug-unscrubbed-tables](bug-unscrubbed-tables.md) (P27): a bad sector in a spindle's table outlived every scrub
+- [bug-dead-cell-holds-room](bug-dead-cell-holds-room.md) (P52): what waited at a gateway for one cell held up the others

@@ -5,9 +5,11 @@
 //! can pin by sending half a write, or by never reading.
 
 use std::cell::Cell;
-use std::sync::Arc;
+use std::collections::BTreeMap;
 use std::sync::atomic::{AtomicU64, Ordering::SeqCst};
+use std::sync::{Arc, Mutex};
 
+use weir_core::CellId;
 use weir_host::{SharedSignal, Signal};
 use weir_wire::forward::Operation;
 
@@ -20,10 +22,12 @@ const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
 /// This keeps one principal from filling the gateway.
 const MAX_BYTES_PER_PRINCIPAL: u64 = 128 << 20;
 const MAX_BYTES: u64 = 256 << 20;
-/// Several principals must not shut out another either. So a principal with less than this may go on, up to a second
-/// limit.
+/// Several principals must not shut out another either. So a principal with less than this in a cell may go on there,
+/// up to a second limit.
 const LIGHT_USER_BYTES: u64 = 4 << 20;
 const MAX_BYTES_WITH_LIGHT_USERS: u64 = 512 << 20;
+/// Requests for a cell that is down keep their room, so that limit does not hold for a cell with less than this.
+const ASSURED_BYTES_PER_CELL: u64 = 32 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
 /// However little a request moves, it has a task, and whole slots for the blocks that it touches. This also bounds
@@ -91,16 +95,50 @@ pub struct SharedBudget {
     bytes: AtomicU64,
     /// What has been read from closed sockets. It is counted apart, since those requests need room to be carried out.
     read_ahead_bytes: AtomicU64,
+    bytes_by_cell: Mutex<BTreeMap<CellId, Arc<AtomicU64>>>,
     pub eased: SharedSignal,
+}
+
+/// What a principal and the gateway have in flight for one cell.
+#[derive(Clone)]
+pub struct CellBudgets([Arc<AtomicU64>; 2]);
+
+impl CellBudgets {
+    pub fn new(principal: &SharedBudget, gateway: &SharedBudget, cell: CellId) -> Self {
+        Self(
+            [principal, gateway]
+                .map(|budget| budget.bytes_by_cell.lock().unwrap().entry(cell).or_default().clone()),
+        )
+    }
+
+    pub fn is_used_lightly(&self) -> bool {
+        self.0[0].load(SeqCst) < LIGHT_USER_BYTES
+    }
+
+    pub fn take(&self, bytes: u64) {
+        self.0.iter().for_each(|held| _ = held.fetch_add(bytes, SeqCst));
+    }
+
+    /// Call this before the room is given back to the other budgets, which wake those who wait.
+    pub fn give_back(&self, bytes: u64) {
+        self.0.iter().for_each(|held| _ = held.fetch_sub(bytes, SeqCst));
+    }
 }
 
 impl SharedBudget {
     /// Whether the gateway has room for more from `connection`, which is `principal`'s.
-    pub fn admits_from(&self, principal: &SharedBudget, connection: &Budget, bytes: u64) -> bool {
+    pub fn admits_from(
+        &self,
+        principal: &SharedBudget,
+        cell: &CellBudgets,
+        connection: &Budget,
+        bytes: u64,
+    ) -> bool {
         connection.bytes.get() + bytes <= ASSURED_BYTES
             || !self.is_short_for(principal)
-            || (principal.bytes.load(SeqCst) < LIGHT_USER_BYTES
-                && self.bytes.load(SeqCst) < MAX_BYTES_WITH_LIGHT_USERS)
+            || cell.is_used_lightly()
+                && (self.bytes.load(SeqCst) < MAX_BYTES_WITH_LIGHT_USERS
+                    || cell.0[1].load(SeqCst) < ASSURED_BYTES_PER_CELL)
     }
 
     /// Whether the gateway, or `principal`'s share of it, is full.
@@ -140,13 +178,19 @@ impl SharedBudget {
 pub struct InboxRoom {
     /// The principal's budget comes first, and then the gateway's.
     budgets: [Arc<SharedBudget>; 2],
+    cell_budgets: CellBudgets,
     paused_write_bytes: AtomicU64,
     read_ahead_bytes: AtomicU64,
 }
 
 impl InboxRoom {
-    pub fn new(principal: Arc<SharedBudget>, gateway: Arc<SharedBudget>) -> Self {
-        Self { budgets: [principal, gateway], paused_write_bytes: 0.into(), read_ahead_bytes: 0.into() }
+    pub fn new(principal: Arc<SharedBudget>, gateway: Arc<SharedBudget>, cell_budgets: CellBudgets) -> Self {
+        Self {
+            budgets: [principal, gateway],
+            cell_budgets,
+            paused_write_bytes: 0.into(),
+            read_ahead_bytes: 0.into(),
+        }
     }
 
     pub fn has_paused_write(&self) -> bool {
@@ -156,6 +200,8 @@ impl InboxRoom {
     /// Sets the room that is kept for a write of which a part has been read.
     pub fn keep_for_paused_write(&self, bytes: u64) {
         let before = self.paused_write_bytes.swap(bytes, SeqCst);
+        self.cell_budgets.take(bytes);
+        self.cell_budgets.give_back(before);
         for budget in &self.budgets {
             budget.take(bytes);
             budget.give_back(before);

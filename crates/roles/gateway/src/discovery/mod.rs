@@ -4,6 +4,8 @@
 mod locator;
 mod membership;
 mod renewal;
+mod turns;
 
 pub use locator::{CellLocator, Found};
 pub use membership::SessionGuard;
+pub use turns::{Question, Turns, take_turn};

@@ -17,7 +17,7 @@ use weir_wire::writers::{AttachmentId, ConnectionId, WriteRefusal, parse_export_
 use super::Front;
 use super::quota::{Principal, Quota};
 use crate::changes::Base;
-use crate::discovery::{Found, SessionGuard};
+use crate::discovery::{Found, Question, SessionGuard, Turns, take_turn};
 use crate::dispatch::Connecting;
 use crate::route::{Opened, Route};
 
@@ -85,7 +85,7 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
     let locator = &front.locator;
     let Some(tenant) = tenant_of(client)? else { return Ok(locator.names().await) };
     let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
-    let _lookup = quota.lookups.acquire().await;
+    let _turn = take_turn(Some(&quota.turns), Question::Listing).await;
     Ok(locator.names_of(tenant).await)
 }
 
@@ -97,12 +97,10 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
     let lookup = Lookup { tenant: tenant.map(Into::into), ..Lookup::of(name) };
     let (found, quota) = if let Some(tenant) = tenant {
         let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
-        let turn = quota.lookups.acquire().await;
-        let found = find(front, lookup, attachment).await;
-        drop(turn);
+        let found = find(front, lookup, attachment, Some(&quota.turns)).await;
         (found.ok_or(OpenError::Unknown)?, quota)
     } else {
-        let found = find(front, lookup, attachment).await.ok_or(OpenError::Unknown)?;
+        let found = find(front, lookup, attachment, None).await.ok_or(OpenError::Unknown)?;
         let quota = front.quotas.admit(Principal::Volume(found.0.volume.info.id))?;
         (found, quota)
     };
@@ -141,6 +139,7 @@ async fn find(
     front: &Front,
     lookup: Lookup,
     attachment: Option<AttachmentId>,
+    turns: Option<&Turns>,
 ) -> Option<(Found, Connecting)> {
     let locator = &front.locator;
     let look_up = async |lookup: &Lookup| {
@@ -150,12 +149,12 @@ async fn find(
             let Some(id) = attachment else { return pending().await };
             loop {
                 front.host.sleep(BETWEEN_QUESTIONS).await;
-                if locator.name_of_attached(id).await.is_some_and(|name| name != lookup.name) {
+                if locator.name_of_attached(id, turns).await.is_some_and(|name| name != lookup.name) {
                     return None;
                 }
             }
         };
-        let found = select(pin!(locator.find(lookup)), pin!(renamed)).await.factor_first().0?;
+        let found = select(pin!(locator.find(lookup, turns)), pin!(renamed)).await.factor_first().0?;
         connecting.note_found(found.volume.info.id);
         Some((found, connecting))
     };
@@ -163,7 +162,7 @@ async fn find(
     // The volume may be renamed again between the two questions.
     while let Some(id) = attachment
         && !found.as_ref().is_some_and(|(found, _)| found.volume.attachments.has(id))
-        && let Some(name) = locator.name_of_attached(id).await
+        && let Some(name) = locator.name_of_attached(id, turns).await
         && tried.replace(name.clone()).as_ref() != Some(&name)
     {
         found = look_up(&Lookup { name, ..lookup.clone() }).await.or(found);
@@ -179,7 +178,7 @@ pub async fn list_bases(
 ) -> Result<Vec<String>, OpenError> {
     let Ok((volume, own)) = parse_snapshot_name(export) else { return Ok(Vec::new()) };
     let Export { guard, quota, .. } = open(front, client, export).await?;
-    let _lookup = quota.lookups.acquire().await;
+    let _turn = take_turn(Some(&quota.turns), Question::To(guard.cell.shared.id)).await;
     let listed = guard.cell.snapshot_names(volume).await;
     let names = listed.iter().filter_map(|name| Some(parse_snapshot_name(name).ok()?.1));
     Ok(names.filter(|&name| name != own).map(String::from).collect())

@@ -3,16 +3,14 @@
 use std::rc::Rc;
 use std::sync::Arc;
 
-use tokio::sync::Semaphore;
 use weir_core::VolumeId;
 use weir_host::{ConnectionPermit, ConnectionQuota, QuotaExceeded};
 
 use crate::budget::SharedBudget;
+use crate::discovery::Turns;
 
 const MAX_CONNECTIONS: usize = 16_384;
 const MAX_CONNECTIONS_PER_PRINCIPAL: usize = 1024;
-/// This limit keeps a tenant's handshakes from overloading the controllers.
-const MAX_LOOKUPS_PER_TENANT: usize = 8;
 
 /// Whose quota a connection uses.
 #[derive(Clone, PartialEq, Eq, PartialOrd, Ord)]
@@ -22,15 +20,10 @@ pub enum Principal {
     Volume(VolumeId),
 }
 
+#[derive(Default)]
 pub struct Quota {
     pub budget: Arc<SharedBudget>,
-    pub lookups: Semaphore,
-}
-
-impl Default for Quota {
-    fn default() -> Self {
-        Self { budget: Arc::default(), lookups: Semaphore::new(MAX_LOOKUPS_PER_TENANT) }
-    }
+    pub turns: Turns,
 }
 
 pub struct Quotas(Rc<ConnectionQuota<Principal, Quota>>);

@@ -370,11 +370,9 @@ impl Route {
         let routes = self.routes().map_err(|_| ClaimError::Closed)?;
         let cell = &self.cell;
         // The answer lists the volume's extents, unless we have them already.
-        let _permit = routes
-            .resources
-            .scheduler
-            .admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes })
-            .await;
+        let scheduler = routes.resources.scheduler_of(self.info.id.cell);
+        let _permit =
+            scheduler.admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes }).await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.ownership.epoch);
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen() };

@@ -36,7 +36,7 @@ pub enum Class {
 }
 
 pub(super) struct Rule {
-    /// The total cost of the work that may run at once.
+    /// The total cost of the work that may run at once for one cell.
     pub capacity: u32,
     /// Work starts after this long even without capacity, because what runs may be stuck, or may be waiting for it.
     pub longest_wait: Option<Duration>,

@@ -9,6 +9,7 @@ mod pacer;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
+use std::rc::Rc;
 use std::time::Duration;
 
 pub use classes::Class;
@@ -26,14 +27,19 @@ pub enum Urgency {
 
 pub struct Scheduler {
     host: Host,
-    queues: [Queue; Class::ALL.len()],
-    is_thread_busy: Cell<bool>,
+    queues: Rc<[Queue; Class::ALL.len()]>,
+    /// Each cell has its own, since work that waits for a cell that is down keeps its capacity.
+    capacities: [Semaphore; Class::ALL.len()],
+    is_thread_busy: Rc<Cell<bool>>,
     /// This is raised when clients that are held back may be able to go on.
-    pub eased: Signal,
+    pub eased: Rc<Signal>,
+}
+
+fn full_capacities() -> [Semaphore; Class::ALL.len()] {
+    Class::ALL.map(|class| Semaphore::new(class.rule().capacity as usize))
 }
 
 struct Queue {
-    capacity: Semaphore,
     pacer: RefCell<Pacer>,
     /// How many pieces of work are preempting clients.
     preempting: Cell<usize>,
@@ -73,7 +79,6 @@ impl Drop for Preemption<'_> {
 impl Scheduler {
     pub fn new(host: &Host) -> Self {
         let queue = |class: Class| Queue {
-            capacity: Semaphore::new(class.rule().capacity as usize),
             pacer: Pacer::new(class.rule().pacing).into(),
             preempting: Cell::new(0),
             is_backlogged: Cell::new(false),
@@ -81,9 +86,21 @@ impl Scheduler {
         };
         Self {
             host: host.clone(),
-            queues: Class::ALL.map(queue),
-            is_thread_busy: Cell::new(false),
-            eased: Signal::default(),
+            queues: Rc::new(Class::ALL.map(queue)),
+            capacities: full_capacities(),
+            is_thread_busy: Rc::default(),
+            eased: Rc::default(),
+        }
+    }
+
+    /// Returns a scheduler that shares all with this one but its capacities.
+    pub fn for_another_cell(&self) -> Self {
+        Self {
+            host: self.host.clone(),
+            queues: self.queues.clone(),
+            capacities: full_capacities(),
+            is_thread_busy: self.is_thread_busy.clone(),
+            eased: self.eased.clone(),
         }
     }
 
@@ -110,7 +127,7 @@ impl Scheduler {
                 host.sleep_until(start).await;
             }
         }
-        let acquire = queue.capacity.acquire_many(cost.min(rule.capacity));
+        let acquire = self.capacities[class as usize].acquire_many(cost.min(rule.capacity));
         let _capacity = match rule.longest_wait {
             _ if cost == 0 => None,
             Some(limit) => host.timeout(limit, acquire).await.ok().and_then(Result::ok),

@@ -6,7 +6,7 @@ use std::pin::pin;
 use std::process::Command;
 use std::time::Duration;
 
-use futures::future::join;
+use futures::future::{join, join_all};
 use serde_json::Value;
 use weir_core::size::MIB;
 use weir_host::Host;
@@ -245,6 +245,25 @@ fn another_tenants_volume_looks_like_none_while_its_cell_is_down() {
         assert!(weir_nbd::Client::connect(&red, &gateway, "none").await.is_err());
         let opened = host.timeout(Duration::from_secs(10), weir_nbd::Client::connect(&red, &gateway, "blue"));
         assert!(matches!(opened.await, Ok(Err(_))), "the name of another tenant's volume is not refused");
+    });
+}
+
+#[test]
+fn a_tenants_clients_that_wait_for_one_cell_hold_up_none_in_another() {
+    let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[128; 8]));
+    cluster.run("volume create stuck --size 4MiB --cell 0 --tenant blue");
+    cluster.run("volume create well --size 4MiB --cell 1 --tenant blue");
+    let (blue, gateway) = (cluster.issue("tenant", "blue"), cluster.at("g0", "nbd"));
+    cluster.kill(&["c0"]);
+    on_host(async |host| {
+        let blue = holding(host, &blue);
+        let mut waiting =
+            pin!(join_all((0..24).map(|_| weir_nbd::Client::connect(&blue, &gateway, "stuck"))));
+        assert!(host.timeout(Duration::from_secs(5), &mut waiting).await.is_err());
+        // Those handshakes would keep their turns for a minute.
+        let opened =
+            host.timeout(Duration::from_secs(40), weir_nbd::Client::connect(&blue, &gateway, "well"));
+        assert!(matches!(opened.await, Ok(Ok(_))), "the client of the other cell waits");
     });
 }
 

@@ -20,7 +20,7 @@ use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
 
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening};
-use crate::budget::InboxRoom;
+use crate::budget::{CellBudgets, InboxRoom};
 
 /// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
@@ -73,6 +73,7 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
         Ok(stream) => stream,
         Err(error) => return tracing::warn!(%error, "dropping a client that cannot be handed to its thread"),
     };
+    let cell_budgets = CellBudgets::new(&export.quota.budget, &front.budget, export.info.id.cell);
     let admission = Admission {
         id: export.connection,
         opened_at: export.opened_at,
@@ -81,7 +82,8 @@ async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
         bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
         principal_budget: export.quota.budget.clone(),
         gateway_budget: front.budget.clone(),
-        inbox_room: Arc::new(InboxRoom::new(export.quota.budget.clone(), front.budget.clone())),
+        cell_budgets: cell_budgets.clone(),
+        inbox_room: Arc::new(InboxRoom::new(export.quota.budget.clone(), front.budget.clone(), cell_budgets)),
         _is_open: Arc::new(is_open),
     };
     let transfer = Transfer { stream, unread, admission };

@@ -12,7 +12,7 @@ use weir_nbd::Dialect;
 use weir_wire::writers::ConnectionId;
 
 use super::connection::Connection;
-use crate::budget::{InboxRoom, SharedBudget};
+use crate::budget::{CellBudgets, InboxRoom, SharedBudget};
 use crate::changes::Base;
 use crate::route::{Client, Opened, Resume};
 
@@ -28,6 +28,7 @@ pub struct Admission {
     pub bases: Vec<Base>,
     pub principal_budget: Arc<SharedBudget>,
     pub gateway_budget: Arc<SharedBudget>,
+    pub cell_budgets: CellBudgets,
     pub inbox_room: Arc<InboxRoom>,
     /// The main thread counts the connection, and stays in its cell, until every copy of this has been dropped.
     pub _is_open: Arc<oneshot::Sender<()>>,
