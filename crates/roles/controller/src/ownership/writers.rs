@@ -228,7 +228,7 @@ mod tests {
                 id: AttachmentId(id),
                 gateway: "g0".into(),
                 address: "".into(),
-                accepts_late_writes: Added::default(),
+                accepts_late_writes: Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, false),
             },
             mode,
         )
