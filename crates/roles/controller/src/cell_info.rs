@@ -95,6 +95,11 @@ impl CellInfo {
         self.record.piece_floor > PieceId(0)
     }
 
+    /// Pieces below this are from before a restore that has not been finished, so another backup may name them.
+    pub fn kept_below(&self) -> PieceId {
+        if self.record.given_up_below.get().is_some() { PieceId(0) } else { self.record.piece_floor }
+    }
+
     /// Pieces below this are deleted if nothing refers to them, whoever issued them.
     pub fn given_up_below(&self) -> PieceId {
         self.record.given_up_below.get().copied().unwrap_or_default()

@@ -197,7 +197,12 @@ impl Rewrites {
         policy: Policy,
         id: ExtentId,
     ) -> Result<(), NotStarted> {
-        let slots = slots(&env.extents[&id]);
+        let extent = &env.extents[&id];
+        // A stripe may take from the reserves only because its copies are about to go.
+        if env.space.is_tight() && extent.layout.pieces().iter().any(|piece| env.space.must_keep(piece.id)) {
+            return Err(NotStarted::NoGain);
+        }
+        let slots = slots(extent);
         let scheme = env.space.stripe_for(env.cx, policy, slots).ok_or(NotStarted::NoRoom)?;
         let targets = env.space.place_rewrite(
             env.cx,

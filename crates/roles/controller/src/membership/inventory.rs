@@ -118,6 +118,10 @@ impl Membership {
         self.all.iter_mut().for_each(|node| node.inventory.retake());
     }
 
+    pub fn retake_inventory(&mut self, id: NodeId) {
+        self.node_mut(id).inventory.retake();
+    }
+
     pub fn start_inventories(&mut self, cx: &mut Context, cell: &CellInfo) {
         self.ids().for_each(|id| self.start_inventory(cx, cell, id));
     }

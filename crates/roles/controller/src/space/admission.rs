@@ -18,7 +18,7 @@ use std::time::Duration;
 
 use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
-use weir_core::{NodeId, Policy, Scheme, Stripe, VolumeId, slot};
+use weir_core::{NodeId, PieceId, Policy, Scheme, Stripe, VolumeId, slot};
 use weir_host::Instant;
 use weir_placement::{less_block_maps, less_copied_leaves};
 use weir_wire::control::{Garbage, Space, WriteAdmission};
@@ -543,7 +543,11 @@ impl SpaceAccounts {
             level.free_bytes + under_way_bytes <= level.pressure_bytes()
         };
         level.scarce_since = is_scarce.then(|| level.scarce_since.unwrap_or(now));
-        let is_stalled = has_headroom && with(likely_bytes) <= level.gc_bytes && !backlog.is_encoding_likely;
+        // Until a restore is finished, any garbage may lie in pieces that are kept.
+        let kept_bytes = if self.kept_below > PieceId(0) { volumes.garbage_bytes() } else { 0 };
+        let is_stalled = has_headroom
+            && with(likely_bytes.saturating_sub(kept_bytes)) <= level.gc_bytes
+            && !backlog.is_encoding_likely;
         level.stalled_at = is_stalled.then(|| level.stalled_at.unwrap_or(now));
         let has_given_up = level.has_stalled_for(TIMEOUT_WHILE_RECOVERING, now);
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.

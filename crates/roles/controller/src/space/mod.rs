@@ -50,6 +50,8 @@ pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
 pub struct SpaceAccounts {
     map: SpaceMap,
     piece_ids: PieceIds,
+    /// No piece below this is deleted or sealed, until the restore is finished.
+    kept_below: PieceId,
     /// What gateways are told about space.
     summary: Space,
     settings: Settings,
@@ -81,10 +83,11 @@ pub struct SpaceAccounts {
 
 impl SpaceAccounts {
     /// Begins a term, with a `map` that has every extent.
-    pub fn new(map: SpaceMap, piece_ids: PieceIds) -> Self {
+    pub fn new(map: SpaceMap, piece_ids: PieceIds, kept_below: PieceId) -> Self {
         Self {
             map,
             piece_ids,
+            kept_below,
             pending_frees: Vec::new(),
             building_bytes: 0,
             useless_stripes: BTreeMap::new(),
@@ -231,8 +234,10 @@ impl SpaceAccounts {
         self.piece_ids.next()
     }
 
-    pub fn skip_piece_ids(&mut self, cx: &mut Context, floor: PieceId) {
-        self.piece_ids.skip_to(cx, floor);
+    /// Call this when a restore has been finished. The next inventories find what has been kept.
+    pub fn give_up_pieces(&mut self, cx: &mut Context, below: PieceId) {
+        self.piece_ids.skip_to(cx, below);
+        self.kept_below = PieceId(0);
     }
 
     /// Records how far pieces have been issued. That must be committed together with whatever uses them.

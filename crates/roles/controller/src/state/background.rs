@@ -185,9 +185,7 @@ impl ControllerState {
         let old = self.take_extent(id);
         let (new, replaced) = job.switched(&old);
         for &piece in &replaced {
-            self.nodes.clear_fault(piece);
-            self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
-            self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&old));
+            self.let_go_of(piece, piece_bytes(&old));
         }
         job.new_pieces.iter().for_each(|&piece| self.nodes.note_final_piece(piece));
         match job.kind {

@@ -3,11 +3,12 @@
 //! An extent enters only through `put_extent` and leaves only through `take_extent`, and a change is one of each. That keeps
 //! the space map, the nodes' lists of pieces, the volumes' totals and the queues in step with the table.
 
-use weir_core::{ExtentId, Scheme, VolumeId};
+use weir_core::{ExtentId, Piece, Scheme, VolumeId};
 use weir_wire::control::Extent;
 
 use super::ControllerState;
-use crate::extents::piece_bytes;
+use crate::extents::{is_open, piece_bytes};
+use crate::membership::PieceFault;
 use crate::records::Key;
 
 impl ControllerState {
@@ -91,10 +92,23 @@ impl ControllerState {
         self.cx.delete(Key::Extent(id));
         self.scrubbing.forget_inconsistency(&mut self.cx, id);
         for &piece in extent.layout.pieces() {
-            self.nodes.clear_fault(piece);
-            self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
-            self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&extent));
+            self.let_go_of(piece, piece_bytes(&extent));
             self.space.allow_delete(piece);
+        }
+        if is_open(&extent) {
+            self.recount_kept_pieces(&extent);
+        }
+    }
+
+    /// Call this for a piece that its layout no longer names. It stays until its deletion is allowed.
+    pub(super) fn let_go_of(&mut self, piece: Piece, bytes: u64) {
+        let is_missing = self.nodes[piece.node].faults.get(&piece.id) == Some(&PieceFault::Missing);
+        self.nodes.clear_fault(piece);
+        self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
+        match self.space.must_keep(piece.id) && is_missing {
+            // Only an inventory can tell whether it takes any room.
+            true => self.nodes.expect_orphan(self.cx.now, piece.node),
+            false => self.space.add_pending_delete(&self.nodes, piece, bytes),
         }
     }
 }

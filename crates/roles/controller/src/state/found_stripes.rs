@@ -159,9 +159,7 @@ impl ControllerState {
         self.found_stripes.pieces.remove(&id);
         let old = self.take_extent(id);
         for &piece in old.layout.pieces() {
-            self.nodes.clear_fault(piece);
-            self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
-            self.space.add_pending_delete(&self.nodes, piece, piece_bytes(&old));
+            self.let_go_of(piece, piece_bytes(&old));
             self.space.allow_delete(piece);
         }
         let state = ExtentState::Sealed { slots: found.provenance.slots };

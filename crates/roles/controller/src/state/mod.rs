@@ -114,8 +114,10 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
+        let cell = CellInfo::new(&mut cx, records.cell, history);
+        let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let mut state = Self {
-            cell: CellInfo::new(&mut cx, records.cell, history),
+            cell,
             nodes: Membership::new(
                 &cx,
                 nodes,
@@ -132,7 +134,7 @@ impl ControllerState {
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::new(records.extents),
             found_stripes: FoundStripes::default(),
-            space: SpaceAccounts::new(space_map, piece_ids),
+            space,
             jobs: Jobs::default(),
             repairs: Repairs::default(),
             rewrites: Rewrites::default(),

@@ -1,4 +1,5 @@
-//! Pieces from after a backup that has been restored. A later backup may name them, so only an operator gives them up.
+//! Pieces from before a restore that the store has no use for. A later backup may name them, so only an operator gives
+//! them up.
 //!
 //! That word covers a range of identifiers, and the store issues none in it afterwards. So it holds for a node that
 //! returns at any time, but not for what this store goes on to write and might forget in turn.
@@ -6,6 +7,7 @@
 use weir_core::compat::Gate;
 use weir_core::{NodeId, PieceId};
 use weir_wire::admin::FinishRestore;
+use weir_wire::control::Extent;
 use weir_wire::disk::stuck_drain;
 
 use super::ControllerState;
@@ -43,10 +45,28 @@ impl ControllerState {
         let below = PieceId(below.ok_or("the cell has run out of piece identifiers")?);
         tracing::warn!("the pieces of which the store has no record have been given up");
         self.cell.give_up_pieces(&mut self.cx, gate, below);
-        self.space.skip_piece_ids(&mut self.cx, below);
+        self.space.give_up_pieces(&mut self.cx, below);
         self.nodes.retake_inventories();
         self.dispatch();
         Ok(())
+    }
+
+    /// Call this when an open extent ends. Pieces that are kept get no seal, which would have shown any that are short
+    /// or were never written.
+    pub(super) fn recount_kept_pieces(&mut self, open: &Extent) {
+        for piece in open.layout.pieces().iter().filter(|piece| self.space.must_keep(piece.id)) {
+            self.nodes.retake_inventory(piece.node);
+        }
+    }
+
+    pub(super) fn unfinished_restore_warning(&self) -> Option<String> {
+        let keeps_any =
+            self.nodes.iter().any(|(id, node)| node.is_up() && self.space.foreign_bytes_on(id) > 0);
+        (keeps_any && self.cell.kept_below() > PieceId(0)).then(|| {
+            "The restore has not been finished, so every piece from before it is kept. Until then, overwriting, \
+             trimming, deleting or moving that data gives no room back, and a full cell refuses writes."
+                .into()
+        })
     }
 
     /// Returns what to do about pieces of which the store has no record.

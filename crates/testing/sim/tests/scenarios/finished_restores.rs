@@ -1,13 +1,16 @@
-//! Pieces from after a restored backup stay until an operator says that the restore is final, and then they go.
+//! No piece from before a restore goes until an operator says that the restore is final, and then the needless ones do.
 
-use weir_core::compat::{ClusterVersion, Gate};
+use std::time::Duration;
+
+use weir_core::compat::{ClusterVersion, Gate, VERSION};
 use weir_sim::Machine::{Controller, Node};
-use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{DrainNode, FinishRestore};
+use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
 use weir_wire::disk::DiskAction;
+use weir_wire::upgrade::SwitchOn;
 
-use crate::restores::{back_up, restore, run_all_for};
-use crate::{SECOND, replicated};
+use crate::restores::*;
+use crate::{SECOND, replicated, set_back_to_version_8};
 
 /// Returns a node that has pieces of which the restored store has no record.
 fn restored_from_before_its_volume() -> (Cluster, usize) {
@@ -153,4 +156,137 @@ fn the_word_deletes_nothing_that_is_on_record_or_is_being_written() {
     run_all_for(&cluster, 60 * SECOND);
     cluster.attach(&volume, 0).verify(0..1024);
     assert_eq!(cluster.status().counters.pieces_rebuilt, 0);
+}
+
+fn warns_of_kept_pieces(cluster: &Cluster) -> bool {
+    cluster.status().warnings.iter().any(|it| it.contains("`weir metadata finish-restore`"))
+}
+
+/// Both backups name the same pieces, and `trial` is done on the older one.
+fn check_that_a_later_backup_outlasts(cluster: Cluster, trial: impl FnOnce(&Cluster)) {
+    write(&cluster, 48..104, NEW);
+    restart_gateway(&cluster);
+    let older = back_up(&cluster);
+    write(&cluster, 104..108, NEW);
+    cluster.stop_gateway(0);
+    cluster.black_out();
+    let later = back_up(&cluster);
+
+    restore(&cluster, older);
+    run_all_for(&cluster, 10 * SECOND);
+    trial(&cluster);
+    // A new term must not take those pieces for orphans.
+    cluster.black_out();
+    run_all_for(&cluster, 60 * SECOND);
+    restore(&cluster, later);
+    run_all_for(&cluster, 10 * SECOND);
+    assert_eq!([0, 48, 107].map(|block| read(&cluster, block)), [OLD, NEW, NEW].map(Some));
+    assert_eq!(cluster.status().counters.pieces_rebuilt, 0);
+}
+
+#[test]
+fn trying_an_older_backup_deletes_nothing_that_it_cleans() {
+    check_that_a_later_backup_outlasts(settled_volume(1), |cluster| clean_away(cluster, 0..104));
+}
+
+#[test]
+fn nor_anything_that_it_encodes_at_version_8() {
+    let wait = |cluster: &Cluster| cluster.world.run_for(5 * ENCODE_AFTER);
+    check_that_a_later_backup_outlasts(settled_volume_of_version_8(), wait);
+}
+
+#[test]
+fn nor_anything_that_a_drain_moves() {
+    check_that_a_later_backup_outlasts(settled_volume(1), |cluster| {
+        let name = cluster.extents()[0].nodes[0].clone();
+        cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+        let is_empty = || cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0);
+        cluster.wait_until("the drain to end", is_empty);
+    });
+}
+
+fn delete_the_volume(cluster: &Cluster) {
+    cluster
+        .ask(&DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() })
+        .unwrap();
+    cluster.world.run_for(600 * SECOND);
+}
+
+#[test]
+fn nor_the_pieces_of_a_volume_that_is_deleted() {
+    check_that_a_later_backup_outlasts(settled_volume(1), delete_the_volume);
+}
+
+/// Without one copy, the takeover writes the last block again elsewhere, and seals the extent without it.
+#[test]
+fn nor_does_it_cut_off_the_end_of_a_log() {
+    for seed in 0..4 {
+        let cluster = settled_volume(seed);
+        write(&cluster, 0..1, NEW);
+        let older = back_up(&cluster);
+        (1..4).for_each(|block| write(&cluster, block..block + 1, NEW));
+        let later = back_up(&cluster);
+        let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
+
+        restore(&cluster, older);
+        cluster.heal();
+        cluster.process(Node(away)).crash();
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(read(&cluster, 3), Some(NEW));
+        run_all_for(&cluster, 30 * SECOND);
+        restore(&cluster, later);
+        run_all_for(&cluster, 10 * SECOND);
+        assert_eq!(read(&cluster, 3), Some(NEW), "seed {seed}");
+    }
+}
+
+#[test]
+fn what_the_restored_store_has_let_go_of_is_warned_of_and_goes_with_the_word() {
+    let cluster = settled_volume(1);
+    write(&cluster, 0..4, NEW);
+    restore_after(&cluster, Duration::ZERO, true);
+    assert_eq!(read(&cluster, 0), Some(NEW));
+    delete_the_volume(&cluster);
+    assert!(warns_of_kept_pieces(&cluster));
+    let counted = cluster.status().nodes.iter().map(|node| node.used_bytes).sum::<u64>();
+    assert_eq!(counted, bytes_on_spindles(&cluster));
+
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    assert_nothing_is_in_use(&cluster);
+}
+
+#[test]
+fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_given() {
+    for seed in 0..6 {
+        let shape = Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[8; 5]) };
+        let cluster = Cluster::new(seed, shape);
+        let volume = replicated(&cluster, 3, 4096);
+        let blocks = cluster.attach(&volume, 0).fill(4096);
+        cluster.stop_gateway(0);
+        if seed % 2 == 1 {
+            cluster.black_out();
+            set_back_to_version_8(&cluster, 0);
+        }
+        restore(&cluster, back_up(&cluster));
+        run_all_for(&cluster, 30 * SECOND);
+
+        let (guest, host) = (cluster.attach(&volume, 0), cluster.world.host());
+        let overwrite = |nth: u32| {
+            let block = nth * 37 % blocks;
+            cluster.world.block_on(host.timeout(300 * SECOND, guest.begin_write(block..block + 1))).unwrap()
+        };
+        assert!((0..blocks).any(|nth| overwrite(nth) != Outcome::Done), "the cell was not full");
+        assert!(warns_of_kept_pieces(&cluster));
+        cluster.black_out();
+        run_all_for(&cluster, 30 * SECOND);
+        cluster.attach(&volume, 0).verify(0..blocks);
+
+        cluster.ask(&SwitchOn { version: VERSION, cell: None }).unwrap();
+        cluster.ask(&word(&cluster)).unwrap();
+        cluster.world.run_for(10 * SECOND);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..blocks);
+        guest.verify(0..blocks);
+    }
 }

@@ -119,6 +119,7 @@ fn nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone() {
     let cluster = checkpointed_with(1, 48..104);
     restore_after(&cluster, 5 * ENCODE_AFTER, true);
     assert_all_is_read(&cluster);
+    cluster.ask(&word(&cluster)).unwrap();
     let call =
         weir_wire::admin::DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
     cluster.ask(&call).unwrap();

@@ -316,7 +316,7 @@ fn an_extent_that_has_only_been_sealed_since_the_backup_needs_no_acceptance() {
     }
 }
 
-fn settled_volume_of_version_8() -> Cluster {
+pub fn settled_volume_of_version_8() -> Cluster {
     let cluster = settled_volume(1);
     cluster.black_out();
     set_back_to_version_8(&cluster, 0);

@@ -45,6 +45,7 @@ impl ControllerState {
             ));
         }
         warnings.extend(self.rewrites.conversion_warning(self.cx.now));
+        warnings.extend(self.unfinished_restore_warning());
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());

@@ -1,0 +1,23 @@
+# Trying an older backup deleted what a later one needed (P49)
+
+**How it showed.** Two independent testers, one of the operator's commands and one of the fixes to restores, found it on real processes. They restored an older backup, ran the cell for
+ten seconds without a write, and then restored a backup of the stopped cell. Its volumes gave errors for good, although nobody had run `weir metadata finish-restore`.
+
+**Cause.** Only the pieces that the restored store had never issued were spared. Those that both backups named went as usual: by cleaning, encoding, moves and deletions, as a cleaner's open extent,
+or as the pieces of a job that was under way in the older backup. A takeover could also seal a copy shorter than the later backup knew it.
+
+**Fix.** A restore already raises the floor of piece identifiers. Until it is finished, the controller sends no deletion and no seal for a piece below that floor (`space/pending_frees`).
+All of them pass through that one place, so it does not matter what has asked. Nothing new is stored, so this holds at version 8 too.
+
+- The room counts as taken, and status warns of it. After the operator's word, the next inventories find those pieces as they would find orphans and unsealed copies.
+- A seal's reply would have shown a short copy, so an inventory is taken instead.
+- Where room is tight, such extents are not encoded, since their stripes would only take more.
+- Admission does not wait for garbage to be cleaned, since that may free nothing. Without this, overwrites on a full cell of version 8 waited for ever.
+
+**Tests.** `trying_an_older_backup_deletes_nothing_that_it_cleans` and the six after it, in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/finished_restores.rs).
+
+**What it cost.** Every restore must now be finished. Until then the restored data gives no room back, cleaning and encoding it take more, and a full cell refuses overwrites.
+A cell of version 8 must finish its upgrade first. The record does not say which release made a restore, so all this also holds for a cell that the last release restored long ago.
+
+**What is left.** The last release's controller keeps nothing. And a trial is a term like any other, after which nodes may no longer [vouch for an empty extent](bug-restore-serves-old-bytes.md#what-is-left-of-p49).
+The later backup then needs `accept-loss`, which loses nothing.
