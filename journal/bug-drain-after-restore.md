@@ -21,3 +21,17 @@ The tests are in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/
 
 **What it cost.** Version 9 has a new call, and a new field in the cell's record. Before `weir upgrade finish` the pieces stay, and status says so.
 Having nodes move such pieces between their own spindles was not tried: it would give no room back, and recovery would have to settle a piece that two tables list.
+
+## Pieces of stripes that were found
+
+An independent tester of the fixes to restores found on real processes that the hang was back. A piece of a [found stripe](bug-restore-hangs-the-volume.md#finding-the-stripe) was kept even if too few of
+its fellows were left, or if the stripe waited for `accept-loss`. Nothing moved it, the drain waited for it, and status was silent.
+
+- Status now warns of such pieces. Once nothing else is left, `--wait` fails and says what to do, for a node as for a disk. The node does not look empty, since its piece may be all that is left of an extent.
+- After the restore is finished, a stripe is deleted if it has too few pieces on all disks together. For that, every node that has not been forgotten must have given an inventory since,
+  with no disk missing, in doubt or used on trust.
+
+The tests are `a_node_with_a_piece_of_a_stripe_that_cannot_be_used_says_so_and_is_drained_once_the_restore_is_finished` and the two after it. The fix changes no format.
+
+The tester also suspected a wrong answer if a stripe is taken while two of its nodes are away, since each may be listed for the other's piece. A read names the piece, so such a node only answers that it
+lacks it, and both pieces are rebuilt (`a_stripe_that_is_found_while_two_of_its_nodes_are_away_reads_right_once_they_are_back`). Until then they add no redundancy, and status counts the extent as degraded.

@@ -180,3 +180,8 @@ impl fmt::Display for ErrorCounts {
 pub fn stuck_drain(node: &str) -> String {
     format!("What is left on the draining disks of {node} cannot be moved")
 }
+
+/// The same, for a whole node that is being drained.
+pub fn stuck_node_drain(node: &str) -> String {
+    format!("The drain of {node} cannot move the pieces of stripes from after the backup")
+}

@@ -2,12 +2,12 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, ensure};
+use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use weir_core::compat::Added;
 use weir_core::size::Size;
 use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode, UNSAVED};
-use weir_wire::disk::{DiskAction, DiskReport};
+use weir_wire::disk::{DiskAction, DiskReport, stuck_node_drain};
 use weir_wire::status::{NodeReport, NodeState, Status};
 
 use super::disk::NodeDisk;
@@ -152,6 +152,9 @@ pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(ProgressUpda
             node.state != NodeState::Lost,
             "{name} was lost while draining: its pieces are being rebuilt"
         );
+        if let Some(why) = status.warnings.iter().find(|warning| warning.contains(&stuck_node_drain(name))) {
+            bail!("{name} is not empty. {}", why.trim_end_matches('.'));
+        }
         if node.used_bytes != left {
             (total, left) = (node.used_bytes.max(total), node.used_bytes);
             tell(ProgressUpdate {

@@ -1,7 +1,8 @@
 //! After a restore, finds the stripes that have replaced the pieces which the backup names.
 //!
 //! Each piece of a stripe is told its provenance once the switch to it is durable. So a stripe that names a piece of an
-//! extent has exactly that extent's slots. Its pieces are kept for as long as the extent may need them.
+//! extent has exactly that extent's slots. Its pieces are kept for as long as the extent may need them, which ends
+//! once the restore has been finished and all disks together have too few of them.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -14,7 +15,7 @@ use weir_wire::node::{Holding, ListProvenances, Provenance};
 
 use super::ControllerState;
 use crate::extents::{is_open, piece_bytes, slots};
-use crate::membership::PieceFault;
+use crate::membership::{Node, PieceFault};
 
 const PIECES_PER_QUESTION: usize = 16_384;
 const EXTENTS_PER_TICK: usize = 512;
@@ -29,6 +30,10 @@ pub struct FoundStripes {
     pieces: BTreeMap<ExtentId, Vec<(Piece, Provenance)>>,
     /// The extents that have not been looked at since the last inventory of a node with one of their pieces.
     due: BTreeSet<ExtentId>,
+    /// The pieces that each node keeps, whole or not, each with its stripe's first identifier and data pieces.
+    kept: BTreeMap<NodeId, BTreeMap<PieceId, (PieceId, usize)>>,
+    /// The nodes whose last inventory came after the restore was finished, and was of all their disks.
+    searched: BTreeSet<NodeId>,
 }
 
 /// A stripe of which enough pieces are at hand.
@@ -73,7 +78,7 @@ impl ControllerState {
             pieces.retain(|(piece, _)| piece.node != node);
             !pieces.is_empty()
         });
-        let mut kept = BTreeSet::new();
+        let mut kept = BTreeMap::new();
         for holding in held {
             let Some(&provenance) = provenances.get(&holding.piece) else { continue };
             let piece = Piece { id: holding.piece, node };
@@ -83,14 +88,58 @@ impl ControllerState {
             if is_whole || self.space.is_being_deleted(piece) || self.nodes.holder_of(piece.id).is_some() {
                 continue;
             }
-            kept.insert(piece.id);
+            kept.insert(
+                piece.id,
+                (PieceId(piece.id.0.saturating_sub(provenance.index.into())), provenance.stripe.data()),
+            );
             // A damaged piece is used too, since its other slots are sound. The next inventory has it repaired.
             if holding.slots == Scheme::Stripe(provenance.stripe).piece_slots(provenance.slots) {
                 self.found_stripes.pieces.entry(id).or_default().push((piece, provenance));
                 self.found_stripes.due.insert(id);
             }
         }
-        kept
+        self.found_stripes.kept.insert(node, kept);
+        match self.cell.given_up_below() > PieceId(0) && shows_all_its_disks(&self.nodes[node]) {
+            true => self.found_stripes.searched.insert(node),
+            false => self.found_stripes.searched.remove(&node),
+        };
+        let needed = self.found_pieces_that_stay(node, self.has_searched_everywhere());
+        for pieces in self.found_stripes.pieces.values_mut() {
+            pieces.retain(|(piece, _)| piece.node != node || needed.contains(&piece.id));
+        }
+        needed
+    }
+
+    fn members(&self) -> impl Iterator<Item = (NodeId, &Node)> {
+        self.nodes.iter().filter(|(_, node)| !node.record.forgotten)
+    }
+
+    fn has_searched_everywhere(&self) -> bool {
+        self.members()
+            .all(|(id, node)| self.found_stripes.searched.contains(&id) && shows_all_its_disks(node))
+    }
+
+    /// `are_all_known` says that no further piece of any stripe can turn up.
+    fn found_pieces_that_stay(&self, node: NodeId, are_all_known: bool) -> BTreeSet<PieceId> {
+        let kept = &self.found_stripes.kept;
+        let Some(own) = kept.get(&node).filter(|own| !own.is_empty()) else { return BTreeSet::new() };
+        let mut counts = FxHashMap::<PieceId, usize>::default();
+        kept.values()
+            .flat_map(BTreeMap::values)
+            .for_each(|&(first, _)| *counts.entry(first).or_default() += 1);
+        let may_be_enough = own.iter().filter(|(_, (first, data))| !are_all_known || counts[first] >= *data);
+        may_be_enough.map(|(&piece, _)| piece).collect()
+    }
+
+    /// Returns the pieces on a node that no layout names, and that will be neither taken nor deleted unless an operator
+    /// acts or a disk returns.
+    pub(super) fn waiting_pieces_on(&self, id: NodeId) -> BTreeSet<PieceId> {
+        let can_search = self.cell.given_up_below() > PieceId(0)
+            && self.members().all(|(_, node)| shows_all_its_disks(node));
+        let is_settling = self.awaits_stripes()
+            || !self.found_stripes.due.is_empty()
+            || can_search && !self.has_searched_everywhere();
+        if is_settling { BTreeSet::new() } else { self.found_pieces_that_stay(id, can_search) }
     }
 
     fn extent_made_into(&self, provenance: Provenance) -> Option<ExtentId> {
@@ -157,6 +206,9 @@ impl ControllerState {
         let Some(layout) = self.complete_layout(&found) else { return false };
         tracing::info!(extent = %id, "found the stripe that has replaced an extent of the backup");
         self.found_stripes.pieces.remove(&id);
+        for piece in layout.pieces() {
+            self.found_stripes.kept.entry(piece.node).or_default().remove(&piece.id);
+        }
         let old = self.take_extent(id);
         for &piece in old.layout.pieces() {
             self.let_go_of(piece, piece_bytes(&old));
@@ -231,4 +283,10 @@ impl ControllerState {
         }
         Layout::new(Scheme::Stripe(found.provenance.stripe), pieces).ok()
     }
+}
+
+/// Whether an inventory of the node lacks no piece that may come back.
+fn shows_all_its_disks(node: &Node) -> bool {
+    let may_be_hidden = node.swap.is_in_doubt || node.trust.is_given();
+    node.is_up() && !may_be_hidden && !node.disks.reports.iter().any(|disk| disk.state.is_lost())
 }

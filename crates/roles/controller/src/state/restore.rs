@@ -8,7 +8,7 @@ use weir_core::compat::Gate;
 use weir_core::{NodeId, PieceId};
 use weir_wire::admin::FinishRestore;
 use weir_wire::control::Extent;
-use weir_wire::disk::stuck_drain;
+use weir_wire::disk::{stuck_drain, stuck_node_drain};
 
 use super::ControllerState;
 use crate::records::{MAX_NUMBER, SKIPPED_PIECES};
@@ -69,25 +69,53 @@ impl ControllerState {
         })
     }
 
-    /// Returns what to do about pieces of which the store has no record.
-    pub(super) fn advice_on_foreign_pieces(&self) -> String {
+    fn how_to_finish(&self) -> String {
         let first =
             if Gate::<9>::open(self.cell.cluster_version()).is_ok() { "" } else { "finish the upgrade and " };
         let cell =
             if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
+        format!("{first}run `weir metadata finish-restore{cell}`")
+    }
+
+    /// Returns what to do about pieces of which the store has no record.
+    pub(super) fn advice_on_foreign_pieces(&self) -> String {
+        format!("A later backup may need it. If none will be restored, {} to delete it", self.how_to_finish())
+    }
+
+    /// Returns what to do about pieces of stripes that have been found and not taken.
+    pub(super) fn advice_on_found_pieces(&self) -> String {
+        let finish = match self.cell.given_up_below() {
+            PieceId(0) => format!(", and {}", self.how_to_finish()),
+            _ => String::new(),
+        };
         format!(
-            "A later backup may need it. If none will be restored, {first}run `weir metadata finish-restore{cell}` to delete it"
+            "It may be all that is left of extents of the backup. Accept any loss that status names, \
+             bring back or give up the nodes and disks that are away{finish}"
         )
     }
 
-    /// Returns a warning if the node's draining disks have nothing left but such pieces.
+    /// Returns a warning if the node's draining disks have nothing left but pieces that no layout names and that stay.
     pub fn stuck_drain_on(&self, id: NodeId) -> Option<String> {
+        let (node, left) = (&self.nodes[id], &self.nodes[id].disks.evacuating);
+        if left.is_empty() || left.iter().any(|piece| node.pieces.contains_key(piece)) {
+            return None;
+        }
+        let waiting = self.waiting_pieces_on(id);
+        let advice = match left.iter().any(|piece| waiting.contains(piece)) {
+            true => self.advice_on_found_pieces(),
+            false => self.advice_on_foreign_pieces(),
+        };
+        let stays = |piece: &PieceId| waiting.contains(piece) || self.space.is_foreign(&self.cell, *piece);
+        let start = stuck_drain(node.name());
+        left.iter()
+            .all(stays)
+            .then(|| format!("{start}, since this metadata store has no record of it. {advice}"))
+    }
+
+    /// Such a node must not look empty, since it would then be taken away.
+    pub(super) fn stuck_node_drain_warning(&self, id: NodeId) -> Option<String> {
         let node = &self.nodes[id];
-        let stays =
-            |piece: &PieceId| !node.pieces.contains_key(piece) && self.space.is_foreign(&self.cell, *piece);
-        (!node.disks.evacuating.is_empty() && node.disks.evacuating.iter().all(stays)).then(|| {
-            let (start, advice) = (stuck_drain(node.name()), self.advice_on_foreign_pieces());
-            format!("{start}, since this metadata store has no record of it. {advice}")
-        })
+        (node.record.draining && node.pieces.is_empty() && !self.waiting_pieces_on(id).is_empty())
+            .then(|| format!("{}. {}.", stuck_node_drain(node.name()), self.advice_on_found_pieces()))
     }
 }

@@ -1,10 +1,13 @@
 //! A restored store finds the stripes that have replaced the pieces in its backup, such as those with a checkpoint.
 
 use std::ops::Range;
+use std::time::Duration;
 
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_sim::Cluster;
 use weir_sim::Machine::Node;
+use weir_wire::admin::DrainNode;
+use weir_wire::disk::{DiskAction, stuck_drain, stuck_node_drain};
 use weir_wire::loss::AcceptLoss;
 
 use crate::SECOND;
@@ -96,6 +99,114 @@ fn finishing_the_restore_does_not_delete_a_stripe_of_which_too_little_has_been_f
     nodes.iter().for_each(|&node| cluster.heal_disks(node));
     run_all_for(&cluster, 60 * SECOND);
     assert_all_is_read(&cluster);
+}
+
+/// Each of the two may be listed for the other's piece.
+#[test]
+fn a_stripe_that_is_found_while_two_of_its_nodes_are_away_reads_right_once_they_are_back() {
+    for seed in 0..8 {
+        let cluster = checkpointed_with(seed, 48..104);
+        let nodes = restore_after_encoding(&cluster);
+        let away = &nodes[seed as usize % 3..][..2];
+        run_all_for(&cluster, Duration::ZERO);
+        away.iter().for_each(|&node| cluster.process(Node(node)).crash());
+        cluster.wait_until("the stripe to be taken", || cluster.extents()[1].nodes.len() == 6);
+        for time in [SECOND, 60 * SECOND] {
+            run_all_for(&cluster, time);
+            assert_all_is_read(&cluster);
+        }
+        assert_eq!(cluster.status().degraded_bytes, 0);
+    }
+}
+
+fn used_bytes(cluster: &Cluster, node: usize) -> u64 {
+    cluster.status().nodes.iter().find(|it| it.name == Node(node).to_string()).unwrap().used_bytes
+}
+
+fn drain_fullest_spindle(cluster: &Cluster, node: usize) -> String {
+    let spindles = cluster.disks_of(node).into_iter().filter(|disk| disk.path.starts_with("slow/"));
+    let path = spindles.max_by_key(|disk| disk.used_bytes).unwrap().path;
+    cluster.command_disk(node, &path, DiskAction::Drain).unwrap();
+    path
+}
+
+fn warns(cluster: &Cluster, words: &[&str]) -> bool {
+    cluster.status().warnings.iter().any(|warning| words.iter().all(|&word| warning.contains(word)))
+}
+
+/// Returns a node with a piece of a stripe of which only three are left.
+fn restored_with_too_little_of_a_stripe() -> (Cluster, usize) {
+    let cluster = checkpointed_with(1, 48..104);
+    let backup = back_up(&cluster);
+    cluster.world.run_for(5 * ENCODE_AFTER);
+    let names = cluster.extents()[1].nodes.clone();
+    for name in &names[..3] {
+        cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+        cluster.wait_until("the drain to end", || used_bytes(&cluster, name[1..].parse().unwrap()) == 0);
+        cluster.ask(&weir_wire::admin::ResumeNode { name: name.clone() }).unwrap();
+    }
+    restore(&cluster, backup);
+    run_all_for(&cluster, 30 * SECOND);
+    let is_named = |name: &&String| cluster.extents()[1].nodes.contains(name);
+    let node = names[3..].iter().find(|name| !is_named(name)).unwrap()[1..].parse().unwrap();
+    (cluster, node)
+}
+
+#[test]
+fn a_node_with_a_piece_of_a_stripe_that_cannot_be_used_says_so_and_is_drained_once_the_restore_is_finished() {
+    let (cluster, node) = restored_with_too_little_of_a_stripe();
+    cluster.ask(&DrainNode { name: Node(node).to_string() }).unwrap();
+    cluster.world.run_for(65 * SECOND);
+    assert!(used_bytes(&cluster, node) > 0);
+    assert!(warns(&cluster, &[&stuck_node_drain(&Node(node).to_string()), "finish-restore"]));
+
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.wait_until("the drain to end", || {
+        assert!(!warns(&cluster, &[&stuck_node_drain(&Node(node).to_string())]));
+        used_bytes(&cluster, node) == 0
+    });
+}
+
+#[test]
+fn so_is_a_disk() {
+    let (cluster, node) = restored_with_too_little_of_a_stripe();
+    cluster.ask(&DrainNode { name: Node(node).to_string() }).unwrap();
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(5 * SECOND);
+    let path = drain_fullest_spindle(&cluster, node);
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.command_disk(node, &path, DiskAction::Remove), Ok(()));
+}
+
+#[test]
+fn drains_say_that_a_stripe_waits_for_a_loss_to_be_accepted_and_end_after_that() {
+    let cluster = settled_volume(1);
+    write(&cluster, 48..104, NEW);
+    let backup = back_up(&cluster);
+    cluster.world.run_for(5 * ENCODE_AFTER);
+    let names = cluster.extents()[1].nodes.clone();
+    restore(&cluster, backup);
+    run_all_for(&cluster, 10 * SECOND);
+    cluster.ask(&word(&cluster)).unwrap();
+    let extents = cluster.extents();
+    let name = names.iter().find(|name| extents[1..].iter().all(|it| !it.nodes.contains(name))).unwrap();
+    let node = name[1..].parse().unwrap();
+    cluster.world.run_for(30 * SECOND);
+    cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+    cluster.world.run_for(60 * SECOND);
+    drain_fullest_spindle(&cluster, node);
+    for start in [stuck_drain(name), stuck_node_drain(name)] {
+        cluster.wait_until("status to say why", || warns(&cluster, &[&start, "Accept any loss"]));
+    }
+
+    assert_eq!(read(&cluster, 48), None);
+    accept_loss(&cluster);
+    cluster.wait_until("the drain to end", || {
+        assert!(!warns(&cluster, &[&stuck_node_drain(name)]));
+        used_bytes(&cluster, node) == 0
+    });
+    cluster.world.run_for(5 * SECOND);
+    assert_eq!(read(&cluster, 48), Some(NEW));
 }
 
 /// Both histories have an extent of the same number and length, and the first one's stripe is still there.

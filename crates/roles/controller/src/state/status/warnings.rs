@@ -297,6 +297,15 @@ impl ControllerState {
                     self.advice_on_foreign_pieces()
                 ));
             }
+            if self.space.found_bytes_on(id) > 0 {
+                warnings.push(format!(
+                    "{} holds {} of stripes from after the backup that cannot be used yet. {}.",
+                    node.name(),
+                    Size(self.space.found_bytes_on(id)),
+                    self.advice_on_found_pieces()
+                ));
+            }
+            warnings.extend(self.stuck_node_drain_warning(id));
             warnings.extend(self.stuck_drain_on(id).map(|why| why + "."));
         }
     }
