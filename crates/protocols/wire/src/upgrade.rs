@@ -23,7 +23,7 @@ pub struct SwitchOn {
 pub struct UpgradeReport {
     /// In a report on several cells, this is the lowest of their versions.
     pub cluster_version: ClusterVersion,
-    /// The highest of their versions, if that is another.
+    /// The highest of their versions and of those of their nodes' disks, if that is another.
     pub partly_switched_to: Added<9, u8>,
     /// A controller lists itself, its nodes and its gateways. The other controllers are asked by [`GetSoftware`].
     pub processes: Vec<ProcessReport>,

@@ -120,13 +120,18 @@ pub fn under_way(report: &UpgradeReport) -> Option<Vec<String>> {
 
 fn what_is_next(report: &UpgradeReport) -> String {
     let (cluster, newest) = (report.cluster_version, newest_version(report));
+    let nodes = || report.processes.iter().filter(|process| process.role == ProcessRole::Node);
     if let Some(highest) = report.partly_switched_to.get() {
         format!(
-            "Some cells have switched version {highest} on and others have not, so there is no going back. \
-             Run `weir upgrade finish` again."
+            "Version {highest} has been switched on, but not in every cell or not in a backup that was restored, \
+             so there is no going back. Run `weir upgrade finish` again."
         )
     } else if newest <= cluster.get() {
         format!("Version {cluster} is switched on.")
+    } else if nodes().count() > 0 && nodes().all(|node| node.is_away) {
+        format!(
+            "Version {cluster} is in use. No node answers, so it is not known whether the last release can use their disks."
+        )
     } else if report.behind(newest).next().is_some() {
         format!("Version {cluster} stays in use until all have version {newest}, and going back is safe.")
     } else {
@@ -173,5 +178,13 @@ mod tests {
         };
         let said = what_is_next(&cell("c0", VERSION).plus(cell("c1", VERSION - 1)));
         assert!(!said.contains("going back is safe"), "one cell has switched, and status says: {said}");
+    }
+
+    #[test]
+    fn nor_while_no_node_has_said_what_its_disks_have() {
+        let node = ProcessReport { is_away: true, ..ProcessReport::of_this_process(ProcessRole::Node, "n0") };
+        let cluster_version = ClusterVersion::try_from(VERSION - 1).unwrap();
+        let report = UpgradeReport { cluster_version, processes: vec![node], ..UpgradeReport::default() };
+        assert!(!what_is_next(&report).contains("going back is safe"));
     }
 }

@@ -324,6 +324,14 @@ pub fn settled_volume_of_version_8() -> Cluster {
     cluster
 }
 
+#[test]
+fn a_store_of_version_8_reports_that_its_nodes_have_switched_the_next_on() {
+    let cluster = settled_volume_of_version_8();
+    restore_after(&cluster, Duration::ZERO, true);
+    let report = cluster.status().upgrade;
+    assert_eq!((report.cluster_version.get(), report.partly_switched_to.get()), (8, Some(&9)));
+}
+
 // P49: a node of version 8 keeps no account of its deletions, so an empty extent looks like one that has gone.
 #[test]
 #[should_panic(expected = "nothing has changed since the backup")]
