@@ -178,6 +178,24 @@ async def killed_store(cluster, load, faults, rounds):
     await new_store(cluster, load, faults, rounds, signal.SIGKILL)
 
 
+def room_of(extents):
+    """Returns the bytes that these extents take on each node."""
+    room = {}
+    for _, piece_bytes, nodes in extents:
+        room.update({node: room.get(node, 0) + piece_bytes for node in nodes})
+    return room
+
+
+def kept_bytes(cluster):
+    """Returns the bytes for which status names `finish-restore` on each node, and by how much they may be rounded."""
+    kept = {node: (0, 0) for node in cluster.nodes}
+    for warning in cluster.status["warnings"]:
+        if found := re.match(r"(\S+) holds ([\d.]+) ([KM])iB .* no record of.*`weir metadata finish-restore`", warning):
+            unit = MIB if found[3] == "M" else 1024
+            kept[found[1]] = round(float(found[2]) * unit), unit // 10
+    return kept
+
+
 @trial()
 async def backup(cluster, load, faults, rounds):
     """A running cell is backed up once its load has ended. Another volume is then written, and etcd is lost and restored."""
@@ -188,12 +206,21 @@ async def backup(cluster, load, faults, rounds):
     held = await attach(cluster, load)
     await settle(cluster)
     await metadata(cluster, "backup", "c0", DATA / "backup")
+    earlier = cluster.extents["extents"]
     del load.volumes[(await written(load, "later"))["export"]]
+    await settle(cluster)
+    later = room_of(each for each in cluster.extents["extents"] if each not in earlier)
     with faults.fault("restore an earlier backup, and restart the gateways", tests=[49]):
         await restore(cluster, DATA / "backup", cluster.random.sample(cluster.nodes, cluster.random.choice([0, 3, len(cluster.nodes)])))
     await check_restore(cluster, load, faults, *held)
     for name in "plain", "shared", "cold":
         await load.probe(49, load.volumes[name], 20, "after a restore")
     # The pieces of the later volume are kept until the operator gives them up, and must then go like any others.
+    # That word deletes all that has no record, so it must not hide a piece that has leaked.
+    await settle(cluster)
+    let_go = room_of(each for each in earlier if each not in cluster.extents["extents"])
+    for node, (kept, rounding) in kept_bytes(cluster).items():
+        least, most = later.get(node, 0), later.get(node, 0) + let_go.get(node, 0)
+        cluster.expect(22, least - rounding <= kept <= most + rounding, f"status says that {node} keeps {kept} bytes, and not {least} to {most}")
     await cluster.insist("metadata finish-restore --yes")
     await load.read_everything()

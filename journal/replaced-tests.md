@@ -57,3 +57,17 @@ An independent tester judged these from the changes and the code.
 | `nor_if_all_other_nodes_had_been_declared_lost` no longer needs its write to be taken | **Weaker in form**, since it passed if nothing was ever answered. It now reads the volume back. The old story is an expected failure, `nor_if_all_other_nodes_had_been_forgotten` |
 | `writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so` forgets the nodes | **Weaker.** The old case is an expected failure, `writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost` |
 | `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken` has eight nodes, not six | **Weaker.** The old case is an expected failure, `nor_do_they_in_a_cell_that_has_shrunk_to_three` |
+
+## The fixes to restores
+
+An independent tester read the changes that these fixes made to earlier tests.
+
+| Change | Verdict |
+|---|---|
+| The two tests of room and of a disk's drain after a restore give `finish-restore` | **Another claim**: nothing is freed unaided, since later backups need the pieces. They first check that nothing goes without it |
+| The audit's trial `backup` gives that command too | It was **weaker**, since the command could hide a leak, and pieces could go early or be kept in silence. Status must now warn of just the bytes that have to be kept, on each node. P22 holds with that exception |
+| Four tests of a loss clean their extents instead of encoding them | As strict. The old inputs must now read everything. A stripe that is not found is no longer among them, and gave errors on real processes |
+| The node's crash histories skipped every piece whose seal might cut it, from when that was sent | It was **weaker** than it needed to be. A piece that the seal did not reach must be intact again, and one that was cut or put must not be. Only a seal that raced with appends or came at version 8 is left open |
+| The tests of cluster names and of a cell that is down | As strict |
+
+One test changed after that review. `nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone` finishes the restore before it deletes the volume, since [no piece goes before that](bug-trying-a-backup.md).

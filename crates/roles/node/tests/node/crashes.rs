@@ -24,10 +24,20 @@ struct Expected {
     promised: u32,
     is_open: bool,
     sealed: bool,
-    /// It was put, or its seal may have cut off slots or came at version 8. No open extent counts on such a piece.
-    may_be_cut: bool,
+    was_put: bool,
+    /// The seal that has been sent, which a crash may have forestalled.
+    seal: Option<Seal>,
     maybe_deleted: bool,
     deleted: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Seal {
+    slots: u32,
+    /// The node had promised more.
+    cuts: bool,
+    /// Appends beyond it had been sent, or the node may not have known of version 9.
+    may_seem_to_cut: bool,
 }
 
 enum Confirmed {
@@ -87,7 +97,7 @@ impl History {
                 self.pieces.insert(fresh, Expected { capacity: size, is_open: true, ..Expected::default() }),
             ),
             2 if self.sends_puts => {
-                self.pieces.insert(fresh, Expected { sent: size, may_be_cut: true, ..Expected::default() });
+                self.pieces.insert(fresh, Expected { sent: size, was_put: true, ..Expected::default() });
                 drop(self.rig.send_put(fresh, size + 5, 0..size / 2, false));
                 self.expect(
                     self.rig.send_put(fresh, size + 5, size / 2..size, true),
@@ -111,8 +121,9 @@ impl History {
                 let id = self.pick(|piece| piece.capacity > 0 && piece.promised > 1)?;
                 let piece = self.pieces.get_mut(&id)?;
                 let length = piece.promised - size % 2;
+                let may_seem_to_cut = length < piece.sent || !self.knows_of_switch;
+                piece.seal = Some(Seal { slots: length, cuts: length < piece.promised, may_seem_to_cut });
                 (piece.capacity, piece.promised, piece.is_open) = (0, length, false);
-                piece.may_be_cut = length < piece.sent || !self.knows_of_switch;
                 self.expect(self.rig.send_seal_and_delete(&[(id, length)], &[]), Confirmed::Sealed(id));
             }
             11..14 if self.pieces.values().filter(|piece| !piece.maybe_deleted).count() > 12 => {
@@ -228,10 +239,21 @@ impl History {
         self.rig.seal_and_delete(&[], &doomed);
     }
 
-    /// Otherwise a plain blackout would call for an operator.
+    /// Otherwise a plain blackout would call for an operator. But a copy that has been cut must vouch for nothing, and
+    /// nor can one that was put, on which no open extent counts.
     fn check_that_all_is_vouched_for(&self, opened: Incarnation) {
-        for (&id, _) in self.pieces.iter().filter(|(_, piece)| !piece.maybe_deleted && !piece.may_be_cut) {
-            assert!(self.rig.fence(id, opened).unwrap().intact, "piece {id} is not intact");
+        let held: BTreeMap<_, _> =
+            self.rig.piece_list().into_iter().map(|(id, slots, taken)| (id, (slots, taken))).collect();
+        for (&id, piece) in self.pieces.iter().filter(|(_, piece)| !piece.maybe_deleted) {
+            let (slots, taken) = held.get(&id).copied().unwrap_or_default();
+            let is_intact = match piece.seal.filter(|seal| seal.slots == slots) {
+                _ if piece.was_put => slots == 0,
+                Some(Seal { cuts: true, .. }) => false,
+                // A piece that still has room to spare has not been sealed.
+                Some(Seal { may_seem_to_cut: true, .. }) if taken == slots => continue,
+                _ => true,
+            };
+            assert_eq!(self.rig.fence(id, opened).unwrap().intact, is_intact, "whether piece {id} is intact");
         }
     }
 
