@@ -85,6 +85,7 @@ async def restore_a_cell(cluster, load, faults):
     for gateway in cluster.gateways:
         for disk in kept, load.volumes[name]:
             await load.probe(49, disk, 30, "after the restore of a cell", [gateway], ["read"])
+    await cluster.insist("metadata finish-restore --yes --cell 1")
 
 
 @trial(sizes=UNEQUAL[:8], second_cell=True)
@@ -170,6 +171,8 @@ async def new_store(cluster, load, faults, rounds, number=signal.SIGTERM):
         await metadata(cluster, "backup", "c0", DATA / "backup")
         await restore(cluster, DATA / "backup")
     await check_restore(cluster, load, faults, *held)
+    # No piece from before a restore is deleted without this.
+    await cluster.insist("metadata finish-restore --yes")
 
 
 @trial()
