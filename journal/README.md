@@ -158,6 +158,8 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-trims-of-shared-blocks](bug-trims-of-shared-blocks.md) (H3): trims of shared blocks stopped a full cell
 - [bug-full-cell-hangs](bug-full-cell-hangs.md) (H4): overwrites hung on a full cell, and what could not be placed was never refused
 - [bug-repair-takes-all-room](bug-repair-takes-all-room.md) (P20, P5): after two losses, a full cell refused trims, and withdrew its bound
+- [bug-trims-take-room-of-overwrites](bug-trims-take-room-of-overwrites.md) (P20): trims of shared blocks for which no room was kept stopped every overwrite
+- [bug-cleaning-grows-stripes](bug-cleaning-grows-stripes.md) (P20, P22): after a loss, trims of striped data filled the nodes
 - [bug-snapshot-freezes-garbage](bug-snapshot-freezes-garbage.md) (H9): a snapshot made a nearly full cell refuse every overwrite
 - [bug-idle-checkpoints](bug-idle-checkpoints.md) (H13): a large idle volume took checkpoints for ever
 - [bug-revocation-lists](bug-revocation-lists.md) (S7): a damaged list shut everybody out, and an older one or a second let revoked keys in

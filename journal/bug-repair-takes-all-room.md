@@ -22,6 +22,16 @@ The property `no_piece_is_stranded_by_the_loss_of_any_domain` checks that one lo
 **The cost.** A repair that cannot finish leaves that much more data degraded: at most 6 GiB for each node, or 5% of the smallest if that is less. One that would have fitted with less than a piece to spare on each node now waits for a trim.
 Status has no bound while such nodes are suspect, though they may come back. `Space` has a new field, so gateways choose their victims in that way only from `weir upgrade finish` on.
 
+**An independent tester found on real processes** that trims were still refused if the second node died 2 s after the first, or was away for maintenance. There were three causes.
+
+- The sum counted a node that was only suspect, so repair left nothing, and filled the others. It now leaves out every node that repair cannot use, and so does the gateways' choice of victims.
+- The floors for trims and cleaning counted that node's room too, so they took the room of their own checkpoint. They now count only nodes that accept pieces.
+- When the node came back, everything fitted, and repair filled the small nodes. No piece was moved to the large one, since that would deepen the deficit of a headroom that was broken already.
+  While trims lack room, such moves now go by the bare room alone.
+
+The tests are `trims_go_on_when_two_nodes_are_lost_a_moment_apart` and `trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance`. The cost is that on a full cell, the last pieces of a lost node
+may stay degraded for as long as another node is away. Those moves begin only when repair has ended and the node has left maintenance, and a trim can be refused in between.
+
 **What is not promised.** Progress is argued and not proved. Cleaning can stop if its victims give their room back on other nodes than those that have run out, and then only extents that die whole make room.
 Each volume that trims keeps up to 24 slots, so very many of them in a small cell can still use up the room, and are then refused.
 

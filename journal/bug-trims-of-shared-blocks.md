@@ -24,9 +24,10 @@ The guests had accepted ENOSPC for a trim however empty the cell was.
 **The fix.** What such trims can take for good is bounded: each volume's own copy of its shared leaves, at 6 bytes for a block, and 24 slots for its last checkpoints and the garbage that is too little to clean.
 That is now kept from new blocks, and clones are made only if there is room for theirs (`controller/space/shared_trims`). The refusal stays as a backstop, much lower down: when overwrites have
 had next to no room for 3 s, or, once the headroom is broken, when the nodes have no room for one extent. A first version acted at once, and 8 of 219 seeds of `--full` met it while garbage was not yet reported.
+That backstop was too low and too late, and [has been replaced](bug-trims-take-room-of-overwrites.md).
 
-**The tests.** `a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds` and the two after it. The expected failure of that name had trimmed single sectors, which are first overwrites and may be refused. It now trims
-whole blocks in a hundred clones. The simulator's guests accept ENOSPC for whole blocks only under random faults, and no longer in `--full` or in a scenario.
+**The tests.** `a_full_cell_takes_every_trim_of_whole_blocks_that_a_snapshot_holds`, in a hundred clones, and those after it. The earlier expected failure trims single sectors, which are first overwrites and are still refused.
+It is now `a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`. The simulator's guests accept ENOSPC for whole blocks only under random faults, and no longer in `--full` or in a scenario.
 
 **The cost.** That room is not offered, and stays kept after a volume has copied its leaves. A thousand clones of 100 GB keep 150 GB. A tiny cell takes fewer clones, so one test of their records got larger nodes.
 `CheckClone` has a new field, so with several cells room is checked for only one of a command's clones until `weir upgrade finish`.
@@ -34,4 +35,6 @@ whole blocks in a hundred clones. The simulator's guests accept ENOSPC for whole
 ## What is left
 
 A loss lowers the free room, and may leave the headroom whole with only the GC reserve beside it. These trims would then take the room that all other trims need, which is H3 again, or else the headroom, which keeps the data.
-So they are refused. A cell that was filled before this release has kept no room either.
+So they are refused. A cell that was filled before this release has kept no room either, and nor has a volume that is rolled back to more than it shared.
+
+A trim of a part of a shared block needs a whole new block. Room for all of those would be a second copy of all that is shared.

@@ -19,6 +19,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P15 | What is left of it: the log does not say who wrote a slot, so a new owner does not know what the last one did. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 3 more there |
 | R3 | What is left of it: only the leader's own calls show whether a node can be called. See [the rest](bug-uncallable-node.md#what-is-left). | [`a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt`](../crates/testing/sim/tests/scenarios/dead_links.rs) |
 | P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| P20 | To trim a part of a shared block takes a new block, and frees none. Taking all such trims [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/directory_witnesses.rs) |

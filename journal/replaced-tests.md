@@ -22,6 +22,7 @@ Where that breaks a promise, the old test is now an expected failure.
 | an unconfirmed write does not land if its client outlasts the silence and then gives up unheard | `a_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard` | As strict. The other writer has an attachment |
 | unconfirmed writes of a client that is still there are all answered however many silences they follow | `the_writes_of_an_attachment_are_all_answered_however_many_silences_they_follow` | It asserted the bug: the gateway cannot tell those writes from abandoned ones. It holds only for attachments that accept late writes |
 | a client that writes seldom is not checked for ever after another has come and gone | `a_client_that_writes_seldom_is_not_held_up_after_another_has_come_and_gone` | The check is gone. The 200 ms are kept, for bytes that the other has not written |
+| a full cell takes every trim of blocks that a snapshot holds (an expected failure) | `a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds` | The same test under a true name, and still an expected failure. For a while its name was on a test of whole blocks, which passes |
 
 ## Tests that kept their names
 

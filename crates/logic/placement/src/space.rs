@@ -72,12 +72,17 @@ impl SpaceMap {
         Some(clamp(level).min(bound))
     }
 
-    /// Returns what the members could take if no room were kept for a rebuild, once each of `taking` had been given
-    /// `piece_bytes`.
-    pub fn bare_room_bytes(&self, scheme: Scheme, taking: &[NodeId], piece_bytes: u64) -> u64 {
-        let taken = |node| if taking.contains(&node) { piece_bytes } else { 0 };
-        let frees = self.sum_by_domain(|node, account| account.free_bytes().saturating_sub(taken(node)));
-        bound_without_headroom_bytes(&Vec::from_iter(frees.into_iter().flatten()), scheme)
+    /// Returns what the nodes that accept pieces could take if no room were kept for a rebuild, once each of `taking`
+    /// had been given `piece_bytes`. Returns None if they are in too few domains for the scheme.
+    pub fn bare_room_bytes(&self, scheme: Scheme, taking: &[NodeId], piece_bytes: u64) -> Option<u64> {
+        let mut frees = vec![None; self.domain_count()];
+        for (node, account) in self.members().filter(|(_, it)| it.availability == Availability::Accepting) {
+            let taken_bytes = if taking.contains(&node) { piece_bytes } else { 0 };
+            let sum: &mut u64 = frees[account.domain].get_or_insert(0);
+            *sum = sum.saturating_add(account.free_bytes().saturating_sub(taken_bytes));
+        }
+        let frees = Vec::from_iter(frees.into_iter().flatten());
+        (frees.len() >= scheme.width()).then(|| bound_without_headroom_bytes(&frees, scheme))
     }
 
     /// Whether new extents of `scheme` will run out of entries in the nodes' tables while most of the bytes that

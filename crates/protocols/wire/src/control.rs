@@ -343,10 +343,19 @@ pub struct Space {
     /// Writers are waiting for space, or soon will be, so gateways should free whatever they can at once.
     pub under_pressure: bool,
     /// Overwrites need the room that is left, so a trim that frees nothing, because snapshots hold its blocks, must
-    /// ask for room as new blocks do.
+    /// wait. If that lasts, it must ask for room as new blocks do.
     pub refuses_shared_trims: Added<9, bool>,
     /// Not all lost pieces can be rebuilt, so cleaning an extent that lacks some may take more room than it frees.
     pub is_overfilled: Added<9, bool>,
+    /// Wider stripes than this are not written, so cleaning one turns what is live in it into copies.
+    pub widest_stripe: Added<9, u8>,
+}
+
+impl Space {
+    /// Returns what gateways must hear of as soon as it changes.
+    pub fn urgent_part(&self) -> ([WriteAdmission; 2], bool, bool) {
+        (self.write_admission, self.under_pressure, self.refuses_shared_trims.get() == Some(&true))
+    }
 }
 
 /// What a gateway may write without asking. It may be out of date, so only the answer to an [`Open`] refuses a write.

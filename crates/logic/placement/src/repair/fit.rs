@@ -2,7 +2,7 @@
 
 use weir_core::NodeId;
 
-use crate::SpaceMap;
+use crate::{Availability, SpaceMap};
 
 impl SpaceMap {
     /// Whether the members, but for `without`, are too small for all the pieces, beside the room that each holds back.
@@ -26,6 +26,12 @@ impl SpaceMap {
     /// Whether some extent has more pieces than there would be domains.
     pub fn lacks_domains_without(&self, without: &[NodeId]) -> bool {
         self.capacities_without(without).len() < self.widest()
+    }
+
+    /// Returns the members whose room counts, although no repair can use it now.
+    pub fn paused_nodes(&self) -> Vec<NodeId> {
+        let paused = self.members().filter(|(_, account)| account.availability == Availability::Paused);
+        paused.map(|(node, _)| node).collect()
     }
 
     fn capacities_without(&self, without: &[NodeId]) -> Vec<u64> {

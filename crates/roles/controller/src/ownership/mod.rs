@@ -26,5 +26,5 @@ pub use notifications::Priority;
 pub use sessions::Sessions;
 pub use tenants::Tenants;
 pub use trash::Trash;
-pub use volumes::Volumes;
+pub use volumes::{Volume, Volumes};
 pub use writers::Writers;

@@ -29,7 +29,7 @@ pub struct NotificationQueue {
     first: u64,
     /// The number after that of the last notification that somebody is waiting on.
     urgent_end: u64,
-    told: Option<([WriteAdmission; 2], bool)>,
+    told: Option<([WriteAdmission; 2], bool, bool)>,
     lease: LeaseGrant,
     /// Whether the lease is better than the one that the gateway has been told of. The gateway may be waiting for that.
     has_better_lease: bool,
@@ -109,7 +109,7 @@ impl Sessions {
             Priority::Now
         } else if !notifications.items.is_empty()
             || cursor.nodes != nodes.version()
-            || notifications.told != Some((space.write_admission, space.under_pressure))
+            || notifications.told != Some(space.urgent_part())
         {
             Priority::Soon
         } else {
@@ -121,7 +121,7 @@ impl Sessions {
     /// has this `summary` of space.
     pub fn next_notifications(&mut self, id: SessionId, summary: Space) -> Option<(Vec<Notification>, u64)> {
         let queue = &mut self.all.get_mut(&id)?.notifications;
-        queue.told = Some((summary.write_admission, summary.under_pressure));
+        queue.told = Some(summary.urgent_part());
         let notifications: Vec<Notification> = queue.items.iter().take(MAX_PER_RENEWAL).cloned().collect();
         let end = queue.first + notifications.len() as u64;
         Some((notifications, end))

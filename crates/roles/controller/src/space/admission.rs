@@ -80,8 +80,8 @@ pub struct Level {
     pub free_bytes: u64,
     /// The part of those that lies on nodes which take new pieces.
     reachable_bytes: u64,
-    /// What the nodes could take if no room were kept for a rebuild.
-    bare_room_bytes: u64,
+    /// What the nodes could take if no room were kept for a rebuild, unless too few of them take anything.
+    bare_room_bytes: Option<u64>,
     pub growth_bytes: u64,
     pub gc_bytes: u64,
     /// The size of a largest extent.
@@ -90,8 +90,8 @@ pub struct Level {
     conversion_bytes: u64,
     /// The room that is kept for [trims of shared blocks](super::shared_trims).
     pub(super) shared_trim_bytes: u64,
-    /// Since when that has been gone, and what is left has been needed for overwrites or for other trims.
-    scarce_since: Option<Instant>,
+    /// Whether that is gone, and what is left is needed for overwrites or for other trims.
+    is_scarce: bool,
     /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
     pub(super) capacity_after_losses: [u64; 2],
     pub write_admission: WriteAdmission,
@@ -117,13 +117,13 @@ impl Default for Level {
         Self {
             free_bytes: 0,
             reachable_bytes: 0,
-            bare_room_bytes: 0,
+            bare_room_bytes: None,
             growth_bytes: 0,
             gc_bytes: 0,
             extent_bytes: 0,
             conversion_bytes: 0,
             shared_trim_bytes: 0,
-            scarce_since: None,
+            is_scarce: false,
             capacity_after_losses: [0; 2],
             write_admission: WriteAdmission::Paused,
             shortage: None,
@@ -161,11 +161,6 @@ impl Level {
         self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
     }
 
-    /// Room seems scarce for a moment whenever garbage has been made and not yet reported.
-    fn refuses_shared_trims(&self, now: Instant) -> bool {
-        self.scarce_since.is_some_and(|since| now - since >= TIMEOUT)
-    }
-
     pub(super) fn is_open(&self) -> bool {
         self.write_admission == WriteAdmission::Everything
     }
@@ -199,7 +194,7 @@ impl Level {
         (self.growth_bytes + self.conversion_bytes).saturating_add(self.shared_trim_bytes)
     }
 
-    /// Returns the free bytes that conversions, snapshots and clones must leave to overwrites. New data
+    /// Returns the free bytes that conversions, snapshots, clones and their trims must leave to overwrites. New data
     /// may have gone somewhat below its own floor, since it is admitted a whole extent at a time, so this lies lower.
     pub(super) fn overwrite_floor_bytes(&self) -> u64 {
         self.gc_bytes.midpoint(self.growth_bytes)
@@ -215,11 +210,7 @@ impl Level {
     }
 
     fn is_under_pressure(&self) -> bool {
-        self.free_bytes <= self.pressure_bytes()
-    }
-
-    fn pressure_bytes(&self) -> u64 {
-        self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
+        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
     }
 }
 
@@ -371,12 +362,16 @@ impl SpaceAccounts {
 
         let levels_in_use = || volumes.copies_in_use().map(|copies| self.level(copies));
         let is_tight = levels_in_use().any(Level::is_tight);
+        let is_scarce = levels_in_use().any(|level| level.is_scarce);
         // A controller that hears few nodes sees little room. Cleaning by that view would rewrite the cell's stripes
         // as copies on those few nodes, so it leaves the cleaners as they are.
         let (under_pressure, garbage_allowance) = if nodes.misses_most_nodes(cx.now) {
             (false, self.summary.garbage_allowance)
         } else {
-            let under_pressure = cx.now < self.waiting_until || levels_in_use().any(Level::is_under_pressure);
+            // What trims have taken is known only once their extents have been sealed.
+            let under_pressure = cx.now < self.waiting_until
+                || levels_in_use().any(Level::is_under_pressure)
+                || (is_scarce && self.begun_trim_bytes > 0);
             (
                 under_pressure,
                 self.decide_garbage_allowance(
@@ -391,22 +386,21 @@ impl SpaceAccounts {
         };
         let small_extent_slots = self.small_extent_slots(extents);
 
-        let lacks_room =
-            volumes.copies_in_use().any(|copies| self.level(copies).refuses_shared_trims(cx.now));
-        let refuses_shared_trims = Added::if_switched_on(self.settings.cluster_version, lacks_room);
-        let is_overfilled = self.deficit_bytes > 0 && self.map.is_overfilled_without(&[]);
-        let write_admission = self.levels.map(|level| level.write_admission);
-        cx.wake_if(
-            (write_admission, under_pressure) != (self.summary.write_admission, self.summary.under_pressure),
-        );
-        self.summary = Space {
-            write_admission,
+        let version = self.settings.cluster_version;
+        let is_overfilled = self.deficit_bytes > 0 && self.is_overfilled();
+        let useless = self.useless_stripes.keys().filter_map(|policy| policy.stripe());
+        let widest_stripe = useless.map(|stripe| stripe.width() - 1).min().unwrap_or(Stripe::MAX_WIDTH);
+        let summary = Space {
+            write_admission: self.levels.map(|level| level.write_admission),
             garbage_allowance,
             small_extent_slots,
             under_pressure,
-            refuses_shared_trims,
-            is_overfilled: Added::if_switched_on(self.settings.cluster_version, is_overfilled),
+            refuses_shared_trims: Added::if_switched_on(version, is_scarce),
+            is_overfilled: Added::if_switched_on(version, is_overfilled),
+            widest_stripe: Added::if_switched_on(version, widest_stripe as u8),
         };
+        cx.wake_if(summary.urgent_part() != self.summary.urgent_part());
+        self.summary = summary;
         self.is_tight = is_tight;
         let is_broken = volumes.policies().any(|policy| self.is_broken(policy));
         self.reserve_grant = self.reserve_grant.filter(|_| is_tight || is_broken);
@@ -535,14 +529,13 @@ impl SpaceAccounts {
         let has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
         let has_domains = self.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;
-        // Open extents count as free, since the room that trims have been given is in them.
-        let under_way_bytes = (sure_bytes + extents.open_raw_bytes()) / u64::from(copies);
-        let is_scarce = if !has_headroom || level.has_lost_its_reserve(now) {
-            self.domains >= copies.into() && level.bare_room_bytes + under_way_bytes < level.extent_bytes
+        let open_bytes = extents.open_raw_bytes().saturating_sub(self.begun_trim_bytes);
+        let under_way_bytes = (sure_bytes + open_bytes) / u64::from(copies);
+        level.is_scarce = if !has_headroom || level.has_lost_its_reserve(now) {
+            level.bare_room_bytes.is_some_and(|bytes| bytes + under_way_bytes < level.extent_bytes)
         } else {
-            level.free_bytes + under_way_bytes <= level.pressure_bytes()
+            level.free_bytes + under_way_bytes <= level.overwrite_floor_bytes()
         };
-        level.scarce_since = is_scarce.then(|| level.scarce_since.unwrap_or(now));
         // Until a restore is finished, any garbage may lie in pieces that are kept.
         let kept_bytes = if self.kept_below > PieceId(0) { volumes.garbage_bytes() } else { 0 };
         let is_stalled = has_headroom

@@ -67,6 +67,8 @@ pub struct SpaceAccounts {
     written_off_bytes: u64,
     /// The raw bytes of the new pieces of the extents that are being rewritten.
     building_bytes: u64,
+    /// The raw bytes of open extents that trims of shared blocks may be about to take for good.
+    begun_trim_bytes: u64,
     /// The policies in use whose stripes would gain nothing on the present members.
     useless_stripes: BTreeMap<Policy, NoGain>,
     /// There is one level for each number of copies.
@@ -90,6 +92,7 @@ impl SpaceAccounts {
             kept_below,
             pending_frees: Vec::new(),
             building_bytes: 0,
+            begun_trim_bytes: 0,
             useless_stripes: BTreeMap::new(),
             summary: Space {
                 write_admission: [WriteAdmission::Paused; 2],
@@ -98,6 +101,7 @@ impl SpaceAccounts {
                 under_pressure: false,
                 refuses_shared_trims: Default::default(),
                 is_overfilled: Default::default(),
+                widest_stripe: Default::default(),
             },
             settings: Settings {
                 cluster_version: ClusterVersion::default(),

@@ -74,6 +74,7 @@ impl SpaceAccounts {
             key: Default::default(),
             bitmap_signature: Default::default(),
         };
+        self.note_opening(&volumes[open.volume]);
         self.note_placed(cx.now, policy, open.purpose, grade);
         Some((extent, grade.max(least_grade(open.purpose))))
     }

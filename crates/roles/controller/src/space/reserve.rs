@@ -6,7 +6,7 @@
 //! every number of copies in use. A cleaner gets the last reserve only if its first victim fits whole.
 //!
 //! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
-//! What is left then is **bare room**, which is all that the nodes could take. It has a last reserve too, of one largest
+//! What is left then is **bare room**, which is all that the nodes which accept pieces could take. It has a last reserve too, of one largest
 //! extent.
 
 use std::time::Duration;
@@ -105,9 +105,18 @@ impl SpaceAccounts {
     /// Returns the room that repair must leave on each node. Where it cannot finish anyway, only trims and cleaning can
     /// make room for the rest, and they need some first.
     pub fn bytes_left_by_repair(&self, volumes: &Volumes) -> u64 {
+        if self.is_overfilled() { self.bare_room_for_trims(volumes) } else { 0 }
+    }
+
+    /// Whether not all pieces fit on the nodes that repair can use. One that is away may be the next to be lost.
+    pub(super) fn is_overfilled(&self) -> bool {
+        self.map.is_overfilled_without(&self.map.paused_nodes())
+    }
+
+    /// Returns the bare room that trims, their checkpoints and cleaning need in order to go on.
+    pub(super) fn bare_room_for_trims(&self, volumes: &Volumes) -> u64 {
         let extent_bytes = self.levels[0].extent_bytes;
-        let map_bytes = (volumes.heads() as u64 * OWN_MAP_BYTES).min(MOST_EXTENTS_FOR_MAPS * extent_bytes);
-        if self.map.is_overfilled_without(&[]) { 2 * extent_bytes + map_bytes } else { 0 }
+        2 * extent_bytes + (volumes.heads() as u64 * OWN_MAP_BYTES).min(MOST_EXTENTS_FOR_MAPS * extent_bytes)
     }
 
     fn last_of_bare_room(level: &Level, purpose: Purpose) -> Option<Limits> {
@@ -128,10 +137,9 @@ impl SpaceAccounts {
         nodes: &[NodeId],
         piece_bytes: u64,
     ) -> bool {
-        let copies = volumes.copies_in_use().filter(|&copies| self.domains >= copies.into()).max();
-        copies.filter(|_| limits.bare_floor_bytes > 0).is_none_or(|copies| {
-            self.map.bare_room_bytes(Scheme::Copies(copies), nodes, piece_bytes) >= limits.bare_floor_bytes
-        })
+        let room_for = |copies| self.map.bare_room_bytes(Scheme::Copies(copies), nodes, piece_bytes);
+        limits.bare_floor_bytes == 0
+            || volumes.copies_in_use().filter_map(room_for).all(|bytes| bytes >= limits.bare_floor_bytes)
     }
 
     /// A stripe is built in the last reserve too, since it needs no checkpoint to give it back. But where room is

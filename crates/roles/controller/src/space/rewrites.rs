@@ -28,7 +28,7 @@ pub enum NotStarted {
 
 impl SpaceAccounts {
     /// Whether a move would cost no room. Where several nodes are equally full, no one move gains anything, so that is
-    /// enough.
+    /// enough. If the headroom is broken anyway and trims lack room, it is only the bare room that counts.
     pub fn does_no_harm(
         &mut self,
         now: Instant,
@@ -41,7 +41,13 @@ impl SpaceAccounts {
         let (before, bytes): (Nodes, _) = (extent.layout.nodes().collect(), piece_bytes(extent));
         let after = before.iter().map(|&node| if node == planned.piece.node { planned.to } else { node });
         let widest = Scheme::Copies(volumes.copies_in_use().max().unwrap_or_default());
-        let space = |space_map: &SpaceMap| (Reverse(space_map.deficit_bytes()), space_map.free_bytes(widest));
+        let bare_room = |space_map: &SpaceMap| space_map.bare_room_bytes(widest, &[], 0).unwrap_or(0);
+        let trims_lack_room =
+            self.deficit_bytes > 0 && bare_room(&self.map) < self.bare_room_for_trims(volumes);
+        let space = |space_map: &SpaceMap| match trims_lack_room {
+            true => (Reverse(0), bare_room(space_map)),
+            false => (Reverse(space_map.deficit_bytes()), space_map.free_bytes(widest)),
+        };
 
         let space_before = space(&self.map);
         self.map.remove(before.iter().copied(), bytes);

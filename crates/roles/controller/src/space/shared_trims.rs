@@ -1,24 +1,62 @@
 //! The room for trims of blocks that snapshots hold.
 //!
 //! Such a trim frees nothing, and makes its volume store its own copy of a leaf of the map. So room for all those leaves
-//! is kept from new blocks, and a clone is made only if there is room for its own. Only a loss can take that room away.
+//! is kept from new blocks, and a snapshot or a clone is made only if there is room for its own. A loss can take that
+//! room away, and none is kept for what a rollback shares anew. Admission then stops these trims before they take the
+//! room of overwrites.
 
 use weir_core::Policy;
 use weir_core::VolumeId;
 use weir_core::size::Size;
-use weir_placement::shared_trim_bytes;
+use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
 
 use super::SpaceAccounts;
-use crate::ownership::Volumes;
+use crate::extents::Extents;
+use crate::ownership::{Volume, Volumes};
 
 impl SpaceAccounts {
     pub fn keep_room_for_shared_trims(&mut self, volumes: &Volumes) {
-        let records = volumes.listed_heads().map(|head| &head.record);
-        let each = records.map(|record| raw_bytes_for(record.holding.inherited_bytes, record.info.policy));
-        let raw_bytes = each.fold(0, u64::saturating_add);
+        let (mut raw_bytes, mut begun_bytes) = (0u64, 0);
+        for head @ Volume { record, kept, .. } in volumes.listed_or_kept_heads() {
+            raw_bytes =
+                raw_bytes.saturating_add(raw_bytes_for(record.holding.inherited_bytes, record.info.policy));
+            begun_bytes += if kept.open_extents > 0 { begun_bytes_of(head) } else { 0 };
+        }
+        self.begun_trim_bytes = begun_bytes;
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
             level.shared_trim_bytes = raw_bytes / u64::from(copies);
         }
+    }
+
+    /// Very many volumes may begin to trim within one tick.
+    pub(super) fn note_opening(&mut self, volume: &Volume) {
+        self.begun_trim_bytes += if volume.kept.open_extents == 0 { begun_bytes_of(volume) } else { 0 };
+    }
+
+    /// What a snapshot shares is known only at its cut. The room is kept at once, since other cuts may follow.
+    pub fn keep_room_for_trims_after_cut(
+        &mut self,
+        volumes: &Volumes,
+        extents: &Extents,
+        head: VolumeId,
+    ) -> Result<(), String> {
+        let (holding, policy) = (volumes[head].record.holding, volumes[head].record.info.policy);
+        let raw_bytes = raw_bytes_for(holding.inherited_bytes.saturating_add(holding.kept_bytes), policy)
+            - raw_bytes_for(holding.inherited_bytes, policy);
+        let under_way_bytes = self.returning_bytes(volumes) + extents.open_raw_bytes();
+        let lacks_room =
+            |copies| !self.level(copies).is_short() && !self.can_keep(raw_bytes, under_way_bytes, copies);
+        if raw_bytes > 0 && volumes.copies_in_use().any(lacks_room) {
+            return Err(
+                "the cell is too full to keep room for the block maps that volumes need after a snapshot: \
+                        take fewer, delete something, or add a node"
+                    .into(),
+            );
+        }
+        for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
+            level.shared_trim_bytes = level.shared_trim_bytes.saturating_add(raw_bytes / u64::from(copies));
+        }
+        Ok(())
     }
 
     /// Like a snapshot, clones may take a part of the growth reserve, so that one can be made while new blocks can.
@@ -31,11 +69,8 @@ impl SpaceAccounts {
         let record = &volumes[snapshot].record;
         let shared_bytes = record.holding.inherited_bytes.saturating_add(record.holding.kept_bytes);
         let raw_bytes = raw_bytes_for(shared_bytes, record.info.policy).saturating_mul(count as u64);
-        let is_short = |copies: u8| {
-            let (level, copies) = (self.level(copies), u64::from(copies));
-            let room_bytes = level.free_bytes + self.returning_bytes(volumes) / copies;
-            let floor_bytes = level.overwrite_floor_bytes().saturating_add(level.shared_trim_bytes);
-            level.is_open() && room_bytes < floor_bytes.saturating_add(raw_bytes / copies)
+        let is_short = |copies| {
+            self.level(copies).is_open() && !self.can_keep(raw_bytes, self.returning_bytes(volumes), copies)
         };
         if volumes.copies_in_use().any(is_short) {
             return Err(format!(
@@ -45,6 +80,19 @@ impl SpaceAccounts {
         }
         Ok(())
     }
+
+    /// Whether overwrites would have their room if `raw_bytes` more were kept, once what is under way has come back.
+    fn can_keep(&self, raw_bytes: u64, under_way_bytes: u64, copies: u8) -> bool {
+        let (level, copies) = (self.level(copies), u64::from(copies));
+        let floor_bytes = level.overwrite_floor_bytes().saturating_add(level.shared_trim_bytes);
+        level.free_bytes + under_way_bytes / copies >= floor_bytes.saturating_add(raw_bytes / copies)
+    }
+}
+
+/// Returns how much of a volume's open extents may stay with it for good, although it has only trimmed.
+fn begun_bytes_of(Volume { record, .. }: &Volume) -> u64 {
+    let copies = u64::from(record.info.policy.copies());
+    if record.holding.inherited_bytes > 0 { OWN_MAP_BYTES * copies } else { 0 }
 }
 
 fn raw_bytes_for(shared_bytes: u64, policy: Policy) -> u64 {

@@ -25,9 +25,12 @@ pub use nodes::Nodes;
 pub use shared::SharedCell;
 use weir_core::compat::ClusterVersion;
 use weir_core::{Labels, MetadataVersion, Policy, SessionId};
-use weir_host::{Host, Signal};
+use weir_host::{Host, Instant, Signal};
 use weir_wire::control::{HEARTBEAT_INTERVAL, LEASE, Settings, Space, WriteAdmission};
 use weir_wire::status::Counters;
+
+/// Room seems scarce for up to this long while extents have yet to be sealed, and garbage to be reported.
+const BRIEF_SCARCITY: Duration = Duration::from_secs(5);
 
 /// One thread's client of one cell.
 pub struct CellClient {
@@ -42,6 +45,8 @@ pub struct CellClient {
     pub lease_changed: Signal,
     settings: Cell<Settings>,
     space: Cell<Space>,
+    /// When it was first and last heard that trims of shared blocks lack room, in the latest spell of that.
+    scarcity: Cell<Option<(Instant, Instant)>>,
 }
 
 impl CellClient {
@@ -61,6 +66,7 @@ impl CellClient {
             under_pressure: false,
             refuses_shared_trims: Default::default(),
             is_overfilled: Default::default(),
+            widest_stripe: Default::default(),
         };
         Self {
             latency: LatencyRecorder::new(host),
@@ -71,6 +77,7 @@ impl CellClient {
             lease_changed: Signal::default(),
             settings: settings.into(),
             space: space.into(),
+            scarcity: Cell::new(None),
             shared,
         }
     }
@@ -129,6 +136,21 @@ impl CellClient {
     }
 
     pub fn set_space(&self, space: Space) {
-        self.space.set(space);
+        let is_scarce = |space: Space| space.refuses_shared_trims.get() == Some(&true);
+        let was_scarce = is_scarce(self.space.replace(space));
+        if was_scarce || is_scarce(space) {
+            let now = self.latency.read_clock();
+            let began = self.scarcity.get().filter(|_| was_scarce).map_or(now, |(began, _)| began);
+            self.scarcity.set(Some((began, now)));
+        }
+    }
+
+    /// Whether trims of shared blocks have lacked room since `time`, and that is over or may be about to be.
+    pub fn was_briefly_scarce_since(&self, time: Instant) -> bool {
+        let is_scarce = self.space().refuses_shared_trims.get() == Some(&true);
+        self.scarcity.get().is_some_and(|(began, heard)| match is_scarce {
+            true => self.latency.read_clock() - began < BRIEF_SCARCITY,
+            false => heard >= time,
+        })
     }
 }

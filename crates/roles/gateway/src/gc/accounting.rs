@@ -94,10 +94,10 @@ impl Accounting {
         Garbage(frozen.map(|extent| extent.garbage_bytes()).sum())
     }
 
-    /// Whether cleaning the extent would leave the nodes more room, although those that are lost give back none.
+    /// Whether cleaning the extent would leave the nodes more room, although those that are away give back none.
     pub fn pays_for_its_copies(&self, extent: &Candidate) -> bool {
         let Some(ExtentLayout { layout, .. }) = self.extents.get(extent.number) else { return false };
-        let left = layout.nodes().filter(|&node| !self.ownership.cell.nodes.get(node).is_lost()).count();
+        let left = layout.nodes().filter(|&node| self.ownership.cell.nodes.get(node).is_up()).count();
         let freed_slots = left as u64 * u64::from(layout.scheme().piece_slots(extent.slots));
         let taken_slots = u64::from(extent.live_slots()) * u64::from(self.ownership.limits.policy().copies());
         left == layout.pieces().len() || freed_slots > taken_slots
@@ -105,13 +105,18 @@ impl Accounting {
 
     fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {
         let is_replicated = matches!(entry.scheme, Scheme::Copies(_));
+        let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
+        let widths = policy.stripe().zip(space.widest_stripe.get());
+        let becomes_copies =
+            !is_replicated && widths.is_some_and(|(stripe, &widest)| stripe.width() > widest.into());
         Candidate {
             number: entry.number,
             slots: entry.record_slots(),
             live_bytes,
             expansion: entry.scheme.expansion(),
+            moved_expansion: if becomes_copies { policy.copies().into() } else { entry.scheme.expansion() },
             age: now - entry.written_at,
-            awaits_encoding: self.ownership.limits.policy().stripe().is_some() && is_replicated,
+            awaits_encoding: policy.stripe().is_some() && is_replicated,
         }
     }
 

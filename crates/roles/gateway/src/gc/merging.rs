@@ -44,6 +44,7 @@ mod tests {
             slots,
             live_bytes: u64::from(slots) * BLOCK_BYTES as u64,
             expansion: 3.0,
+            moved_expansion: 3.0,
             age: Duration::ZERO,
             awaits_encoding: false,
         };

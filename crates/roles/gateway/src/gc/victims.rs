@@ -33,6 +33,8 @@ pub struct Candidate {
     /// This is never more than the extent's slots hold.
     pub live_bytes: u64,
     pub expansion: f64,
+    /// What its live slots take once they have been moved. It is more for a stripe that would become copies.
+    pub moved_expansion: f64,
     pub age: Duration,
     /// The extent is replicated, and its volume's cold data should be striped.
     pub awaits_encoding: bool,
@@ -51,8 +53,14 @@ impl Candidate {
         self.dead_slots() / f64::from(self.slots)
     }
 
+    /// Returns the room that cleaning it would gain, which may be less than nothing.
+    fn gain(&self) -> f64 {
+        let growth = f64::from(self.live_slots()) * BLOCK * (self.moved_expansion - self.expansion);
+        self.dead_slots() * BLOCK * self.expansion - growth
+    }
+
     fn raw_garbage(&self) -> f64 {
-        self.dead_slots() * BLOCK * self.expansion
+        self.gain().max(0.0)
     }
 
     pub fn is_dying(&self) -> bool {
@@ -120,7 +128,8 @@ pub struct GcParams {
 
 /// Returns the victims of one round, best first. There are none if no cleaning is due.
 pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec<Candidate> {
-    let holding = || candidates.iter().copied().filter(|extent| extent.live_bytes > 0);
+    let holding =
+        || candidates.iter().copied().filter(|extent| extent.live_bytes > 0 && extent.gain() >= 0.0);
     let excess = stats.excess(params.allowance);
     if excess > 0.0 {
         // Some extent has at least the average share, so this always leaves one.
@@ -195,6 +204,7 @@ mod tests {
             slots: 256,
             live_bytes: live_slots * BLOCK_BYTES as u64,
             expansion: 3.0,
+            moved_expansion: 3.0,
             age: Duration::from_secs(age),
             awaits_encoding: false,
         };

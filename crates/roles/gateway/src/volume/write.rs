@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_cache::volume::heat_to_write;
@@ -25,6 +26,9 @@ use crate::map::leaves_of;
 const MAX_DEFERRED_BLOCKS: usize = 1 << 14;
 /// Trimmed blocks count towards a checkpoint, so that one is due once 4 GiB have been trimmed.
 const TRIMMED_BLOCKS_PER_RECORD: usize = 64;
+/// A trim of shared blocks waits no longer than this for room that keeps coming and going.
+const LONGEST_WAIT_FOR_ROOM: Duration = Duration::from_secs(60);
+const LOOK_FOR_ROOM_EVERY: Duration = Duration::from_millis(50);
 
 impl Volume {
     pub(super) async fn write(
@@ -177,8 +181,32 @@ impl Volume {
         let _pin = self.map.pin(&blocks).await?;
         let _locked = self.lock(blocks.clone(), false, caller).await?;
         match self.need_of_trim(&blocks) {
+            Some(Need::SharedTrim) => self.trim_shared_blocks(blocks, caller).await,
             Some(need) => self.log_trim(blocks, need, caller).await,
             None => self.trim_holes(blocks, caller).await,
+        }
+    }
+
+    /// Such a trim takes room, so it stops as soon as that is scarce. But it is refused only if that lasts.
+    async fn trim_shared_blocks(&self, blocks: Range<u64>, caller: &Rc<dyn Caller>) -> Result<(), IoError> {
+        let (host, cell) = (&self.ownership.host, &self.ownership.cell);
+        let began = host.now();
+        let may_wait =
+            |since| cell.was_briefly_scarce_since(since) && host.now() - began < LONGEST_WAIT_FOR_ROOM;
+        loop {
+            let room = async {
+                while self.ownership.refuses_shared_trims() && may_wait(began) {
+                    host.sleep(LOOK_FOR_ROOM_EVERY).await;
+                }
+            };
+            caller.while_waiting(host, pin!(room)).await?;
+            // It then asks the controller, since what the gateway has heard may be out of date.
+            let need = if self.ownership.refuses_shared_trims() { Need::NewBlocks } else { Need::SharedTrim };
+            let tried_at = host.now();
+            match self.log_trim(blocks.clone(), need, caller).await {
+                Err(IoError::NoSpace) if may_wait(tried_at) => {}
+                outcome => return outcome,
+            }
         }
     }
 
@@ -191,8 +219,6 @@ impl Volume {
         match () {
             _ if map.partial().first_among(blocks).is_some() || mapped.iter().any(is_own) => Some(Need::Trim),
             _ if mapped.is_empty() => None,
-            // It then asks the controller, since what the gateway has heard may be out of date.
-            _ if self.ownership.refuses_shared_trims() => Some(Need::NewBlocks),
             _ => Some(Need::SharedTrim),
         }
     }

@@ -7,10 +7,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use rand::Rng;
-use weir_nbd::{ClientError, Errno};
+use weir_core::Policy;
+use weir_nbd::{Client, ClientError, Errno};
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
-use weir_wire::admin::MaintainNode;
+use weir_wire::admin::{MaintainNode, ResumeNode};
+use weir_wire::names::UndeleteVolume;
 use weir_wire::status::NodeState;
 
 use crate::{SECOND, copies, plain_client};
@@ -136,16 +138,85 @@ fn trims_make_the_room_that_the_repair_of_two_nodes_lacks() {
         cluster.world.run_for(60 * SECOND);
         assert!(cluster.status().degraded_bytes > 0);
 
-        let trim = async |(guest, blocks): &(Guest<'_>, u32)| {
-            for block in (0..*blocks).step_by(2) {
-                assert_eq!(guest.begin_trim(block..block + 1).await, Outcome::Done);
-            }
-        };
-        cluster.world.block_on(join_all(guests.iter().map(trim)));
+        check_takes_every_other_trim(&cluster, &guests);
         cluster.world.run_for(60 * SECOND);
         assert_eq!(cluster.status().degraded_bytes, 0, "on {sizes:?}");
         guests.iter().for_each(|(guest, blocks)| guest.verify(0..*blocks));
     }
+}
+
+/// Each guest trims every other block.
+fn check_takes_every_other_trim(cluster: &Cluster, guests: &[(Guest<'_>, u32)]) {
+    let trim = async |(guest, blocks): &(Guest<'_>, u32)| {
+        for block in (0..*blocks).step_by(2) {
+            let outcome = guest.begin_trim(block..block + 1).await;
+            assert_eq!(outcome, Outcome::Done, "the trim of block {block}");
+        }
+    };
+    cluster.world.block_on(join_all(guests.iter().map(trim)));
+}
+
+/// The second node is only suspect when the pieces of the first are given their places.
+#[test]
+fn trims_go_on_when_two_nodes_are_lost_a_moment_apart() {
+    for (seed, gap_ms) in (0..).zip([200, 1000, 2000, 3000, 4500, 7000]) {
+        let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
+        let guests = fill(&cluster, 3, 3);
+        cluster.world.run_for(15 * SECOND);
+        cluster.destroy(0);
+        cluster.world.run_for(Duration::from_millis(gap_ms));
+        cluster.destroy(1);
+        cluster.world.run_for(60 * SECOND);
+        check_takes_every_other_trim(&cluster, &guests);
+    }
+}
+
+#[test]
+fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, shape(&[8, 8, 4, 4, 4, 4], 32));
+        let guests = fill(&cluster, 3, 3);
+        cluster.world.run_for(15 * SECOND);
+        cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
+        cluster.process(Node(1)).crash();
+        cluster.destroy(0);
+        cluster.world.run_for(60 * SECOND);
+        if seed % 2 == 0 {
+            cluster.ensure_running(Node(1));
+            cluster.world.run_for(10 * SECOND);
+            cluster.ask(&ResumeNode { name: Node(1).to_string() }).unwrap();
+            cluster.world.run_for(20 * SECOND);
+            assert_eq!(cluster.status().degraded_bytes, 0);
+        }
+        check_takes_every_other_trim(&cluster, &guests);
+    }
+}
+
+/// No more stripes are written, and copies of what is left in one take more room until half of it is dead.
+#[test]
+fn trims_of_stripes_do_not_fill_a_cell_that_has_no_domain_to_spare_for_them() {
+    let cluster = Cluster::new(1, Shape { encode_after: SECOND, ..shape(&[8; 7], 64) });
+    let disk = cluster.create_volume("disk", PLENTY_OF_BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    let guest = cluster.attach(&disk, 0);
+    let blocks = guest.fill(PLENTY_OF_BLOCKS) / 4 * 4;
+    cluster.world.run_for(20 * SECOND);
+    cluster.destroy(0);
+    cluster.world.run_for(60 * SECOND);
+    let used_bytes = || {
+        let nodes = cluster.status().nodes.into_iter();
+        nodes.filter(|node| node.state == NodeState::Up).map(|node| node.used_bytes).sum::<u64>()
+    };
+    let full_bytes = used_bytes();
+
+    for quarter in 0..3 {
+        for block in (quarter..blocks).step_by(4) {
+            assert_eq!(outcome_of(&cluster, guest.begin_trim(block..block + 1)), Some(Outcome::Done));
+        }
+        cluster.world.run_for(30 * SECOND);
+        assert!(used_bytes() < full_bytes + full_bytes / 50, "trims took room");
+    }
+    assert!(used_bytes() < full_bytes / 4 * 3, "trims gave no room back");
+    guest.verify(0..blocks);
 }
 
 #[test]
@@ -255,6 +326,26 @@ fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
     );
 }
 
+// P20: such a trim is a first overwrite, which takes a new block.
+#[test]
+#[should_panic(expected = "a trim was refused")]
+fn a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds() {
+    const BLOCKS: u32 = 2048;
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let disk = create(&cluster, "disk", BLOCKS);
+    cluster.attach(&disk, 0).write(0..BLOCKS);
+    cluster.snapshot(&disk, "nightly");
+    fill_with_another_volume(&cluster);
+
+    let client = plain_client(&cluster, 0, "disk");
+    for block in 0..u64::from(BLOCKS) {
+        match cluster.world.try_block_on(200 * SECOND, client.trim(block * 4096, 512)) {
+            Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })) => panic!("a trim was refused"),
+            answer => assert_eq!(answer, Some(Ok(()))),
+        }
+    }
+}
+
 const TEMPLATE_BLOCKS: u32 = 2048;
 
 /// Returns a snapshot whose leaves are as large as they can be.
@@ -284,7 +375,7 @@ fn clone_many(cluster: &Cluster, snapshot: &Rc<Snapshot>, most: usize) -> Vec<St
 }
 
 #[test]
-fn a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds() {
+fn a_full_cell_takes_every_trim_of_whole_blocks_that_a_snapshot_holds() {
     let cluster = Cluster::new(1, shape(&[32; 5], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
     assert_eq!(clones.len(), 100);
@@ -293,6 +384,89 @@ fn a_full_cell_takes_every_trim_of_blocks_that_a_snapshot_holds() {
     check_takes_trims(&cluster, &["template".into()], 1);
     neighbour.write(0..16);
     cluster.check_headroom();
+}
+
+/// Trims blocks in all the volumes at once. Returns the number of those in which one was refused.
+fn trim_all_at_once(cluster: &Cluster, volumes: &[String]) -> usize {
+    let clients = Vec::from_iter(volumes.iter().map(|volume| plain_client(cluster, 0, volume)));
+    let is_refused = async |client: &Client| {
+        let blocks = (0..u64::from(TEMPLATE_BLOCKS)).step_by(97);
+        let answers = join_all(blocks.map(|block| client.trim(block * 4096, 4096))).await;
+        answers.iter().any(Result::is_err)
+    };
+    let answers = outcome_of(cluster, join_all(clients.iter().map(is_refused)));
+    answers.expect("a trim had no answer").into_iter().filter(|&is_refused| is_refused).count()
+}
+
+#[test]
+fn it_takes_them_too_in_all_clones_at_once() {
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
+    let neighbour = fill_with_another_volume(&cluster);
+    assert_eq!(trim_all_at_once(&cluster, &clones), 0);
+    check_takes_trims(&cluster, &clones, 89);
+    neighbour.write(0..16);
+}
+
+#[test]
+fn it_takes_them_too_in_clones_that_were_kept_as_deleted_while_it_filled() {
+    let cluster = Cluster::new(1, Shape { keep_deleted: 86_400 * SECOND, ..shape(&[32; 5], 32) });
+    let snapshot = scattered_snapshot(&cluster);
+    let clones = Vec::from_iter((0..100).map(|nth| cluster.clone_snapshot(&snapshot, &format!("c{nth}"))));
+    let ids = Vec::from_iter(clones.iter().map(|clone| cluster.report_on(clone).info.id));
+    clones.iter().for_each(|clone| cluster.delete_volume(clone));
+    let neighbour = fill_with_another_volume(&cluster);
+
+    let names = Vec::from_iter(clones.iter().map(|clone| clone.name.clone()));
+    for (volume, name) in ids.into_iter().zip(names.clone()) {
+        cluster.ask_front(&UndeleteVolume { request: cluster.world.host().random(), volume, name }).unwrap();
+    }
+    check_takes_trims(&cluster, &names, 97);
+    neighbour.write(0..16);
+}
+
+/// The clones share nothing while the cell fills, and are then rolled back. So no room has been kept for their trims,
+/// as in a cell that an older release has filled.
+#[test]
+fn trims_of_shared_blocks_for_which_no_room_was_kept_leave_a_full_cell_its_overwrites() {
+    for is_at_once in [false, true] {
+        let cluster = Cluster::new(1, shape(&[32; 5], 32));
+        let base = scattered_snapshot(&cluster);
+        let emptied = |name: &String| {
+            let snapshot = cluster.snapshot(&cluster.clone_snapshot(&base, name), "before");
+            let client = plain_client(&cluster, 0, name);
+            cluster.wait("a trim", client.trim(0, TEMPLATE_BLOCKS * 4096)).unwrap();
+            // This takes a checkpoint, from which the controller learns that.
+            cluster.snapshot(&snapshot.volume, "after");
+            snapshot
+        };
+        let clones = Vec::from_iter((0..100).map(|nth| format!("c{nth}")));
+        let snapshots = Vec::from_iter(clones.iter().map(emptied));
+        let neighbour = fill_with_another_volume(&cluster);
+        snapshots.iter().for_each(|snapshot| cluster.roll_back_to(snapshot));
+
+        let groups = clones.chunks(if is_at_once { clones.len() } else { 1 });
+        let refused: usize = groups.map(|group| trim_all_at_once(&cluster, group)).sum();
+        assert!(refused > 0, "the cell was not short of room");
+        cluster.world.run_for(60 * SECOND);
+        assert!(!an_overwrite_fails(&cluster, &[(neighbour, 1000)], 1000));
+        cluster.check_headroom();
+    }
+}
+
+#[test]
+fn no_more_snapshots_are_taken_than_can_be_trimmed() {
+    let cluster = Cluster::new(1, shape(&[32; 5], 32));
+    let volumes = Vec::from_iter((0..64).map(|nth| create(&cluster, &format!("v{nth}"), 32)));
+    volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..32));
+    let neighbour = fill_with_another_volume(&cluster);
+    cluster.wait("a trim", neighbour.begin_trim(16..816));
+    cluster.world.run_for(30 * SECOND);
+
+    let refusal = cluster.wait("a snapshot", cluster.begin_snapshot(&volumes, "all")).err();
+    assert!(refusal.as_ref().is_some_and(|why| why.contains("room for the block maps")), "{refusal:?}");
+    cluster.world.run_for(30 * SECOND);
+    cluster.snapshot_together(&volumes[..2], "few");
 }
 
 #[test]
