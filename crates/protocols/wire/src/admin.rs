@@ -215,7 +215,7 @@ pub struct ListClients {
 }
 
 /// Makes the gateways disconnect some clients of these volumes. The answer lists the clients that they have
-/// afterwards.
+/// afterwards, and those that have gone while a write of theirs may still land.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct EvictClients {
     pub volumes: Vec<VolumeId>,

@@ -61,7 +61,8 @@ impl Dispatcher {
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
     }
 
-    /// Lists the clients of these volumes that are left once the `evicted` have been disconnected.
+    /// Lists the clients of these volumes that are left once the `evicted` have been disconnected. To an eviction, a
+    /// client is left for as long as a write of its may land.
     pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
         evicted.iter().for_each(|whom| self.handshakes.evict(volumes, whom));
         self.handshakes.evict_from_deleted(volumes);
@@ -87,8 +88,9 @@ impl Dispatcher {
                     route.limits.learn(&info);
                     route.disconnect_clients_if_deleted();
                 }
-                evicted.inspect(|whom| route.evict(whom));
-                Some(route.open_clients())
+                let Some(whom) = evicted else { return Some(route.open_clients()) };
+                route.evict(&whom);
+                Some([route.open_clients(), route.lingering_writers()].concat())
             })
         };
         clients.extend(join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten());

@@ -16,6 +16,7 @@ mod permit;
 mod routes;
 mod shut_outs;
 mod transfer;
+mod writes_under_way;
 
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
@@ -38,6 +39,7 @@ use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{AttachmentId, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
+use writes_under_way::WritesUnderWay;
 
 use crate::cell::CellClient;
 use crate::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
@@ -92,6 +94,7 @@ pub struct Route {
     /// This is kept here so that it outlasts an epoch, in case the next is ours too.
     last_writers: Rc<RefCell<LastWriters>>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
+    writes_under_way: WritesUnderWay,
     permits: Permits,
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
@@ -129,6 +132,7 @@ impl Route {
             last_write_number: Cell::default(),
             last_writers: Rc::default(),
             clients: RefCell::default(),
+            writes_under_way: WritesUnderWay::default(),
             permits: Permits::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
@@ -205,7 +209,22 @@ impl Route {
         }
     }
 
-    /// Disconnects some clients. What they have queued is dropped, as if they had hung up.
+    /// Lists the clients, of any gateway, that have gone while a write of theirs may still land. Once the volume has closed
+    /// there are none, since its next recovery settles every write before anything is read.
+    pub fn lingering_writers(&self) -> Vec<OpenClient> {
+        let describe = |fencing_token| OpenClient {
+            volume: self.info.id,
+            name: "a client that has gone".into(),
+            is_writer: true,
+            fencing_token: Some(fencing_token),
+            tenant: None,
+            open_for: None,
+        };
+        self.owned().iter().flat_map(|_| self.writes_under_way.abandoned_by()).map(describe).collect()
+    }
+
+    /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the
+    /// nodes [lingers](Self::lingering_writers).
     pub fn evict(&self, whom: &Whom) {
         let clients = self.clients.borrow();
         for client in clients.iter().filter(|client| whom.includes(&self.describe(client))) {

@@ -4,10 +4,11 @@
 use std::rc::Rc;
 
 use weir_core::Policy;
-use weir_sim::Machine::{Controller, Gateway};
+use weir_nbd::Client;
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
-use weir_wire::admin::{DeleteVolumes, EvictClients, ListClients};
-use weir_wire::names::PurgeVolumes;
+use weir_wire::admin::{AttachMode, DeleteVolumes, EvictClients, ListClients};
+use weir_wire::names::{PurgeVolumes, UndeleteVolume};
 use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
 use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
@@ -237,6 +238,80 @@ fn an_evicted_client_s_write_that_the_network_holds_up_never_lands() {
     cluster.heal();
     cluster.world.run_for(3 * SECOND);
     assert!(cluster.wait("a read", stays.read(0, 4096)).unwrap() == vec![2; 4096], "the write has landed");
+}
+
+/// Returns a client whose write of twos over ones is in the log of g0, which reaches no node.
+fn client_with_a_write_in_the_log(cluster: &Cluster, shared: bool, gateway: usize) -> Client {
+    cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), shared);
+    cluster.wait("a write", plain_client(cluster, 0, "disk").write(0, vec![1; 4096].into())).unwrap();
+    let client = plain_client(cluster, gateway, "disk");
+    cluster.wait("a write", client.write(4096, vec![1; 4096].into())).unwrap();
+    (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(0), Node(node)));
+    assert!(cluster.world.try_block_on(SECOND, client.write(0, vec![2; 4096].into())).is_none());
+    client
+}
+
+/// Takes the `step` until it says that the writer is gone, before the network is mended and after. From then on the volume
+/// must not change.
+fn check_nothing_lands_after(cluster: &Cluster, mut step: impl FnMut() -> bool) {
+    let mut seen = Vec::new();
+    for round in 0..30 {
+        if round == 20 {
+            cluster.heal();
+        }
+        if !seen.is_empty() || step() {
+            let read = plain_client(cluster, 1, "disk");
+            seen.extend(cluster.world.try_block_on(SECOND, read.read(0, 1)).and_then(Result::ok));
+        }
+        cluster.world.run_for(SECOND / 2);
+    }
+    assert!(!seen.is_empty(), "the command has not ended");
+    assert!(seen.iter().all(|byte| *byte == seen[0]), "the write has landed late");
+}
+
+#[test]
+fn an_eviction_is_not_confirmed_while_the_client_s_write_may_still_land() {
+    for (shared, gateway, hangs_up) in
+        [(false, 0, false), (false, 0, true), (true, 0, false), (true, 1, false)]
+    {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let client = client_with_a_write_in_the_log(&cluster, shared, gateway);
+        let _kept = (!hangs_up).then_some(client);
+        cluster.world.run_for(SECOND / 10);
+        let volumes = vec![cluster.volumes()[0].info.id];
+        let evict = |tokens| {
+            let left =
+                cluster.ask(&EvictClients { volumes: volumes.clone(), whom: Whom::Connections(tokens) });
+            assert!(left.silent_gateways.is_empty());
+            Vec::from_iter(left.clients.iter().filter_map(|(_, client)| client.fencing_token))
+        };
+        // This is what `weir volume evict --all` does, each time that it is given.
+        check_nothing_lands_after(&cluster, || evict(evict(Vec::new())).is_empty());
+    }
+}
+
+#[test]
+fn nor_does_a_write_land_after_a_change_of_attachments_or_of_tenant_or_a_deletion() {
+    for way in 0..4 {
+        let cluster = Cluster::new(1, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(5) });
+        let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), false);
+        let (id, orchestrator) = (cluster.report_on(&volume).info.id, cluster.orchestrator_of(&volume));
+        let uri = cluster.wait("an attachment", orchestrator.attach(0, AttachMode::Force)).unwrap();
+        let client = plain_client(&cluster, 0, &uri.export);
+        cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+        (0..cluster.shape.nodes()).for_each(|node| cluster.partition(Gateway(0), Node(node)));
+        assert!(cluster.world.try_block_on(SECOND, client.write(0, vec![2; 4096].into())).is_none());
+        match way {
+            0 => cluster.wait("the detachment", orchestrator.detach()).unwrap(),
+            1 => drop(cluster.wait("an attachment", orchestrator.attach(1, AttachMode::Force)).unwrap()),
+            2 => cluster.ask(&gift()).unwrap(),
+            _ => {
+                cluster.ask(&deletion(true)).unwrap();
+                cluster.ask(&UndeleteVolume { request: 1, volume: id, name: "disk".into() }).unwrap();
+            }
+        }
+        check_nothing_lands_after(&cluster, || true);
+    }
 }
 
 #[test]

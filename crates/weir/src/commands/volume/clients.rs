@@ -108,7 +108,10 @@ impl Evict {
         let is_chosen = |id: u64| self.all || self.ids.contains(&id);
         let chosen =
             list.clients.into_iter().map(Listed::new).filter(|client| client.id.is_some_and(is_chosen));
-        let chosen: Vec<_> = chosen.collect();
+        let mut chosen: Vec<_> = chosen.collect();
+        // An owner that has lost its link to a client's gateway lists that client too, as one that has gone.
+        chosen.sort_by_key(|client| (client.id, client.connected_seconds.is_none()));
+        chosen.dedup_by_key(|client| client.id);
         if let Some(id) = self.ids.iter().find(|&&id| chosen.iter().all(|client| client.id != Some(id))) {
             let note = note_on(&list.silent_gateways);
             bail!("{}", format!("'{name}' has no client {id}, so none was evicted. {note}").trim_end());
@@ -122,7 +125,7 @@ impl Evict {
     }
 }
 
-/// Returns once no gateway has a connection of `whom`. It fails if one that `may_have_one` stays silent.
+/// Returns once no gateway has a connection of `whom`, or a write of one. It fails if one that `may_have_one` stays silent.
 pub async fn evict(
     cell: &Client,
     volumes: Vec<VolumeId>,
@@ -132,13 +135,22 @@ pub async fn evict(
     let (call, deadline) = (EvictClients { volumes, whom }, cell.host().now() + EVICTED_WITHIN);
     loop {
         let ClientList { clients, silent_gateways, silent_owners } = cell.ask(&call).await?;
-        let left = clients.into_iter().filter(|(_, client)| call.whom.includes(client));
+        let left = clients.into_iter().find(|(_, client)| call.whom.includes(client));
         let silent = silent_gateways.into_iter().filter(|gateway| may_have_one(gateway));
         // The owner may hold a write that has been forwarded to it.
-        let silent = silent.chain(silent_owners.into_iter().map(|(gateway, _)| gateway));
-        let Some(gateway) = left.map(|(gateway, _)| gateway).chain(silent).next() else { return Ok(()) };
+        let silent = silent.chain(silent_owners.into_iter().map(|(gateway, _)| gateway)).next();
+        let why = match (silent, left) {
+            (None, None) => return Ok(()),
+            (None, Some((gateway, OpenClient { is_writer: true, .. }))) => format!(
+                "{gateway} has a write of a disconnected client that may still land: see `weir status`. \
+                 Once `weir volume evict --all` has succeeded, there is none"
+            ),
+            (Some(gateway), _) | (_, Some((gateway, _))) => {
+                format!("{gateway} has not confirmed that it has disconnected its clients: see `weir status`")
+            }
+        };
         if cell.host().now() >= deadline {
-            bail!("{gateway} has not confirmed that it has disconnected its clients: see `weir status`");
+            bail!(why);
         }
         cell.host().sleep(BETWEEN_TRIES).await;
     }

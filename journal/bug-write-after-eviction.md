@@ -1,0 +1,17 @@
+# An evicted client's write landed after the command had returned (P47)
+
+**How it showed.** An independent tester of the clients found it on real processes. A gateway could not reach the nodes, and a write waited in its log. `weir volume evict --all`
+returned, and another client read the old bytes. Once the network was mended, the block changed with nobody writing.
+
+**The cause.** A gateway confirmed an eviction as soon as it had closed the connection. But a record that has been offered to the nodes is never dropped, since any of them may have it.
+
+**The fix.** A route lists the writes that are under way (`route/writes_under_way.rs`), whether they are its own clients' or forwarded. In its answer to an eviction, the owner counts a client
+that has gone as still there while it has such a write. The command asks until there is none. That includes clients that have hung up by themselves, so a repeated `--all` waits too.
+Ending the epoch would have been simpler, but may disconnect the other clients of a shared volume.
+
+**Other victims** were looked for in `detach`, `attach --force`, `set-tenant` and a forced deletion. Each ends the epoch, and the next recovery settles the write before anything is read.
+
+**The tests** are `an_eviction_is_not_confirmed_while_the_client_s_write_may_still_land` and, for those other commands,
+`nor_does_a_write_land_after_a_change_of_attachments_or_of_tenant_or_a_deletion`, which passed before too.
+
+**The cost.** While such a write cannot reach the nodes, the command disconnects the clients, and fails after 10 s. Each write takes an entry in a list. No format has changed.
