@@ -73,6 +73,12 @@ pub trait Stream {
         self.poll_write(cx, &slices_of(parts))
     }
 
+    /// Fails if the peer may no longer use the stream. Otherwise the writing task is woken if that comes about, even
+    /// though it has nothing to write.
+    fn check_permitted(&self, _: &Context<'_>) -> io::Result<()> {
+        Ok(())
+    }
+
     /// Whether the peer is known to have hung up, even if some of what it sent is still unread.
     fn peer_has_closed(&self) -> bool;
 

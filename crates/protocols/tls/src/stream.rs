@@ -182,6 +182,10 @@ impl Stream for TlsStream {
         Poll::Ready(Ok(std::mem::take(&mut state.encrypted_bytes)))
     }
 
+    fn check_permitted(&self, cx: &Context<'_>) -> io::Result<()> {
+        self.check_peer(&self.peer.writer, cx)
+    }
+
     fn peer_has_closed(&self) -> bool {
         self.peer.is_revoked() || self.below.peer_has_closed()
     }

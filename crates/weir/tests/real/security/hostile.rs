@@ -1,10 +1,12 @@
 //! A client that takes all that it can leaves enough for the others. The numbers are the protocols'.
 
 use std::fs;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::select;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
 use weir_core::Role;
 use weir_core::size::MIB;
@@ -14,11 +16,14 @@ use weir_nbd::Client;
 use weir_wire::node::Probe;
 use weir_wire::rpc::Link;
 
+use super::revocation::{hand_list_to, revoke};
 use super::{holding, on_host, secured};
-use crate::support::{Cluster, pattern};
+use crate::support::{Cluster, eventually, pattern, succeed};
 
 const READ: u16 = 0;
 const WRITE: u16 = 1;
+const WRITE_ZEROES: u16 = 6;
+const NO_HOLE: u8 = 2;
 const LARGEST: u32 = 32 << 20;
 
 fn allow_many_files() {
@@ -141,5 +146,32 @@ fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
         honest.call(&Probe::Append).await.unwrap().unwrap();
         use_volume(&holding(host, &cluster.issue("tenant", "blue")), &cluster, "blue").await;
         assert!(peak_mib(&cluster, "n0") < 512, "{} MiB", peak_mib(&cluster, "n0"));
+    });
+}
+
+#[test]
+fn a_tenant_that_has_said_goodbye_behind_long_zeroings_is_disconnected_when_it_is_revoked() {
+    let cluster = secured("");
+    // Each zeroing then takes most of an hour.
+    cluster.run("volume cap red --bandwidth 10KB");
+    let mut zeroing = largest_request(WRITE_ZEROES).to_vec();
+    zeroing[5] = NO_HOLE;
+    let goodbye = [b"\x25\x60\x95\x13\0\0\0\x02", &[0; 20][..]].concat();
+    let clients = || cluster.json("volume clients red")["clients"].as_array().unwrap().len();
+    on_host(async |host| {
+        let red = holding(host, &cluster.issue("tenant", "red"));
+        let mut kept = Vec::new();
+        // The gateway reads the goodbye of the first, and waits for room before that of the second.
+        for zeroings in [1, 200] {
+            let (stream, outbox) = (attach(&red, &cluster.at("g0", "nbd")).await, Outbox::default());
+            outbox.push([zeroing.repeat(zeroings), goodbye.clone()].concat().into());
+            select(pin!(outbox.pump(&*stream)), pin!(outbox.flushed())).await;
+            kept.push(stream);
+        }
+        eventually("both are served", || clients() == 2);
+
+        succeed(&mut revoke(&cluster, "tenant red --yes"));
+        hand_list_to(&cluster, "g0");
+        eventually("both are disconnected", || clients() == 0);
     });
 }
