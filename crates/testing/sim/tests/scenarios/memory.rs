@@ -5,6 +5,7 @@ use std::rc::Rc;
 
 use bytes::Bytes;
 use futures::future::{join_all, select};
+use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_gateway::Threads;
 use weir_host::net::Stream;
@@ -390,4 +391,34 @@ fn snapshots_that_were_served_and_deleted_leave_nothing_behind() {
     });
     let kib = served - unserved;
     assert!(kib < 250, "the gateways keep {kib} KiB for snapshots that are deleted");
+}
+
+#[test]
+fn forwarded_writes_that_are_more_than_a_link_may_queue_take_turns() {
+    const LARGEST: usize = 32 << 20;
+    let cluster = Cluster::new(
+        1,
+        Shape {
+            throttle: false,
+            flash_bytes: 64 * MIB,
+            max_extent_slots: 2048,
+            ..Shape::of_mebibytes(&[512; 4])
+        },
+    );
+    let clients = Vec::from_iter((0..8).map(|number| {
+        let name = format!("disk{number}");
+        cluster.create_volume(&name, 8192, Policy::new(2, None).unwrap(), true);
+        let at_owner = plain_client(&cluster, 0, &name);
+        cluster.wait("a read", at_owner.read(0, 4096)).unwrap();
+        (at_owner, plain_client(&cluster, 1, &name))
+    }));
+    cluster.world.narrow("g1", 64 << 20);
+    let data = Bytes::from(vec![7; LARGEST]);
+    let writers = clients.iter().map(async |(_, client)| {
+        for _ in 0..2 {
+            client.write(0, data.clone()).await.unwrap();
+        }
+    });
+    // The link takes 8 s to carry them.
+    assert!(cluster.world.try_block_on(20 * SECOND, join_all(writers)).is_some(), "a write has no answer");
 }
