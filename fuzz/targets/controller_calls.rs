@@ -100,6 +100,7 @@ fuzz_target!(|steps: Vec<Step>| {
             held: Some(epoch),
             writer: Some(ConnectionId { fencing_token: FencingToken(1), attachment: None }),
             seen: None,
+            claimant: Default::default(),
         }),
         model(&Release { volume, epoch }),
         model(&ownership.open(ExtentNumber(2))),

@@ -68,7 +68,7 @@ async fn order(controllers: &Controllers, head: &Ownership, call: &CreateSnapsho
 
 async fn claim(controllers: &Controllers, head: &Ownership, name: &str) -> Ownership {
     let (session, volume) = (head.session, controllers.call(&Lookup::of(name)).await.unwrap().info.id);
-    let claim = Claim { session, volume, held: None, writer: None, seen: None };
+    let claim = Claim { session, volume, held: None, writer: None, seen: None, claimant: Default::default() };
     let Ok(Claimed::Granted(grant)) = controllers.call(&claim).await else { panic!("not granted") };
     Ownership { session, volume, epoch: grant.epoch }
 }

@@ -524,6 +524,8 @@ pub struct Claim {
     /// The newest metadata version that the caller has seen, so that a store which has been rolled back cannot hand
     /// out an old checkpoint.
     pub seen: Option<MetadataVersion>,
+    /// Identifies the caller's memory of who has written what to a shared volume. See [`Grant::tenure_began`].
+    pub claimant: Added<9, u64>,
 }
 
 /// The reply to [`Claim`].
@@ -561,6 +563,9 @@ pub struct Grant {
     /// A store that has reached this metadata version has recorded the epoch.
     pub metadata_version: MetadataVersion,
     pub restoration: Added<9, Restoration>,
+    /// Every epoch from this one on has been granted to the claim's session and `claimant`. A claim that is repeated is
+    /// granted each time, so the caller may not have heard of them all.
+    pub tenure_began: Added<9, Epoch>,
 }
 
 /// Says that the caller has stopped serving the volume. It may leave open extents.

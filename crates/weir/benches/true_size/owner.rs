@@ -62,7 +62,14 @@ impl Session {
     }
 
     pub async fn claim<'a>(&self, rig: &'a Rig, volume: VolumeId) -> Result<Owner<'a>> {
-        let claim = Claim { session: self.id, volume, held: None, writer: None, seen: None };
+        let claim = Claim {
+            session: self.id,
+            volume,
+            held: None,
+            writer: None,
+            seen: None,
+            claimant: Default::default(),
+        };
         loop {
             match rig.controllers.call(&claim).await? {
                 Claimed::Granted(granted) => {

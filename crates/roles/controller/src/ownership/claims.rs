@@ -11,7 +11,7 @@ use weir_wire::control::{
 
 use super::{Sessions, Volumes, Writers};
 use crate::context::Context;
-use crate::records::VolumeRecord;
+use crate::records::{Tenure, VolumeRecord};
 
 /// A released volume is kept this long for the writer that asked for it, or readers could take it back for ever.
 const KEPT_FOR_WRITER: Duration = Duration::from_secs(1);
@@ -204,6 +204,7 @@ impl Volumes {
         sessions: &mut Sessions,
         id: VolumeId,
         session: SessionId,
+        claimant: Added<9, u64>,
         new_writers: Option<Writers>,
     ) {
         sessions.all.entry(session).and_modify(|session| _ = session.volumes.insert(id));
@@ -213,6 +214,12 @@ impl Volumes {
         volume.ask_again = cx.now;
         let record = &mut volume.record;
         record.epoch.0 += 1;
+        let present = record.tenure.get().copied().filter(|_| record.owner == Some(session));
+        record.tenure = claimant.map(|claimant| {
+            present
+                .filter(|tenure| tenure.claimant == claimant)
+                .unwrap_or(Tenure { claimant, began: record.epoch })
+        });
         record.owner = Some(session);
         record.has_new_policy = false;
         if let Some(writers) = new_writers {

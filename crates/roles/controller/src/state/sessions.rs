@@ -150,10 +150,11 @@ impl ControllerState {
         if self.wait_for_grace_period() || !self.nodes.has_heard_enough_nodes(copies) {
             return Ok(Claimed::Wait);
         }
-        Ok(Claimed::Granted(self.grant(claim.volume, claim.session, new_writers)))
+        Ok(Claimed::Granted(self.grant(claim, new_writers)))
     }
 
-    fn grant(&mut self, id: VolumeId, session: SessionId, new_writers: Option<Writers>) -> Grant {
+    fn grant(&mut self, claim: Claim, new_writers: Option<Writers>) -> Grant {
+        let Claim { volume: id, session, claimant, .. } = claim;
         // No checkpoint can refer to these, and nobody knows how much of them was written.
         let unfinished = self.extents.of(id).filter(|(_, extent)| {
             extent.origin == Origin::Cleaner && matches!(extent.state, ExtentState::Open { .. })
@@ -163,7 +164,7 @@ impl ControllerState {
         }
         self.abandon_sealing_jobs(id);
 
-        self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, new_writers);
+        self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, claimant, new_writers);
         self.versions.forget_readers();
         let record = &self.volumes[id].record;
         let lineage = self.versions.tree()[id].lineage();
@@ -176,6 +177,7 @@ impl ControllerState {
             lineage: lineage.clone(),
             extents: extents.map(|(_, extent)| extent.clone()).collect(),
             next_extent: record.next_extent,
+            tenure_began: record.tenure.map(|tenure| tenure.began),
             restoration: Default::default(),
         }
     }

@@ -17,6 +17,8 @@ const MAX_ENCLOSED: usize = 16;
 
 #[derive(Default)]
 pub struct LastWriters {
+    /// This is lost whenever the rest is, so an epoch that was granted to it has had no write that is not noted here.
+    claimant: Option<u64>,
     /// Every write since this sequence is in `ranges`.
     known_since: WriteSequence,
     latest: WriteSequence,
@@ -60,14 +62,21 @@ fn last_enclosed<'a>(
 }
 
 impl LastWriters {
-    /// Goes on under a new epoch. What is remembered is kept if nobody else can have owned the volume meanwhile, as
-    /// after a move between threads.
-    pub fn begin(&mut self, epoch: Epoch) {
-        let first = WriteSequence { epoch, writes: 0 };
-        if epoch.0 != self.latest.epoch.0 + 1 {
-            *self = Self { known_since: first, ..Self::default() };
+    /// Returns the number by which claims identify this memory.
+    pub fn claimant(&mut self, draw: impl FnOnce() -> u64) -> u64 {
+        *self.claimant.get_or_insert_with(draw)
+    }
+
+    /// Goes on under a new epoch. All since `tenure_began` have been granted to this claimant. What is remembered is kept
+    /// if nobody else can have owned the volume meanwhile, as after a move between threads.
+    pub fn begin(&mut self, epoch: Epoch, tenure_began: Epoch) {
+        let first_of = |epoch| WriteSequence { epoch, writes: 0 };
+        let has_gone_back = epoch <= self.latest.epoch;
+        if has_gone_back || tenure_began.0 > self.latest.epoch.0 + 1 {
+            self.known_since = first_of(if has_gone_back { epoch } else { tenure_began });
+            self.ranges.clear();
         }
-        self.latest = first;
+        self.latest = first_of(epoch);
     }
 
     pub fn sequence(&self) -> WriteSequence {
@@ -170,7 +179,7 @@ mod tests {
 
     fn under(epoch: u64) -> LastWriters {
         let mut writers = LastWriters::default();
-        writers.begin(Epoch(epoch as _));
+        writers.begin(Epoch(epoch as _), Epoch(epoch as _));
         writers
     }
 
@@ -238,12 +247,27 @@ mod tests {
         let mut writers = under(3);
         let opened = writers.sequence();
         writers.note(&(0..10), OTHER, None);
-        writers.begin(Epoch(4));
+        writers.begin(Epoch(4), Epoch(4));
         assert!(
             writers.are_untouched(&(10..20), ONE, opened) && !writers.are_untouched(&(9..20), ONE, opened)
         );
-        writers.begin(Epoch(6));
+        writers.begin(Epoch(6), Epoch(6));
         assert!(!writers.are_untouched(&(10..20), ONE, opened));
         assert!(!writers.are_untouched(&(10..20), ONE, under(7).sequence()));
+    }
+
+    #[test]
+    fn epochs_that_were_granted_to_the_same_claimant_are_no_gap() {
+        let mut writers = LastWriters::default();
+        writers.begin(Epoch(4), Epoch(3));
+        let opened = under(3).sequence();
+        writers.note(&(0..10), OTHER, None);
+        writers.begin(Epoch(7), Epoch(3));
+        assert!(
+            writers.are_untouched(&(10..20), ONE, opened) && !writers.are_untouched(&(9..20), ONE, opened)
+        );
+        assert!(!writers.are_untouched(&(10..20), ONE, under(2).sequence()));
+        writers.begin(Epoch(10), Epoch(9));
+        assert!(!writers.are_untouched(&(10..20), ONE, opened));
     }
 }

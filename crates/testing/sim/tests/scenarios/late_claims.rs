@@ -2,13 +2,13 @@
 
 use std::rc::Rc;
 
-use weir_core::SessionId;
-use weir_core::compat::Software;
+use weir_core::compat::{Added, Software};
+use weir_core::{Policy, SessionId};
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::control::{Claim, Claimed, Join, LEASE};
 
-use crate::{SECOND, replicated};
+use crate::{SECOND, plain_client, replicated};
 
 /// Returns a cluster, a volume and the session of g0. Sessions are numbered in turn, so it is the one before that which
 /// the test opens.
@@ -31,8 +31,14 @@ fn with_a_known_session() -> (Cluster, Rc<Volume>, SessionId) {
 }
 
 fn deliver_late_claim(cluster: &Cluster, volume: &Volume, session: SessionId) {
-    let claim =
-        Claim { session, volume: cluster.report_on(volume).info.id, held: None, writer: None, seen: None };
+    let claim = Claim {
+        session,
+        volume: cluster.report_on(volume).info.id,
+        held: None,
+        writer: None,
+        seen: None,
+        claimant: Default::default(),
+    };
     assert!(matches!(cluster.ask(&claim), Ok(Claimed::Granted(_))));
     assert_eq!(cluster.report_on(volume).owner.as_deref(), Some("g0"));
 }
@@ -64,4 +70,38 @@ fn an_open_extent_is_repaired_though_its_owner_has_not_heard_of_its_epoch_and_no
     deliver_late_claim(&cluster, &volume, session);
     cluster.destroy(cluster.first_extent_nodes()[0]);
     cluster.settle();
+}
+
+#[test]
+fn the_only_client_of_a_shared_volume_keeps_its_connection_though_its_gateway_s_claim_is_granted_twice() {
+    for seed in 0..5 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        cluster.create_volume("disk", 8, Policy::new(3, None).unwrap(), true);
+        cluster.world.run_for(2 * LEASE);
+        let client = plain_client(&cluster, 0, "disk");
+        let controller = cluster.process(cluster.active_controller());
+        controller.pause();
+        let write = client.write(0, vec![1; 4096].into());
+        cluster.world.run_for(2 * SECOND);
+        controller.resume();
+        cluster.wait("the write", write).expect("the client was disconnected");
+    }
+}
+
+#[test]
+fn a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant() {
+    let (cluster, volume, session) = with_a_known_session();
+    let tenure_of = |claimant| {
+        let claimant = Added::if_switched_on(cluster.status().upgrade.cluster_version, claimant);
+        let volume = cluster.report_on(&volume).info.id;
+        let claim = Claim { session, volume, held: None, writer: None, seen: None, claimant };
+        let Ok(Claimed::Granted(grant)) = cluster.ask(&claim) else { panic!("it was not granted") };
+        (*grant.tenure_began.get().unwrap(), grant.epoch)
+    };
+    let (began, first) = tenure_of(1);
+    cluster.restart(cluster.active_controller());
+    cluster.world.run_for(2 * LEASE);
+    assert_eq!((began, tenure_of(1).0), (first, first));
+    let (began, epoch) = tenure_of(2);
+    assert_eq!(began, epoch);
 }

@@ -104,7 +104,14 @@ fn a_gateway_acts_only_under_its_own_name() {
         let session = honest.call(&join).await.unwrap().unwrap().unwrap();
         let volume = honest.call(&Lookup::of("red")).await.unwrap().unwrap().unwrap();
         let writer = Some(ConnectionId { fencing_token: volume.fencing_token, attachment: None });
-        let claim = Claim { session, volume: volume.info.id, held: None, writer, seen: None };
+        let claim = Claim {
+            session,
+            volume: volume.info.id,
+            held: None,
+            writer,
+            seen: None,
+            claimant: Default::default(),
+        };
         assert_eq!(impostor.call(&claim).await.unwrap().unwrap().err(), Some(Refusal::SessionEnded));
 
         let epoch = loop {

@@ -14,7 +14,14 @@ fn connect(rig: &mut Rig) -> Option<ConnectionId> {
 }
 
 fn claim_held(rig: &mut Rig, session: SessionId, owned: Owned, writer: Option<ConnectionId>) -> Claimed {
-    let claim = Claim { session, volume: owned.volume, held: Some(owned.epoch), seen: None, writer };
+    let claim = Claim {
+        session,
+        volume: owned.volume,
+        held: Some(owned.epoch),
+        seen: None,
+        writer,
+        claimant: Default::default(),
+    };
     let claimed = rig.cell.claim(claim).unwrap();
     rig.flush();
     claimed
@@ -114,7 +121,8 @@ fn a_rolled_back_store_hands_no_old_checkpoint_to_a_gateway_that_knows_better() 
     rig.write(owned, 1);
     let seen = Some(std::mem::replace(&mut rig.store, backup).metadata_version);
     rig.fail_over();
-    let claim = Claim { session, volume: owned.volume, held: None, writer: None, seen };
+    let claim =
+        Claim { session, volume: owned.volume, held: None, writer: None, seen, claimant: Default::default() };
     assert_eq!(rig.cell.claim(claim).unwrap_err(), Refusal::StaleStore);
 }
 

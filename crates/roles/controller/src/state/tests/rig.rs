@@ -426,7 +426,10 @@ impl Rig {
     }
 
     pub fn claim(&mut self, session: SessionId, volume: VolumeId, writer: Option<ConnectionId>) -> Claimed {
-        let claimed = self.cell.claim(Claim { session, volume, held: None, seen: None, writer }).unwrap();
+        let claimed = self
+            .cell
+            .claim(Claim { session, volume, held: None, seen: None, writer, claimant: Default::default() })
+            .unwrap();
         self.flush();
         claimed
     }
