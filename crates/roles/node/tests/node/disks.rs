@@ -2,7 +2,7 @@
 
 use weir_device::{DeviceConfig, Tier};
 use weir_wire::disk::{DiskAction, DiskCommand, DiskState};
-use weir_wire::node::{Fenced, NodeError};
+use weir_wire::node::{Fenced, InjectLatency, NodeError};
 use weir_world::{DiskFaults, Drive};
 
 use crate::rig::*;
@@ -256,6 +256,22 @@ fn a_spindle_that_is_draining_or_cannot_be_written_gets_no_pieces_and_asks_for_i
         command(&rig, SPINDLE, DiskAction::Remove).unwrap();
         assert_eq!(whole_pieces(&rig).len(), 12);
     }
+}
+
+#[test]
+fn a_disk_that_is_being_checked_after_one_error_is_not_removed_with_its_pieces() {
+    let rig = with_nine_pieces(Rig::small(1));
+    let spindle = rig.drives(SPINDLE).remove(0);
+    spindle.set_faults(DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() });
+    rig.call(&InjectLatency { added_latency: SECOND / 2 });
+    (9..12).find(|&piece| rig.put(piece, 10).is_err()).unwrap();
+    spindle.set_faults(DiskFaults::default());
+
+    assert!(command(&rig, SPINDLE, DiskAction::Remove).is_err(), "the disk has been given up");
+    rig.call(&InjectLatency { added_latency: Default::default() });
+    rig.world.run_for(10 * SECOND);
+    assert_eq!(state_of(&rig, SPINDLE), DiskState::Active);
+    assert_eq!(whole_pieces(&rig)[..9], Vec::from_iter(0..9));
 }
 
 #[test]
