@@ -43,6 +43,11 @@ pub trait BlockDevice {
         Box::pin(std::future::ready(Ok(false)))
     }
 
+    /// Whether the last `bytes` of the whole device or file are zeros, if it was opened with a smaller size than it has.
+    fn has_blank_end_beyond_size(&self, _bytes: usize) -> Completion<bool> {
+        Box::pin(std::future::ready(Ok(true)))
+    }
+
     /// Reads any range, into whatever buffer suits the device best.
     ///
     /// What was never written, or was discarded, may read as anything.

@@ -1,6 +1,7 @@
 //! What operators do to the single disks of a local cluster.
 
 use std::fs;
+use std::os::unix::fs::FileExt;
 use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
@@ -34,6 +35,19 @@ fn a_disk_is_not_denied_just_after_a_failover() {
     cluster.await_status("there is a leader", |_| true);
     let said = refuse(&mut cluster.command("disk remove n0 0"));
     assert!(!said.contains("has no disk"), "a disk that exists is denied: {said}");
+}
+
+/// Some RAID sets have their only signature there.
+#[test]
+fn a_disk_with_something_at_its_end_is_not_formatted_although_a_smaller_size_is_given() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let add = |name: &str, end: &[u8]| {
+        let file = fs::File::create(cluster.path(name)).unwrap();
+        file.write_all_at(end, (64 << 20) - end.len() as u64).unwrap();
+        cluster.command(&format!("disk add n0 {} --size 32MiB", cluster.path(name).display()))
+    };
+    assert!(refuse(&mut add("used", b"a signature")).contains("holds something else"));
+    succeed(&mut add("blank", &[0]));
 }
 
 #[test]

@@ -151,6 +151,11 @@ impl BlockDevice for RealDevice {
         Box::pin(in_pool(move || device.is_superseded_at(path.as_ref())))
     }
 
+    fn has_blank_end_beyond_size(&self, bytes: usize) -> Completion<bool> {
+        let device = self.device.clone();
+        Box::pin(in_pool(move || device.has_blank_end_beyond_size(bytes)))
+    }
+
     fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
         if self.device.backing == Backing::Memory {
             return self.read_into(offset, bytes, BytesMut::with_capacity(bytes));
