@@ -97,9 +97,13 @@ impl Shard {
         self.all_cells().iter().for_each(|cell| cell.add_to_totals());
     }
 
-    /// Whether nobody has used any volume that this shard owns in the cell for that long.
+    /// Whether nobody has used any volume that this shard owns in the cell for that long. A shared volume may have
+    /// silent clients at other gateways, whose next write a new owner would refuse.
     pub fn has_been_idle_in(&self, cell: CellId, period: Duration) -> bool {
-        self.routes.owned_within(&self.cell(cell)).iter().all(|volume| volume.has_been_idle_for(period))
+        self.routes.owned_within(&self.cell(cell)).iter().all(|volume| {
+            let info = &volume.ownership.info;
+            (!info.shared || info.is_snapshot) && volume.has_been_idle_for(period)
+        })
     }
 
     /// Releases every volume that this shard owns in the cell, and returns whether it owns none afterwards.

@@ -116,6 +116,18 @@ fn a_gateway_keeps_a_shared_volume_that_is_used_through_another() {
 }
 
 #[test]
+fn it_keeps_it_while_that_client_is_silent_too_since_a_new_owner_would_disconnect_it() {
+    let (cluster, [near, far]) = two_cells(3, true);
+    let _residents = [cluster.attach(&near, 0), cluster.attach(&far, 2)];
+    cluster.attach(&far, 0).write(0..8);
+    let guest = cluster.attach(&far, 1);
+    guest.write(0..8);
+    cluster.world.run_for(400 * SECOND);
+
+    guest.write(0..8);
+}
+
+#[test]
 fn a_store_that_is_rolled_back_while_a_gateway_is_away_is_exposed_when_it_returns() {
     let (cluster, [near, far]) = two_cells(3, false);
     let residents = [cluster.attach(&near, 0), cluster.attach(&far, 1), cluster.attach(&far, 2)];
