@@ -196,6 +196,10 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-late-first-write](bug-late-first-write.md): after a takeover, a volume's first write waited behind the others' backlogs
 - [bug-drained-flash-vouches-for-nothing](bug-drained-flash-vouches-for-nothing.md): a node whose only flash had been drained vouched for nothing after a restart
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
+- [bug-removed-during-check](bug-removed-during-check.md): a disk was removed with its pieces while it was being checked
+- [bug-end-beyond-size](bug-end-beyond-size.md): with `--size`, a disk with a signature at its end was formatted
+- [bug-idle-owner-leaves](bug-idle-owner-leaves.md): a gateway that left an idle cell disconnected the clients of a shared volume
+- [bug-restored-size](bug-restored-size.md): after a restore, snapshots hid writes beyond their size
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew
 - [bug-joined-ranges](bug-joined-ranges.md) (P61): the only client of a shared volume was disconnected
 - [bug-caps-in-turn](bug-caps-in-turn.md) (P46): a client that took the gateways in turn had a cap at each

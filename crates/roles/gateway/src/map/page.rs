@@ -27,7 +27,7 @@ pub enum PageKey {
 
 impl PageKey {
     /// Returns all the blocks that lie under the page.
-    pub(super) fn blocks(self) -> Range<u64> {
+    pub fn blocks(self) -> Range<u64> {
         let (number, each) = match self {
             PageKey::Leaf(leaf) => (leaf, FANOUT),
             PageKey::Index(index) => (index, FANOUT * FANOUT),

@@ -73,6 +73,10 @@ impl PartialBlocks {
         self.fragments.range(bytes_of(blocks)).next().map(|(offset, _)| offset / BLOCK)
     }
 
+    pub fn last_block(&self) -> Option<u64> {
+        self.fragments.keys().next_back().map(|offset| offset / BLOCK)
+    }
+
     /// Lays `data` over what is there. It must lie within one block, and is copied.
     pub fn write(&mut self, offset: u64, data: &[u8], now: Instant) {
         let (block_start, end) = (offset / BLOCK * BLOCK, offset + data.len() as u64);

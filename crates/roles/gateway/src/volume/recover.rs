@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
+use weir_core::ExtentNumber;
 use weir_wire::control::{ExtentState, Grant};
 
 use super::replay::{UnderReplicated, read_summary, replay};
@@ -63,6 +64,7 @@ pub async fn recover_and_serve(
     let follows_a_failure =
         grant.extents.iter().any(|extent| matches!(extent.state, ExtentState::Open { .. }));
     volume.backpressure.awaits_first_write.set(follows_a_failure);
+    let is_restored = ExtentNumber(0).precedes_restore(grant.next_extent);
     let recovery = recover(&volume, grant, warm);
     let recovered = match follows_a_failure {
         true => volume.scheduler.run_first(Class::Recovery, recovery).await,
@@ -80,7 +82,7 @@ pub async fn recover_and_serve(
     recovered?;
     if !ownership.info.is_snapshot {
         ownership.spawn(tasks::collect_garbage(volume.clone()));
-        ownership.spawn(tasks::take_snapshots(volume.clone()));
+        ownership.spawn(tasks::take_snapshots(volume.clone(), is_restored));
         ownership.spawn(tasks::fill_out_blocks(volume.clone()));
     }
     ownership.spawn(tasks::merge_deferred(volume));

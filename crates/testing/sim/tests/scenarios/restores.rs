@@ -13,6 +13,7 @@ use weir_metastore::{Backup, Overwrite};
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
+use weir_wire::admin::GrowVolume;
 use weir_wire::loss::AcceptLoss;
 
 use crate::{SECOND, set_back_to_version_8};
@@ -91,6 +92,39 @@ pub fn accept_loss(cluster: &Cluster) {
     cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id }).unwrap();
     // The owner learns of it when it next asks.
     cluster.world.run_for(SECOND);
+}
+
+fn grow(cluster: &Cluster, name: &str, blocks: u64) {
+    let size_bytes = blocks * BLOCK_BYTES as u64;
+    cluster.ask(&GrowVolume { name: name.into(), size_bytes, seen: Default::default() }).unwrap();
+}
+
+/// A clone of such a snapshot would show those writes once it had grown, though nobody had made them to the clone.
+#[test]
+fn writes_beyond_the_size_in_the_backup_are_kept_for_their_volume_and_hide_in_no_snapshot() {
+    for (block, bytes) in [(300, BLOCK_BYTES), (300, 512), (200_000, BLOCK_BYTES)] {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let volume = cluster.create_volume("disk", 256, Policy::new(3, None).unwrap(), false);
+        write(&cluster, 0..1, OLD);
+        restore_after_doing(&cluster, false, || {
+            grow(&cluster, "disk", 1 << 20);
+            let client = connect(&cluster);
+            let written = client.write(block * BLOCK_BYTES as u64, vec![NEW; bytes].into());
+            cluster.wait("a write", written).unwrap();
+        });
+        // The first owner finds the write in the log, and the second in a checkpoint.
+        for name in ["a", "b"] {
+            assert_eq!(read(&cluster, 0), Some(OLD));
+            let snapshot = cluster.begin_snapshot(std::slice::from_ref(&volume), name);
+            assert!(cluster.wait("a refusal", snapshot).is_err(), "a snapshot hides the write");
+            assert!(cluster.status().warnings.iter().any(|it| it.contains("`weir volume grow disk --size")));
+            restart_gateway(&cluster);
+        }
+        assert_eq!(read(&cluster, 0), Some(OLD));
+        grow(&cluster, "disk", block + 1);
+        assert_eq!(read(&cluster, block), Some(NEW));
+        cluster.snapshot(&volume, "c");
+    }
 }
 
 #[test]
