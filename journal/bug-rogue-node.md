@@ -73,7 +73,7 @@ or a liar's slots would pass for its own.
 - An HMAC-SHA256, a copy and a second checksum for each slot that a gateway reads or writes. This has not been measured.
 - A replay reads whole slots from the first to the last partial block of each 2 MiB, so a takeover after many unaligned writes is slower.
 - A repair moves 3 pieces instead of 2 with three copies, and 6 instead of 5 under 4+2. The bound and the pace count that. A move reads k + 1 pieces instead of one.
-- An extent whose pieces disagree is not repaired until one of them is out of the way, even if the cause is a fault and not a lie.
+- An extent whose pieces disagree is not repaired until [a gateway has found the false one](bug-false-piece-believed.md), even if the cause is a fault and not a lie.
 - When a node is stopped on purpose, its hot copies are warmed from the others' spindles, and not from its flash.
 
 **What failed.** At first a replay read every slot whole, to check its tag. Two scenarios of takeovers over a narrow link then took 32 s and 17 s, so tags got a signature of their own, of 24 bits.
@@ -105,9 +105,11 @@ It goes by the version in the controller's last reply, and not by the highest th
 
 **Cost.** A new call, and one more round trip before a job that writes to any node but its worker.
 
+An independent tester then found [holes in these fixes](bug-false-piece-believed.md).
+
 ## What is left
 
 - Extents from before version 9 have no signatures, until their blocks are overwritten or cleaned. Nothing that was stored can tell their true bytes from false ones
-  (`a_false_copy_from_before_version_9_is_read_around`). Rewriting all old data at the upgrade would protect it from then on, and has not been tried.
+  (`a_false_copy_from_before_version_9_is_read_around`), or a true end of a log from a false one (`nor_of_an_extent_from_before_version_9`). Rewriting all old data at the upgrade would protect it from then on, and has not been tried.
 - A liar is one of the failures that a policy survives. If every honest copy is silent at a takeover, nothing tells a liar from the last honest survivor, on whose word the volume is promised to go on.
-  Likewise a repair goes on without a witness that is missing or slow. It may then copy false slots, which no gateway accepts.
+  Likewise a repair goes on without a witness that is missing or slow, unless its pieces have disagreed before. It may then copy false slots, which no gateway accepts.

@@ -13,7 +13,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 1 more there |
 | P25 | What is left of it: stand-ins are taken in time only from version 9. See [why](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
 | P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
-| S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/false_slots.rs) |
+| S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. In such an extent one node can also cut off the last append. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/false_slots.rs), [`nor_of_an_extent_from_before_version_9`](../crates/protocols/wire/src/log_end.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |
 | P57 | What is left of S3: a forwarded read is held twice, the allocator keeps what is freed, and a reply that is queued counts as nothing. The test shows only the last. See [the rest](bug-gateway-memory.md#what-is-left-p57). | [`an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread`](../crates/testing/sim/tests/scenarios/memory.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, so a new owner does not know what the last one did. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 3 more there |

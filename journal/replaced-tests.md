@@ -74,3 +74,15 @@ An independent tester read the changes that these fixes made to earlier tests.
 Since [no piece goes before a restore is finished](bug-trying-a-backup.md), the audit's trials `new-store`, `killed-store` and `restored-cell` now finish theirs. That is **weaker**,
 as it would hide a piece that leaked before the restore. And `nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone` finishes the restore before it deletes the volume.
 The tester did not see these changes.
+
+## The fixes for signed slots, forged frames, revocation and tenants' names
+
+An independent tester read these changes, and did not run them.
+
+| Change | Verdict |
+|---|---|
+| `one_node_s_word_does_not_cut_off_the_last_append` lost its mark, and called the rule for signed extents | It was **weaker**: it accepted no end at all, and unsigned extents lost their expected failure. It now wants the exact end, and the old test is back as `nor_of_an_extent_from_before_version_9` |
+| `a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them` asks for a witness | Fair, and its outcome is stricter. It said nothing of 4+1, where [a scrub lost data](bug-false-piece-believed.md) |
+| `a_node_cannot_use_up_the_room_of_another` lost its mark | The same, but loose. It now also wants the exact refusal |
+| The tests of the table of extents, and the benchmarks of true size, follow the new key | As strict. Sizes are still measured only without keys |
+| Three tests of forged frames were moved, and those of an older revocation list and of another tenant's volume lost their marks | As strict |

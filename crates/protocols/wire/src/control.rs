@@ -50,6 +50,7 @@ crate::service! {
         342: Review by Gateway => Answer<Result<(), Refusal>>,
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
         350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
+        355: Examined by Gateway => Answer<()>,
         371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
         381: AskForHandOver by Gateway => Answer<()>,
         385: Leave by Gateway => Answer<()>,
@@ -400,6 +401,31 @@ pub enum Notification {
     /// If a [`Whom`] is given, the gateway first disconnects those clients. So it does with all clients of a volume
     /// that is described as deleted.
     ListClients(PollId, Vec<VolumeInfo>, Option<Whom>),
+    /// The pieces of a sealed and signed extent disagree. It comes with its creator's identifier. The gateway reads them
+    /// all, and answers with [`Examined`].
+    Examine(Gate<9>, VolumeId, Extent),
+}
+
+/// After this long a gateway reports what it has found so far.
+pub const EXAMINED_WITHIN: Duration = Duration::from_secs(300);
+
+/// A gateway's answer to [`Notification::Examine`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Examined {
+    pub gate: Gate<9>,
+    pub session: SessionId,
+    pub extent: ExtentId,
+    /// The version of the layout that was read.
+    pub version: u32,
+    pub findings: Findings,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Findings {
+    /// These have served other bytes than the signed slots call for.
+    pub false_pieces: Vec<PieceId>,
+    /// Whether all of the other pieces have been read, and are true.
+    pub is_complete: bool,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]

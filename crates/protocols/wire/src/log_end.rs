@@ -173,7 +173,14 @@ mod tests {
     // A node hears that an append was acknowledged only with the next.
     #[test]
     fn one_node_s_word_does_not_cut_off_the_last_append() {
-        let end = find_signed_end(&[copy(0, true), copy(9, true), copy(9, true)]);
+        assert_eq!(find_signed_end(&[copy(0, true), copy(9, true), copy(9, true)]), Some(9));
+    }
+
+    // S2: what is left of it.
+    #[test]
+    #[should_panic(expected = "one node has cut off the last append")]
+    fn nor_of_an_extent_from_before_version_9() {
+        let end = find_end(&[copy(0, true), copy(9, true), copy(9, true)]);
         assert!(end.is_none_or(|end| end == 9), "one node has cut off the last append");
     }
 

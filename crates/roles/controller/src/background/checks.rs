@@ -44,6 +44,7 @@ pub struct Check {
     held: Vec<(Piece, Option<Digest>)>,
     expected: Option<Vec<Digest>>,
     pub(super) failure: Option<CheckFailure>,
+    pub(super) has_met_disagreement: bool,
 }
 
 pub struct CheckFailure {
@@ -110,7 +111,15 @@ impl Check {
             offered.sort_by_key(|&at| !nodes.is_good(old[at]));
             offered.into_iter().skip(needed + 1).for_each(|at| dry_run.build.source.pieces[at].1 = None);
         }
-        Some(Self { checker, worker, dry_run, held, expected: None, failure: None })
+        Some(Self {
+            checker,
+            worker,
+            dry_run,
+            held,
+            expected: None,
+            failure: None,
+            has_met_disagreement: false,
+        })
     }
 
     /// Returns what the nodes of the checked pieces must be told, before they will take them from the worker.
@@ -157,6 +166,7 @@ impl Check {
             Evidence::Expected(outcome) => {
                 let error = outcome.and_then(Result::err);
                 let is_contradiction = error == Some(JobError::Inconsistent);
+                self.has_met_disagreement = is_contradiction;
                 let why = error.map_or("it has given no proper answer".into(), |error| error.to_string());
                 let description = format!("because {checker} could not check the work of {worker}: {why}");
                 return Err(Doubt { piece: None, involves_checker: true, is_contradiction, description });

@@ -17,7 +17,7 @@ use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urg
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::log_end::SPARE;
-use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target};
+use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target, Witness};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
@@ -105,6 +105,12 @@ impl Job {
         }
     }
 
+    /// Whether its worker or its checker has found the old pieces to disagree.
+    pub fn has_met_disagreement(&self, error: Option<&JobError>) -> bool {
+        error == Some(&JobError::Inconsistent)
+            || self.check.as_ref().is_some_and(|check| check.has_met_disagreement)
+    }
+
     /// Whether the job only adds spares to an open extent, which stays open.
     pub fn adds_spares(&self, old: &Extent) -> bool {
         is_open(old) && self.layout.pieces().len() > old.layout.pieces().len()
@@ -164,6 +170,8 @@ pub(super) struct NewJob {
     pub charge: Option<Charge>,
     /// How many slots to copy, if the extent is open.
     pub open_slots: Option<u32>,
+    /// Whether an earlier job has found the extent's pieces to disagree.
+    pub is_disputed: bool,
 }
 
 struct Replaced {
@@ -292,7 +300,7 @@ impl Jobs {
         space: &mut SpaceAccounts,
         new: NewJob,
     ) {
-        let NewJob { kind, extent: id, layout, worker, selection, charge, open_slots } = new;
+        let NewJob { kind, extent: id, layout, worker, selection, charge, open_slots, is_disputed } = new;
         let extent = &extents[&id];
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
         for (index, &piece) in (0..).zip(layout.pieces()) {
@@ -314,21 +322,32 @@ impl Jobs {
             Some(Urgency::Normal) => Class::Repair,
             None => Class::Background,
         };
-        let source =
+        let mut source =
             Source { slots: open_slots.unwrap_or(slots(extent)), ..self.source(cx.now, nodes, extent) };
         let slots = selection.as_ref().map_or(source.slots, |selection| selection.live.stored_slots());
         let bitmap_signature = match &selection {
             Some(selection) => extent.key.map(|key| key.sign_bitmap(&selection.live.to_slots())),
             None => extent.bitmap_signature,
         };
-        // A rewrite is compared by its check. A piece that is known to be faulty would disagree, and is offered only if
-        // there is none to spare.
-        let reads_a_witness =
-            match cx.config.checks_jobs && !kind.is_rewrite() && has_good_piece_to_spare(nodes, extent) {
-                true => Added::if_switched_on(self.cluster_version, true),
-                false => Added::default(),
-            };
-        let mut build = Build { source, selection, scheme: layout.scheme(), targets, class, reads_a_witness };
+        // A rewrite is compared by its check.
+        let mut witness = Added::default();
+        if cx.config.checks_jobs && !kind.is_rewrite() {
+            let old = extent.layout.pieces();
+            let good = || old.iter().filter(|&&piece| nodes.is_good(piece));
+            let gives_up_a_good_piece =
+                !is_open(extent) && good().any(|piece| !layout.pieces().contains(piece));
+            // A piece that is known to be faulty is offered only if there is none to spare, and is no witness.
+            if has_good_piece_to_spare(nodes, extent) {
+                let when =
+                    if gives_up_a_good_piece || is_disputed { Witness::Awaited } else { Witness::IfPrompt };
+                witness = Added::if_switched_on(self.cluster_version, when);
+            } else if gives_up_a_good_piece && good().count() == extent.layout.scheme().data_pieces() {
+                // Its own bytes must then be used, or a liar that called its piece damaged could have it replaced.
+                let others = source.pieces.iter_mut().zip(old).filter(|&(_, &piece)| !nodes.is_good(piece));
+                others.for_each(|((_, address), _)| *address = None);
+            }
+        }
+        let mut build = Build { source, selection, scheme: layout.scheme(), targets, class, witness };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let mut job = Job {
             kind,
@@ -450,6 +469,6 @@ impl Jobs {
     }
 }
 
-fn has_good_piece_to_spare(nodes: &Membership, Extent { layout, .. }: &Extent) -> bool {
+pub(super) fn has_good_piece_to_spare(nodes: &Membership, Extent { layout, .. }: &Extent) -> bool {
     layout.pieces().iter().filter(|&&piece| nodes.is_good(piece)).count() > layout.scheme().data_pieces()
 }

@@ -51,6 +51,9 @@ pub struct PendingRepair {
     pub avoided: Nodes,
     /// Whether its one move is only for rebalancing, and so is given up at the first trouble.
     pub(super) is_optional: bool,
+    /// Whether a job has found its pieces to disagree. Sooner or later a retry would then find the true one slow or
+    /// away, so none goes on without a witness that may yet answer.
+    pub(super) is_disputed: bool,
     /// How many changes of nodes there had been when it was last looked at.
     pub(super) checked_after: u64,
 }
@@ -170,6 +173,10 @@ impl Repairs {
     /// Returns the bytes that have been repaired since there was last nothing to repair.
     pub fn repaired_bytes(&self) -> u64 {
         if self.pending.is_empty() { 0 } else { self.repaired_bytes }
+    }
+
+    pub fn set_disputed(&mut self, id: ExtentId, is_disputed: bool) {
+        self.pending.entry(id).and_modify(|repair| repair.is_disputed = is_disputed);
     }
 
     pub fn note_repaired(&mut self, bytes: u64) {

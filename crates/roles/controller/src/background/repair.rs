@@ -17,7 +17,7 @@ use weir_wire::control::Notification;
 use weir_wire::latency::Latencies;
 use weir_wire::status::{Counters, NodeState};
 
-use super::jobs::NewJob;
+use super::jobs::{NewJob, has_good_piece_to_spare};
 use super::pending::{Failure, Moves, Rank};
 use super::progress::Progress;
 use super::{FailureCause, Jobs, Kind, Repairs, Resources};
@@ -143,6 +143,7 @@ impl Repairs {
                     selection: None,
                     charge,
                     open_slots: None,
+                    is_disputed: self.pending[&id].is_disputed,
                 });
             }
         }
@@ -216,16 +217,27 @@ impl Repairs {
         let layout = &env.extents[&id].layout;
         let readable =
             layout.pieces().iter().filter(|&&piece| env.nodes.may_be_readable(env.cx.now, piece)).count();
-        let has_sources = readable >= layout.scheme().data_pieces();
-        if !has_sources {
-            self.repair_failed(
-                env,
-                id,
-                FailureCause::Sources,
-                "because too few of its pieces are in reach".into(),
-            );
-        }
-        has_sources
+        let obstacle = if readable < layout.scheme().data_pieces() {
+            Some("because too few of its pieces are in reach".into())
+        } else {
+            let lacks_witness = repair.is_disputed && !has_good_piece_to_spare(env.nodes, &env.extents[&id]);
+            let may_return = |piece: &&Piece| {
+                let node = &env.nodes[piece.node];
+                node.state == NodeState::Suspect
+                    && !node.record.forgotten
+                    && !node.faults.contains_key(&piece.id)
+            };
+            let awaited = layout.pieces().iter().filter(|_| lacks_witness).find(may_return);
+            awaited.map(|piece| {
+                format!(
+                    "because its pieces do not agree, and {} is not lost yet",
+                    env.nodes[piece.node].name()
+                )
+            })
+        };
+        let Some(description) = obstacle else { return true };
+        self.repair_failed(env, id, FailureCause::Sources, description);
+        false
     }
 
     /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.

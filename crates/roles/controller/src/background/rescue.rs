@@ -26,6 +26,7 @@ use super::pending::Moves;
 use super::{Kind, Move, Repairs, Resources};
 use crate::context::NodeCommand;
 use crate::extents::{piece_bytes, slots, spares};
+use crate::membership::PieceFault;
 
 /// A gateway has this long to seal the extent itself.
 const OVERDUE_AFTER: Duration = SEALING.saturating_sub(Duration::from_secs(2));
@@ -47,6 +48,8 @@ struct Rescue {
     doubt: Option<(Vec<bool>, Instant)>,
     /// The names of their nodes.
     awaited: String,
+    /// The slot that the worker of the last job has said that no copy supplies.
+    unreadable_at: Option<u32>,
 }
 
 #[derive(Clone, Copy)]
@@ -84,6 +87,10 @@ impl Repairs {
     pub fn doubted_extents(&self) -> impl Iterator<Item = (&ExtentId, Option<&str>)> {
         let doubted = self.rescues.all.iter().filter(|(_, rescue)| rescue.doubt.is_some());
         doubted.map(|(id, _)| (id, self.rescues.awaited_by(*id)))
+    }
+
+    pub fn note_unreadable(&mut self, id: ExtentId, at: u32) {
+        self.rescues.all.entry(id).and_modify(|rescue| rescue.unreadable_at = Some(at));
     }
 
     pub(super) fn fence_overdue_extents(&mut self, env: &mut Resources) {
@@ -174,7 +181,19 @@ impl Repairs {
         // After a power cut nodes return one by one, so the time counts from the return of those that answer.
         let has_waited =
             has_waited_out(now - doubted_since, asked_for(&answers), env.cx.config.rebuild_after);
-        let found = if extent.key.get().is_some() { find_signed_end(&answers) } else { find_end(&answers) };
+        // The worker may be the very node that denies the last append, so each holder of the slot must own to damage.
+        let is_rotten = |&at: &u32| {
+            let holders =
+                pieces.iter().zip(&answers).filter(|(_, it)| it.fenced().is_some_and(|it| it.slots > at));
+            let mut faults = holders.map(|(piece, _)| env.nodes[piece.node].faults.get(&piece.id));
+            faults.all(|fault| fault == Some(&PieceFault::Damaged))
+        };
+        let found = find_end(&answers).map(|shortest| {
+            let longest =
+                find_signed_end(&answers).filter(|_| extent.key.get().is_some()).unwrap_or(shortest);
+            let rotten = rescue.unreadable_at.filter(|at| (shortest..longest).contains(at)).filter(is_rotten);
+            rotten.unwrap_or(longest)
+        });
         let end = found.or(presume_end(&answers).filter(|_| has_waited));
         let awaited = silent().filter(|_| end.is_none()).map(|index| env.nodes[pieces[index].node].name());
         rescue.awaited = awaited.collect::<Vec<_>>().join(", ");
@@ -267,7 +286,17 @@ impl Repairs {
         if env.jobs.running_on(worker, kind) < self.concurrency(now, env.nodes, worker, kind) {
             let charge = Some(self.charge_repair(env.cx, env.nodes, env.extents, id, &layout));
             let open_slots = Some(slots);
-            env.start_job(NewJob { kind, extent: id, layout, worker, selection: None, charge, open_slots });
+            let is_disputed = self.pending[&id].is_disputed;
+            env.start_job(NewJob {
+                kind,
+                extent: id,
+                layout,
+                worker,
+                selection: None,
+                charge,
+                open_slots,
+                is_disputed,
+            });
         }
     }
 }

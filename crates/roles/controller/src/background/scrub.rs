@@ -12,11 +12,12 @@ use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::size::MIB;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
-use weir_wire::control::Extent;
+use weir_wire::control::{Extent, Findings};
 use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
 use weir_wire::status::{LeftOut, NodeState, ScrubReport};
 
-use super::{Jobs, Repairs};
+use super::examinations::can_be_examined;
+use super::{Examinations, Jobs, Repairs};
 use crate::context::{Context, NodeCommand};
 use crate::extents::{Extents, is_open};
 use crate::membership::{Membership, PieceFault};
@@ -61,6 +62,8 @@ struct Pass {
     /// The last extent whose parity has been looked at. The outer option is None once all of them have been.
     parity_after: Option<Option<ExtentId>>,
     parity_checks: usize,
+    /// The signed stripes that it has found to disagree. It waits for their examination, if a gateway runs.
+    disputed: Vec<ExtentId>,
     /// The nodes that have not checked all of their pieces, and have been given up.
     left_out_nodes: Vec<NodeId>,
     left_out_stripes: u64,
@@ -69,10 +72,11 @@ struct Pass {
 #[derive(Default)]
 pub struct Scrubbing {
     report: ScrubReport,
-    /// Stripes whose data disagrees with all of their parity, so that it is not known which piece is wrong. They are
+    pub examinations: Examinations,
+    /// Stripes whose data disagrees with their parity, while it is not known which piece is wrong. They are
     /// recorded, since a background scrub would take up to two weeks to find them again.
     inconsistent: BTreeSet<ExtentId>,
-    /// The parity pieces that are on record as wrong, so that no later term rebuilds anything from them.
+    /// The pieces that are on record as wrong, so that no later term rebuilds anything from them.
     wrong_parity: BTreeSet<PieceId>,
     passes: u64,
     pass: Option<Pass>,
@@ -84,7 +88,9 @@ pub struct Scrubbing {
 
 impl Scrubbing {
     pub fn new(inconsistent: BTreeSet<ExtentId>, wrong_parity: BTreeSet<PieceId>) -> Self {
-        Self { inconsistent, wrong_parity, ..Self::default() }
+        let mut examinations = Examinations::default();
+        inconsistent.iter().for_each(|&id| examinations.want(id));
+        Self { examinations, inconsistent, wrong_parity, ..Self::default() }
     }
 
     /// Call this at the start of a term, before it looks for extents that need repair.
@@ -136,6 +142,7 @@ impl Scrubbing {
             cursors: nodes.ids().map(|id| (id, Cursor::default())).collect(),
             parity_after: Some(None),
             parity_checks: 0,
+            disputed: Vec::new(),
             left_out_nodes: Vec::new(),
             left_out_stripes: 0,
         });
@@ -207,7 +214,8 @@ impl Scrubbing {
                 pass.left_out_stripes += 1;
             }
         }
-        if pass.parity_after.is_some() || pass.parity_checks > 0 {
+        pass.disputed.retain(|&id| self.examinations.is_in_hand(id));
+        if pass.parity_after.is_some() || pass.parity_checks > 0 || !pass.disputed.is_empty() {
             return Some(pass);
         }
         let has_old_pieces = |&&id: &&NodeId| nodes[id].pieces.keys().any(|&piece| piece < pass.horizon);
@@ -313,29 +321,62 @@ impl Scrubbing {
         extent: ExtentId,
         outcome: Option<Result<Vec<PieceId>, JobError>>,
     ) -> Vec<Piece> {
-        if outcome == Some(Err(JobError::Inconsistent)) {
-            tracing::error!(%extent, "a stripe's data disagrees with all of its parity");
-            self.report.damaged_pieces += 1;
-            if extents.contains_key(&extent) && self.inconsistent.insert(extent) {
+        let mut current = self.pass.as_mut().filter(|current| Some(current.number) == pass);
+        current.iter_mut().for_each(|current| current.parity_checks -= 1);
+        let Some(checked) = extents.get(&extent) else { return Vec::new() };
+        let parity = &checked.layout.pieces()[checked.layout.scheme().data_pieces()..];
+        let is_inconsistent = outcome == Some(Err(JobError::Inconsistent));
+        let wrong = match outcome {
+            // The worker is believed only about the parity that it was asked to check.
+            Some(Ok(named)) => {
+                Vec::from_iter(parity.iter().copied().filter(|piece| named.contains(&piece.id)))
+            }
+            Some(Err(JobError::Inconsistent)) => Vec::new(),
+            _ => {
+                current.into_iter().for_each(|current| current.left_out_stripes += 1);
+                return Vec::new();
+            }
+        };
+        // Parity that is rebuilt from false data no longer leads back to the true data.
+        let is_signed = can_be_examined(checked);
+        let is_in_doubt = is_inconsistent || wrong.len() >= if is_signed { 1 } else { parity.len().max(2) };
+        self.report.damaged_pieces += if is_in_doubt { 1 } else { wrong.len() as u64 };
+        if is_in_doubt {
+            tracing::error!(%extent, "a stripe's data disagrees with its parity");
+            if self.inconsistent.insert(extent) {
                 cx.put(Key::Inconsistent(extent), &());
             }
         }
-        let layout = extents.get(&extent).map(|extent| &extent.layout);
-        let is_left_out = layout.is_some() && !matches!(outcome, Some(Ok(_) | Err(JobError::Inconsistent)));
-        // The worker is believed only about the parity that it was asked to check.
-        let named = outcome.and_then(Result::ok).unwrap_or_default();
-        let parity = layout.map_or(&[][..], |layout| &layout.pieces()[layout.scheme().data_pieces()..]);
-        let wrong = Vec::from_iter(parity.iter().copied().filter(|piece| named.contains(&piece.id)));
-        self.report.damaged_pieces += wrong.len() as u64;
-        if let Some(current) = self.pass.as_mut().filter(|current| Some(current.number) == pass) {
-            current.parity_checks -= 1;
-            current.left_out_stripes += u64::from(is_left_out);
+        if is_signed && self.inconsistent.contains(&extent) {
+            self.examinations.want(extent);
+            current.into_iter().for_each(|current| current.disputed.push(extent));
         }
-        wrong
+        if is_in_doubt { Vec::new() } else { wrong }
     }
 
-    /// Call this only for an extent that is deleted. A later check proves nothing: a repair may have made parity from
-    /// the wrong data.
+    /// Returns the pieces that are to be rebuilt. None is, if too few would be left to rebuild them from.
+    pub fn note_examined(
+        &mut self,
+        cx: &mut Context,
+        id: ExtentId,
+        extent: &Extent,
+        findings: &Findings,
+    ) -> Vec<Piece> {
+        let pieces = extent.layout.pieces().iter().copied();
+        let (wrong, others): (Vec<_>, Vec<_>) =
+            pieces.partition(|piece| findings.false_pieces.contains(&piece.id));
+        let left = others.iter().filter(|piece| !self.wrong_parity.contains(&piece.id)).count();
+        if left < extent.layout.scheme().data_pieces() {
+            return Vec::new();
+        }
+        if findings.is_complete {
+            self.forget_inconsistency(cx, id);
+        }
+        wrong.into_iter().filter(|piece| !self.wrong_parity.contains(&piece.id)).collect()
+    }
+
+    /// Call this only for an extent that is deleted or has been examined. A later check of parity proves nothing: a repair
+    /// may have made that from the wrong data.
     pub fn forget_inconsistency(&mut self, cx: &mut Context, extent: ExtentId) {
         if self.inconsistent.remove(&extent) {
             cx.delete(Key::Inconsistent(extent));
@@ -356,7 +397,7 @@ fn parity_check(
     extent: &Extent,
     pass: Option<u64>,
 ) -> Option<(NodeId, NodeCommand)> {
-    let is_whole = !repairs.pending.contains_key(&id);
+    let is_whole = repairs.pending.get(&id).is_none_or(|repair| repair.degraded_bytes == 0);
     let worker = extent.layout.nodes().last().filter(|_| is_sealed_stripe(extent) && is_whole)?;
     Some((
         worker,

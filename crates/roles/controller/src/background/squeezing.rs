@@ -133,6 +133,7 @@ impl Rewrites {
             selection: Some(Selection { live, is_source_squeezed }),
             charge: None,
             open_slots: None,
+            is_disputed: false,
         });
         self.recheck_room(env, repairs);
         Ok(())

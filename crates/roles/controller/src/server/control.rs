@@ -93,6 +93,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             leader.decide(|state| state.note_clients(call));
             ready(Ok(()))
         }),
+        ControlCall::Examined(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.examined(call));
+            ready(Ok(()))
+        }),
         ControlCall::Claim(call, to) => dispatcher.answer(to, |leader| claim(leader, call)),
         // A gateway says this only until it is answered, so the right store would never hear of it.
         ControlCall::Release(call, to) => dispatcher.answer(to, |leader| {

@@ -1,8 +1,9 @@
 //! Starting the background work that has become possible, and taking in its results.
 
-use weir_core::{ExtentId, NodeId, PieceId, slot};
+use weir_core::compat::Gate;
+use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
-use weir_wire::control::Refusal;
+use weir_wire::control::{Examined, Refusal};
 use weir_wire::node::{Announce, JobError, Scrubbed};
 use weir_wire::versions::{Squeeze, Squeezed};
 
@@ -30,6 +31,14 @@ impl ControllerState {
             self.with_repairs(|repairs, env| repairs.start_repairs(env));
             let (rewrites, _, repairs, mut env) = self.background();
             rewrites.start_rewrites(&mut env, repairs);
+            if let Ok(gate) = Gate::open(self.cell.cluster_version()) {
+                self.scrubbing.examinations.ask_a_gateway(
+                    &mut self.cx,
+                    gate,
+                    &mut self.sessions,
+                    &self.extents,
+                );
+            }
             self.scrubbing.start_scrubs(&mut self.cx, &self.nodes, &self.extents, &self.jobs, &self.repairs);
         }
     }
@@ -109,20 +118,39 @@ impl ControllerState {
         outcome: Option<Result<Vec<PieceId>, JobError>>,
     ) {
         let wrong = self.scrubbing.note_parity_checked(&mut self.cx, &self.extents, pass, extent, outcome);
+        self.rebuild_wrong_pieces(extent, wrong);
+    }
+
+    pub fn examined(&mut self, Examined { session, extent: id, version, findings, .. }: Examined) {
+        if !self.scrubbing.examinations.note_answer(session, id) {
+            return;
+        }
+        match self.extents.get(&id) {
+            Some(extent) if extent.version == version => {
+                let wrong = self.scrubbing.note_examined(&mut self.cx, id, extent, &findings);
+                self.rebuild_wrong_pieces(id, wrong);
+            }
+            Some(_) => self.scrubbing.examinations.want(id),
+            None => {}
+        }
+    }
+
+    fn rebuild_wrong_pieces(&mut self, extent: ExtentId, wrong: Vec<Piece>) {
         for piece in wrong {
             // A job that has begun since the check may be decoding from it.
             self.abandon_job_on(extent);
+            self.repairs.set_disputed(extent, false);
             self.scrubbing.record_wrong_parity(&mut self.cx, self.cell.cluster_version(), piece.id);
             self.mark_faulty(piece.node, piece.id, PieceFault::Wrong);
         }
         self.dispatch();
     }
 
-    /// `outcome` is the worker's answer, if there was one.
     pub fn announcements_of(&self, job_id: JobId) -> Vec<(NodeId, Announce)> {
         self.jobs.announcements(&self.nodes, job_id)
     }
 
+    /// `outcome` is the worker's answer, if there was one.
     pub fn job_ended(&mut self, job_id: JobId, outcome: Option<Result<(), JobError>>) {
         if outcome != Some(Ok(())) || !self.jobs.start_check(&mut self.cx, job_id) {
             self.finish_job(job_id, outcome);
@@ -168,6 +196,12 @@ impl ControllerState {
     fn job_failed(&mut self, job: &Job, error: Option<JobError>) {
         tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
         let cause = job.cause_of(error.as_ref());
+        if job.has_met_disagreement(error.as_ref()) {
+            self.repairs.set_disputed(job.extent, true);
+            self.scrubbing.examinations.want(job.extent);
+        } else if let Some(JobError::Unreadable { at }) = error {
+            self.repairs.note_unreadable(job.extent, at);
+        }
         if job.kind.is_rewrite() {
             self.rewrites.rewrite_failed(&self.cx, &self.volumes, &self.versions, &self.extents, job, cause);
         } else {

@@ -124,6 +124,11 @@ impl Dispatcher {
         }
     }
 
+    /// Passes a notification that concerns none of the gateway's own volumes to the shard with the least to do.
+    pub fn tell_any(&self, cell: CellId, notification: Notification) {
+        self.thread(self.least_loaded()).send(move |shard| shard.handle_notification(cell, notification));
+    }
+
     /// Keeps forgetting the volumes that this gateway no longer deals with.
     pub async fn forget_unused(self: Rc<Self>) {
         loop {

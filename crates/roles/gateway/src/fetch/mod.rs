@@ -7,6 +7,7 @@
 
 mod bitmap_cache;
 mod degraded;
+mod examination;
 mod heat;
 mod peers;
 mod preferred;
@@ -26,6 +27,7 @@ use std::time::Duration;
 pub use bitmap_cache::BitmapCache;
 use bytes::Bytes;
 use degraded::DegradedCause;
+pub use examination::examine;
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
 use preferred::{PreferredPiece, preferred_piece};

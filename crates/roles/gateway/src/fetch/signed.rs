@@ -199,7 +199,7 @@ fn choices_with_last(scheme: Scheme, wanted: usize, answers: &Answers) -> impl I
 }
 
 /// Returns the slot that the piece at `wanted` has if the `chosen` answers are true, provided that they are enough.
-fn derive(scheme: Scheme, chosen: &Answers, wanted: usize) -> Option<Bytes> {
+pub(super) fn derive(scheme: Scheme, chosen: &Answers, wanted: usize) -> Option<Bytes> {
     match (scheme, chosen.iter().find(|(index, _)| *index == wanted)) {
         (_, Some((_, itself))) => Some(itself.clone()),
         (Scheme::Copies(_), None) => Some(chosen.first()?.1.clone()),

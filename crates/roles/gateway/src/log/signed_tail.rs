@@ -17,6 +17,7 @@ use crate::ownership::Ownership;
 /// A copy that has not supplied its slots after so many reads is passed over, as a silent one is.
 const ATTEMPTS: u32 = 3;
 const READ_WITHIN: Duration = Duration::from_secs(1);
+/// A copy has this long for the whole of the tail. After that it counts as one that lacks it.
 const TAKEN_WITHIN: Duration = Duration::from_secs(3);
 const RETRY: Duration = Duration::from_millis(100);
 
@@ -29,31 +30,29 @@ pub async fn keep_signed_tail(
     lengths: &mut [Option<u32>],
     (mut end, longest): (u32, u32),
 ) -> u32 {
+    let mut patience = vec![TAKEN_WITHIN; copies.len()];
     // One copy's refusal says nothing about another, so each is asked by itself.
     for holder in 0..copies.len() {
-        let (mut step, mut failures) = (CATCH_UP_SLOTS, 0);
-        while let Some(length) = lengths[holder].map(|length| length.min(longest))
-            && length > end
-            && failures < ATTEMPTS
-        {
-            let count = step.min(length - end);
+        let (mut reach, mut is_damaged, mut failures) = (lengths[holder].unwrap_or(0).min(longest), false, 0);
+        while reach > end && failures < ATTEMPTS {
+            // The first damaged slot is found by halving, so no node can make us read its tail slot by slot.
+            let count = if is_damaged { (reach - end).div_ceil(2) } else { CATCH_UP_SLOTS.min(reach - end) };
             let read = read_any(std::iter::once(&copies[holder]), Some(signer), end, count);
             match ownership.host.timeout(READ_WITHIN, read).await {
                 Ok(Ok(slots)) => {
-                    let catch_up =
-                        |copy: &OpenCopy| CatchUp { piece: copy.piece, capacity_slots: end + count, at: end };
-                    let is_short =
-                        |length: &Option<u32>| length.is_some_and(|at| (end..end + count).contains(&at));
-                    for (copy, length) in
-                        copies.iter().zip(&mut *lengths).filter(|(_, length)| is_short(length))
-                    {
-                        *length = has_taken(copy, catch_up(copy), slots.clone()).await.then_some(end + count);
+                    for ((copy, length), patience) in copies.iter().zip(&mut *lengths).zip(&mut patience) {
+                        if length.is_some_and(|at| (end..end + count).contains(&at)) {
+                            let catch_up =
+                                CatchUp { piece: copy.piece, capacity_slots: end + count, at: end };
+                            *length = has_taken(copy, catch_up, slots.clone(), patience)
+                                .await
+                                .then_some(end + count);
+                        }
                     }
                     ownership.note_progress();
                     end += count;
                 }
-                Ok(Err(ReadError::Damaged)) if count > 1 => step = count / 2,
-                Ok(Err(ReadError::Damaged)) => break,
+                Ok(Err(ReadError::Damaged)) => (reach, is_damaged) = (end + count - 1, true),
                 Ok(Err(ReadError::OutOfReach)) | Err(_) => {
                     failures += 1;
                     ownership.host.sleep(RETRY).await;
@@ -64,8 +63,11 @@ pub async fn keep_signed_tail(
     end
 }
 
-/// A copy may be short because its journal is stuck, so it is not waited for long.
-async fn has_taken(copy: &OpenCopy, catch_up: CatchUp, slots: Bytes) -> bool {
-    let answer = copy.node.while_responsive(copy.node.call(&catch_up, slots));
-    matches!(copy.node.host().timeout(TAKEN_WITHIN, answer).await, Ok(Some(Ok((Ok(()), _)))))
+/// A copy may be short because its journal is stuck, so it is waited for only as long as `patience` lasts.
+async fn has_taken(copy: &OpenCopy, catch_up: CatchUp, slots: Bytes, patience: &mut Duration) -> bool {
+    let (host, answer) = (copy.node.host(), copy.node.while_responsive(copy.node.call(&catch_up, slots)));
+    let began = host.now();
+    let answer = host.timeout(*patience, answer).await;
+    *patience = patience.saturating_sub(host.now() - began);
+    matches!(answer, Ok(Some(Ok((Ok(()), _)))))
 }

@@ -1,9 +1,10 @@
 //! Acts on the controller's notifications about the shard's volumes.
 
-use weir_core::CellId;
-use weir_wire::control::Notification;
+use weir_core::{CellId, ExtentId};
+use weir_wire::control::{Examined, Notification};
 
 use super::Shard;
+use crate::fetch::examine;
 
 impl Shard {
     pub fn handle_notification(&self, cell: CellId, notification: Notification) {
@@ -44,6 +45,14 @@ impl Shard {
             }
             Notification::Altered(info) => drop(routes.to(&cell, info)),
             Notification::Deleted(id) => routes.remove(id),
+            Notification::Examine(gate, volume, extent) => {
+                let (clock, Some(session)) = (host.clone(), cell.session()) else { return };
+                host.spawn(async move {
+                    let (id, version) = (ExtentId { volume, number: extent.number }, extent.version);
+                    let findings = examine(&clock, &cell.nodes, extent).await;
+                    cell.controllers.call(&Examined { gate, session, extent: id, version, findings }).await
+                });
+            }
             Notification::ListClients(..) => {
                 unreachable!("the main thread gathers the list from every shard")
             }

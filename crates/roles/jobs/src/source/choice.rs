@@ -5,6 +5,7 @@ use std::collections::BTreeSet;
 use std::ops::Range;
 
 use weir_core::Scheme;
+use weir_wire::node::Witness;
 
 /// A piece is given up after this many busy or late answers in a row.
 const MAX_FAILURES: u32 = 8;
@@ -22,6 +23,8 @@ pub enum ReadError {
     Slow,
     /// There is no path to the piece's node, though a job on another node may have one.
     Unreachable,
+    /// The node was late again, and is given up.
+    Silent,
     Gone,
 }
 
@@ -32,6 +35,8 @@ pub struct PieceState {
     damaged: BTreeSet<u32>,
     pub failures: u32,
     pub is_unreachable: bool,
+    /// Whether it has been given up without its node having said that it lacks anything.
+    pub is_silent: bool,
 }
 
 impl PieceState {
@@ -41,6 +46,7 @@ impl PieceState {
             damaged: BTreeSet::new(),
             failures: 0,
             is_unreachable: false,
+            is_silent: false,
         }
     }
 
@@ -52,6 +58,9 @@ impl PieceState {
             ReadError::Damaged { at } if asked.contains(&at) => drop(self.damaged.insert(at)),
             ReadError::Short { slots } if slots < asked.end => self.end = self.end.min(slots),
             ReadError::Slow if self.failures < MAX_FAILURES => self.failures += 1,
+            ReadError::Slow | ReadError::Silent | ReadError::Unreachable => {
+                (self.end, self.is_silent) = (0, true)
+            }
             _ => self.end = 0,
         }
     }
@@ -92,11 +101,12 @@ pub fn best_sources(
     Some(candidates)
 }
 
-/// Chooses one piece more than are needed, if that many are healthy. A job does not wait for a witness that is slow.
-pub fn with_witness(scheme: Scheme, candidates: &[Candidate]) -> Option<Vec<Candidate>> {
-    let mut healthy = Vec::from_iter(candidates.iter().copied().filter(|candidate| candidate.failures == 0));
-    healthy.sort_by_key(|candidate| (Reverse(candidate.reach), !candidate.buffered));
-    healthy.get(..=scheme.data_pieces()).map(<[_]>::to_vec)
+/// Chooses one piece more than are needed, if that many are healthy, or worth waiting for.
+pub fn with_witness(scheme: Scheme, witness: Witness, candidates: &[Candidate]) -> Option<Vec<Candidate>> {
+    let will_do = |candidate: &Candidate| candidate.failures == 0 || witness == Witness::Awaited;
+    let mut best = Vec::from_iter(candidates.iter().copied().filter(will_do));
+    best.sort_by_key(|candidate| (candidate.failures, Reverse(candidate.reach), !candidate.buffered));
+    best.get(..=scheme.data_pieces()).map(<[_]>::to_vec)
 }
 
 pub fn as_stored(wanted: &[usize], candidates: &[Candidate]) -> Option<Vec<Candidate>> {

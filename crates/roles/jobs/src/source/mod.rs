@@ -15,7 +15,7 @@ use futures::future::join_all;
 use weir_core::slot;
 use weir_core::{Geometry, Scheme};
 use weir_host::Backoff;
-use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source};
+use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source, Witness};
 
 use self::choice::{Candidate, PieceState, ReadError};
 use self::compared::ComparedRow;
@@ -41,7 +41,7 @@ pub struct Reader<'a> {
     first_piece: usize,
     /// A reader that believes no single piece keeps here the row that it has last compared.
     compared: Option<RefCell<ComparedRow>>,
-    reads_a_witness: bool,
+    witness: Option<Witness>,
 }
 
 /// Slots that have been read from one piece.
@@ -84,7 +84,7 @@ impl<'a> Reader<'a> {
             states: RefCell::new(states),
             first_piece,
             compared: None,
-            reads_a_witness: false,
+            witness: None,
         }
     }
 
@@ -94,8 +94,8 @@ impl<'a> Reader<'a> {
     }
 
     /// If asked to, the reader reads a piece more than it needs wherever it can, and fails if that disagrees.
-    pub fn with_witness(self, reads_a_witness: bool) -> Self {
-        Self { reads_a_witness, ..self }
+    pub fn with_witness(self, witness: Option<Witness>) -> Self {
+        Self { witness, ..self }
     }
 
     /// Reads slots of the extent, whatever its scheme.
@@ -123,8 +123,11 @@ impl<'a> Reader<'a> {
         }
         let scheme = self.source.scheme;
         self.assemble(wanted, range, |candidates| {
-            let witnessed = self.reads_a_witness.then(|| choice::with_witness(scheme, &candidates));
-            witnessed.flatten().or_else(|| choice::best_sources(scheme, wanted, candidates))
+            let witnessed =
+                self.witness.and_then(|witness| choice::with_witness(scheme, witness, &candidates));
+            let is_awaited = self.witness == Some(Witness::Awaited)
+                && self.states.borrow().iter().any(|state| state.is_silent);
+            witnessed.or_else(|| choice::best_sources(scheme, wanted, candidates).filter(|_| !is_awaited))
         })
         .await
     }
@@ -169,7 +172,7 @@ impl<'a> Reader<'a> {
                 Some((candidate.piece, buffered[candidate.piece].as_ref()?.slice(at..end)))
             };
             let have: Vec<_> = chosen.iter().filter_map(slice).collect();
-            if self.reads_a_witness {
+            if self.witness.is_some() {
                 self.check_agreement(&have).await?;
             }
             for (parts, &piece) in parts.iter_mut().zip(wanted) {
@@ -241,7 +244,7 @@ impl<'a> Reader<'a> {
             )
         } else {
             host.sleep(BACKOFF.after(candidate.failures)).await;
-            (LAST_TIMEOUT, ReadError::Gone)
+            (LAST_TIMEOUT, ReadError::Silent)
         };
         let count = range.end - range.start;
         let read =

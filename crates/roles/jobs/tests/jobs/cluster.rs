@@ -8,7 +8,9 @@ use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
-use weir_wire::node::{Build, CheckParity, Class, Digest, DryRun, JobError, Selection, Source, Target};
+use weir_wire::node::{
+    Build, CheckParity, Class, Digest, DryRun, JobError, Selection, Source, Target, Witness,
+};
 use weir_world::{Process, World};
 
 use crate::fake_node::FakeNode;
@@ -127,7 +129,7 @@ impl Cluster {
             scheme,
             targets,
             class: Class::Repair,
-            reads_a_witness: Default::default(),
+            witness: Default::default(),
         }
     }
 
@@ -159,8 +161,12 @@ impl Cluster {
 
     /// Repairs as a cluster with credentials does.
     pub fn repair_with_witness(&self, indexes: &[usize]) -> Result<(), JobError> {
-        let reads_a_witness = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, true);
-        self.build(&Build { reads_a_witness, ..self.request(self.source.scheme, indexes.iter().copied()) })
+        self.repair_with(Witness::IfPrompt, indexes)
+    }
+
+    pub fn repair_with(&self, witness: Witness, indexes: &[usize]) -> Result<(), JobError> {
+        let witness = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, witness);
+        self.build(&Build { witness, ..self.request(self.source.scheme, indexes.iter().copied()) })
     }
 
     pub fn encode(&self, to: &str) -> Result<(), JobError> {

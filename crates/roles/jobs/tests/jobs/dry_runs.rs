@@ -1,7 +1,7 @@
 //! A second node works out what a job should have built.
 
 use weir_core::SlotBitmap;
-use weir_wire::node::{Build, JobError, Selection};
+use weir_wire::node::{Build, JobError, NodeError, Selection, Witness};
 
 use crate::cluster::{Cluster, scheme};
 
@@ -69,4 +69,30 @@ fn a_repair_goes_on_without_a_witness_where_there_is_none() {
         cluster.process(1).crash();
         cluster.repair_with_witness(&[0]).unwrap();
     }
+}
+
+#[test]
+fn a_job_that_awaits_its_witness_goes_without_only_where_a_node_says_that_it_lacks_the_slot() {
+    let with_false_copy = || {
+        let cluster = Cluster::holding("2", 2000);
+        cluster.falsify(1, 1500);
+        cluster
+    };
+    let cluster = with_false_copy();
+    cluster.node(0).refusals.push(NodeError::Busy);
+    assert_eq!(cluster.repair_with(Witness::Awaited, &[0]), Err(JobError::Inconsistent));
+
+    let cluster = with_false_copy();
+    cluster.node(0).hangs = true;
+    assert!(cluster.repair_with(Witness::Awaited, &[0]).is_err());
+
+    let cluster = with_false_copy();
+    cluster.process(0).crash();
+    assert!(cluster.repair_with(Witness::Awaited, &[0]).is_err());
+
+    let cluster = Cluster::holding("2", 2000);
+    cluster.damage(0, 7);
+    cluster.repair_with(Witness::Awaited, &[0]).unwrap();
+    cluster.node(0).pieces.clear();
+    cluster.repair_with(Witness::Awaited, &[1]).unwrap();
 }

@@ -27,7 +27,7 @@ fn assert_repairs_at_once(rig: &Rig) {
     let (scheme, pieces) = (Scheme::Copies(2), vec![(PieceId(1), Some(address.clone())), (PieceId(2), None)]);
     let targets = vec![Target { index: 1, piece: PieceId(3), address, node: Default::default() }];
     let build = Build {
-        reads_a_witness: Default::default(),
+        witness: Default::default(),
         selection: None,
         source: Source { scheme, slots: 64, pieces, nodes: Default::default(), relays: Vec::new() },
         scheme,

@@ -1,10 +1,16 @@
 //! In a cluster with credentials, a node that serves false bytes with the right checksums deceives nobody.
 
+use std::cell::Cell;
+use std::rc::Rc;
+
 use bytes::Bytes;
+use futures::FutureExt;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
+use weir_wire::node::{Fenced, NodeCall};
+use weir_wire::rpc;
 use weir_wire::upgrade::SwitchOn;
 
 use crate::{SECOND, copies, plain_client, set_back_to_version_8};
@@ -12,12 +18,14 @@ use crate::{SECOND, copies, plain_client, set_back_to_version_8};
 const BLOCKS: u64 = 192;
 const BLOCK: u64 = BLOCK_BYTES as u64;
 const MARK: &[u8] = b"a block that is to be forged";
+const END: &[u8] = b"the end of a block";
 /// This is the polynomial of the checksum, so adding it anywhere leaves the checksum as it was.
 const UNNOTICED_CHANGE: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
 fn contents(block: u64) -> Vec<u8> {
     let mut bytes = [MARK, &block.to_le_bytes()].concat();
-    bytes.resize(BLOCK_BYTES, 7);
+    bytes.resize(BLOCK_BYTES - END.len(), 7);
+    bytes.extend(END);
     bytes
 }
 
@@ -79,11 +87,24 @@ fn written_at_version_8() -> Cluster {
 }
 
 fn striped() -> Cluster {
-    let shape = Shape { encode_after: SECOND, rebuild_after: 3600 * SECOND, ..Shape::roomy(7) };
-    let cluster = cluster_with_data(shape, Policy::with_usual_stripe(3).unwrap());
-    cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 6);
+    with_stripes(3, Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(7) })
+}
+
+fn with_stripes(copies: u8, shape: Shape) -> Cluster {
+    let policy = Policy::with_usual_stripe(copies).unwrap();
+    let cluster = cluster_with_data(Shape { encode_after: SECOND, ..shape }, policy);
+    cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 3 + usize::from(copies));
     cluster.world.run_for(10 * SECOND);
     cluster
+}
+
+/// Changes the node's pieces of stripes, be they data or parity. All blocks end alike, and so does their parity.
+fn forge_stripes(cluster: &Cluster, node: usize) {
+    forge_at(cluster, node, END, 0);
+}
+
+fn warns_of_parity(cluster: &Cluster) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.contains("parity"))
 }
 
 #[test]
@@ -152,7 +173,8 @@ fn a_block_whose_every_copy_is_false_gives_an_error() {
 #[test]
 fn a_repair_waits_while_its_sources_disagree_and_goes_on_once_the_liar_has_gone() {
     let cluster = cluster_with_data(Shape::roomy(6), copies(3));
-    cluster.stop_gateway(0);
+    // A gateway would find the false copy.
+    (0..2).for_each(|gateway| cluster.stop_gateway(gateway));
     let nodes = cluster.first_extent_nodes();
     forge(&cluster, nodes[1]);
     cluster.destroy(nodes[0]);
@@ -163,5 +185,128 @@ fn a_repair_waits_while_its_sources_disagree_and_goes_on_once_the_liar_has_gone(
     cluster.settle();
     // What has been built must now be right by itself.
     cluster.destroy(nodes[2]);
+    cluster.ensure_running(Gateway(1));
     verify(&cluster, 1);
+}
+
+#[test]
+fn a_scrub_has_the_false_piece_of_a_stripe_rebuilt_and_no_other() {
+    for (copies, place) in [(2, 0), (2, 3), (2, 4), (3, 1), (3, 5)] {
+        let cluster = with_stripes(copies, Shape::roomy(8));
+        let nodes = cluster.first_extent_nodes();
+        forge_stripes(&cluster, nodes[place]);
+        cluster.scrub();
+        assert!(cluster.status().scrub.damaged_pieces > 0);
+        cluster.settle();
+        verify(&cluster, 0);
+        assert!(!warns_of_parity(&cluster));
+        // All that is left is now needed.
+        (1..usize::from(copies)).for_each(|nth| cluster.destroy(nodes[(place + nth) % 4]));
+        verify(&cluster, 0);
+    }
+}
+
+#[test]
+fn a_stripe_that_disagrees_is_kept_as_it_is_until_a_gateway_runs() {
+    let cluster = with_stripes(2, Shape::roomy(8));
+    let nodes = cluster.first_extent_nodes();
+    (0..2).for_each(|gateway| cluster.stop_gateway(gateway));
+    cluster.world.run_for(20 * SECOND);
+    forge_stripes(&cluster, nodes[0]);
+    cluster.scrub();
+    cluster.restart(Controller(0));
+    cluster.world.run_for(60 * SECOND);
+    assert!(warns_of_parity(&cluster));
+
+    cluster.ensure_running(Gateway(0));
+    cluster.wait_until("the false piece to be found", || !warns_of_parity(&cluster));
+    cluster.settle();
+    cluster.destroy(nodes[1]);
+    verify(&cluster, 0);
+}
+
+#[test]
+fn wrong_parity_that_no_scrub_has_found_stops_neither_a_repair_nor_a_drain() {
+    for copies in [2, 3] {
+        let cluster = with_stripes(copies, Shape::roomy(9));
+        let nodes = cluster.first_extent_nodes();
+        forge_stripes(&cluster, nodes[4]);
+        if copies == 2 {
+            assert!(cluster.drain(nodes[0]));
+            cluster.wait_until_empty(nodes[0]);
+            // The node has false pieces of other stripes too.
+            cluster.scrub();
+        } else {
+            cluster.destroy(nodes[0]);
+        }
+        cluster.settle();
+        cluster.destroy(nodes[1]);
+        verify(&cluster, 0);
+    }
+}
+
+#[test]
+fn a_move_does_not_put_a_false_copy_in_the_place_of_a_true_one_that_is_slow_or_away() {
+    for is_away in [false, true] {
+        let cluster = cluster_with_data(Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) }, copies(2));
+        (0..2).for_each(|gateway| cluster.stop_gateway(gateway));
+        cluster.world.run_for(20 * SECOND);
+        let [honest, liar] = cluster.first_extent_nodes()[..] else { panic!("it has two copies") };
+        forge(&cluster, liar);
+        assert!(cluster.drain(honest));
+        cluster.world.run_for(10 * SECOND);
+        if is_away {
+            cluster.process(Node(honest)).pause();
+        } else {
+            (0..5).for_each(|other| cluster.partition(Node(other), Node(honest)));
+        }
+        cluster.world.run_for(20 * SECOND);
+        cluster.process(Node(honest)).resume();
+        cluster.heal();
+        verify(&cluster, 0);
+        cluster.wait_until_empty(honest);
+        verify(&cluster, 0);
+    }
+}
+
+#[test]
+fn a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it() {
+    let shape = Shape { checks_jobs: true, max_extent_slots: 8192, ..Shape::of_mebibytes(&[4096; 4]) };
+    let cluster = Cluster::new(1, Shape { flash_bytes: 256 << 20, throttle: false, ..shape });
+    cluster.create_volume("disk", 1 << 20, copies(3), false);
+    let client = plain_client(&cluster, 0, "disk");
+    // Extents grow with the volume's traffic.
+    for nth in 0..5 {
+        cluster.wait("a write", client.write(nth << 24, vec![1; 15 << 20].into())).unwrap();
+    }
+    cluster.world.run_for(5 * SECOND);
+    let name = cluster.extents().pop().unwrap().nodes.pop().unwrap();
+    let slow = (0..4).find(|&node| Node(node).to_string() == name).unwrap();
+    cluster.keep_from_node(0, slow);
+    cluster.world.try_block_on(SECOND / 20, client.write(100 << 20, vec![2; 15 << 20].into()));
+    [Gateway(0), Node(slow)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    cluster.world.heal();
+
+    let (rogue, parts) = (cluster.world.start(&name), Rc::new(Cell::new(0)));
+    let (host, counted) = (rogue.host(), parts.clone());
+    let listener = host.listen(&cluster.address_of(slow)).unwrap();
+    rogue.spawn(rpc::serve(host.clone(), listener, move |call, _| match call {
+        NodeCall::Fence(_, to) => to.reply(Ok(Fenced {
+            slots: 0,
+            acknowledged_slots: 0,
+            is_authoritative: true,
+            intact: true,
+            recalls_deletion: Default::default(),
+            asked_for: Default::default(),
+        })),
+        NodeCall::CatchUp(_, to) => {
+            counted.update(|count| count + 1);
+            let taken = host.sleep(2 * SECOND);
+            host.spawn(taken.map(|()| to.reply(Ok(()))));
+        }
+        NodeCall::Probe(_, to) => to.reply(Ok(())),
+        _ => {}
+    }));
+    assert_eq!(read(&cluster, 1, 0, 1).unwrap(), vec![1; BLOCK_BYTES]);
+    assert_eq!(parts.get(), 2);
 }

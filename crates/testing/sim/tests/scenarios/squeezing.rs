@@ -66,6 +66,26 @@ fn a_false_bitmap_is_read_around() {
 }
 
 #[test]
+fn a_scrub_has_the_piece_with_a_false_bitmap_rebuilt() {
+    let cluster = Cluster::new(1, Shape { checks_jobs: true, ..shape() });
+    let (_volume, [old, new]) = half_shared(&cluster, striped());
+    let clone = cluster.clone_snapshot(&new, "clone");
+    cluster.delete_snapshot(&old);
+    cluster.wait_until("a squeeze", || squeezed(&cluster) > 0);
+    cluster.world.run_for(20 * SECOND);
+    let (start_of_tag, mut found) = ([&[0; 64][..], &[15, 0, 0, 0]].concat(), 0);
+    for liar in 0..cluster.shape.nodes() {
+        forge_at(&cluster, liar, &start_of_tag, 68);
+        cluster.scrub();
+        found += cluster.status().scrub.damaged_pieces;
+        cluster.settle();
+        assert!(!cluster.status().warnings.iter().any(|warning| warning.contains("parity")));
+    }
+    assert!(found > 0);
+    cluster.attach(&clone, 1).verify(0..BLOCKS);
+}
+
+#[test]
 fn an_extent_is_squeezed_again_and_again_under_its_readers_and_the_head_that_inherits_it_cleans_it() {
     for (policy, expansion) in [(striped(), 1.5), (Policy::new(2, None).unwrap(), 2.0)] {
         let cluster = Cluster::new(1, shape());

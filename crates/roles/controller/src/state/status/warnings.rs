@@ -80,7 +80,19 @@ impl ControllerState {
             ));
         }
         warnings.extend(self.trust_warning());
-        let inconsistent = self.scrubbing.inconsistent();
+        let is_signed =
+            |id: &&ExtentId| self.extents.get(id).is_some_and(|extent| extent.key.get().is_some());
+        let (signed, inconsistent): (Vec<_>, Vec<_>) =
+            self.scrubbing.inconsistent().iter().partition(is_signed);
+        if !signed.is_empty() {
+            warnings.push(format!(
+                "{} stripes of {} hold data that disagrees with their parity, though every checksum is right. All \
+                 their pieces are kept until a gateway has found the false one. If this lasts, see that a gateway \
+                 and all nodes run, and scrub again.",
+                signed.len(),
+                self.volumes_of(signed),
+            ));
+        }
         if !inconsistent.is_empty() {
             warnings.push(format!(
                 "{} stripes of {} hold data that disagrees with all of their parity, though every checksum is \

@@ -63,8 +63,45 @@ fn a_check_of_parity_condemns_no_piece_that_it_was_not_about() {
 }
 
 #[test]
+fn the_worker_of_a_check_cannot_have_all_the_parity_of_a_stripe_rebuilt() {
+    for mut rig in [Rig::new(&[64; 8]), Rig::without_keys(&[64; 8])] {
+        let (_, owned) = rig.attach(striped(3));
+        let number = rig.write(owned, 1)[0].number;
+        rig.run(16.0);
+        let layout = rig.extent(owned, number).layout.clone();
+        let named = layout.pieces()[4..].iter().map(|piece| piece.id).collect();
+        rig.cell.parity_checked(None, ExtentId { volume: owned.volume, number }, Some(Ok(named)));
+        rig.run(5.0);
+        assert_eq!(rig.extent(owned, number).layout, layout);
+        assert_eq!(rig.warns("parity"), !rig.cell.cx.config.checks_jobs);
+    }
+}
+
+#[test]
+fn a_scrub_checks_the_parity_of_a_stripe_that_is_being_moved() {
+    let mut rig = Rig::without_keys(&[64; 8]);
+    let (_, owned) = rig.attach(striped(2));
+    let number = rig.write(owned, 1)[0].number;
+    rig.run(12.0);
+    let pieces = rig.extent(owned, number).layout.pieces().to_vec();
+    rig.wrong_parity.push(pieces[4].id);
+    rig.hold_builds = true;
+    rig.cell.drain_node(&format!("n{}", pieces[0].node.0)).unwrap();
+    rig.run(2.0);
+    rig.cell.start_scrub();
+    rig.run(1.0);
+    rig.hold_builds = false;
+    rig.run(10.0);
+    assert!(!rig.extent(owned, number).layout.pieces().contains(&pieces[4]));
+}
+
+#[test]
 fn a_stripe_whose_data_disagrees_with_all_its_parity_is_left_alone_and_reported_until_it_is_gone() {
-    let mut rig = Rig::new(&[64; 8]);
+    left_alone_and_reported(Rig::without_keys(&[64; 8]), "disagrees with all of their parity");
+    left_alone_and_reported(Rig::new(&[64; 8]), "disagrees with their parity");
+}
+
+fn left_alone_and_reported(mut rig: Rig, warning: &str) {
     let (_, owned) = rig.attach(striped(3));
     let number = rig.write(owned, 1)[0].number;
     rig.run(16.0);
@@ -74,11 +111,11 @@ fn a_stripe_whose_data_disagrees_with_all_its_parity_is_left_alone_and_reported_
     rig.cell.start_scrub();
     rig.run(2.0);
     assert_eq!(rig.cell.status().scrub.damaged_pieces, 1);
-    assert!(rig.warns("disagrees with all of their parity"));
+    assert!(rig.warns(warning));
     assert_eq!(rig.extent(owned, number).layout, layout);
 
     rig.fail_over();
-    assert!(rig.warns("disagrees with all of their parity"));
+    assert!(rig.warns(warning));
 
     rig.cell.delete_volumes(&rig.cell.volumes.names()).unwrap();
     assert!(!rig.warns("parity"));

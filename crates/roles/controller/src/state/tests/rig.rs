@@ -6,7 +6,7 @@ use std::time::Duration;
 
 use rand::SeedableRng;
 use rand::rngs::SmallRng;
-use weir_core::compat::Software;
+use weir_core::compat::{Gate, Software};
 use weir_core::size::{GIB, MIB};
 use weir_core::*;
 use weir_host::Instant;
@@ -105,7 +105,17 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
 
 impl Rig {
     pub fn new(node_mib: &[u64]) -> Self {
+        Self::start(node_mib, true)
+    }
+
+    /// Its cluster has no credentials, so that extents are not signed.
+    pub fn without_keys(node_mib: &[u64]) -> Self {
+        Self::start(node_mib, false)
+    }
+
+    fn start(node_mib: &[u64], checks_jobs: bool) -> Self {
         let config = Config {
+            checks_jobs,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(10),
             max_extent_slots: Some(SLOTS),
@@ -249,7 +259,7 @@ impl Rig {
             }
 
             let builds = if self.hold_builds { Vec::new() } else { take(&mut self.builds) };
-            if commands.is_empty() && builds.is_empty() {
+            if commands.is_empty() && builds.is_empty() && !self.examine() {
                 return;
             }
             for (worker, job, build) in builds {
@@ -258,6 +268,20 @@ impl Rig {
             }
             commands.into_iter().for_each(|(node, command)| self.do_command(node, command));
         }
+    }
+
+    /// Answers for a gateway that has been asked to examine an extent, if one has. It cannot tell two wrong pieces.
+    fn examine(&mut self) -> bool {
+        let Some((session, id)) = self.cell.scrubbing.examinations.under_way() else { return false };
+        let Some(extent) = self.cell.extents.get(&id) else { return false };
+        let pieces = extent.layout.pieces().iter().map(|piece| piece.id);
+        let mut false_pieces = Vec::from_iter(pieces.filter(|piece| self.wrong_parity.contains(piece)));
+        let is_complete = false_pieces.len() < 2;
+        false_pieces.retain(|_| is_complete);
+        let (gate, findings) =
+            (Gate::open(self.cell.cluster_version()).unwrap(), Findings { false_pieces, is_complete });
+        self.cell.examined(Examined { gate, session, extent: id, version: extent.version, findings });
+        true
     }
 
     pub fn piece_list(&self, node: usize) -> PieceList {

@@ -1,6 +1,7 @@
 use weir_core::{NodeId, Scheme};
 
 use super::rig::*;
+use crate::membership::PieceFault;
 
 const MISDEEDS: [Misdeed; 4] =
     [Misdeed::BuildsNothing, Misdeed::BuildsFalsePieces, Misdeed::ExpectsFalsePieces, Misdeed::ChecksNothing];
@@ -73,4 +74,18 @@ fn status_names_the_worker_of_a_job_whose_pieces_are_false() {
     rig.assert_at_rest();
     rig.run(600.0);
     assert!(!rig.warns("has failed its check"));
+}
+
+#[test]
+fn a_node_that_calls_its_copy_damaged_is_no_source_for_the_move_of_the_other() {
+    let mut rig = Rig::new(&[64; 5]);
+    let (_, owned) = rig.attach(copies(2));
+    let [honest, rogue] = *rig.write(owned, 1)[0].layout.pieces() else { panic!("it has two copies") };
+    rig.hold_builds = true;
+    rig.cell.mark_faulty(rogue.node, rogue.id, PieceFault::Damaged);
+    rig.cell.drain_node(&format!("n{}", honest.node.0)).unwrap();
+    rig.run(2.0);
+    let (.., build) = rig.builds.last().unwrap();
+    assert_eq!(build.targets.len(), 2);
+    assert!(build.source.pieces.contains(&(rogue.id, None)));
 }
