@@ -9,6 +9,10 @@ Every write was then in doubt, and was sent again, which failed the next connect
 **The fix.** A forwarded write waits in turn until at most 16 MiB are queued (`Link::wait_for_room`). Requests without data do not wait. A peer that does not read is still given up on after
 five seconds of silence, and the writes that were waiting are then not in doubt.
 
-**The test** is `forwarded_writes_that_are_more_than_a_link_may_queue_take_turns`.
+**Another victim** was found by trying the same on the links to nodes. Each volume may have 16 MiB of appends in flight, and nothing bounded their sum. With 16 ordinary volumes and
+1 Gbit/s to the nodes, no write was answered in 30 s, and the gateway connected to one node 55 times. A node's window now counts as full while over 16 MiB are queued on a link to it.
+The same run then kept its connections, and the longest wait was 26 s, where a fair queue would give 14 s.
 
-**The cost.** None is known. No format has changed.
+**The tests** are `forwarded_writes_that_are_more_than_a_link_may_queue_take_turns` and `so_do_the_appends_of_many_volumes_to_one_node`.
+
+**The cost.** While a link to a node is that far behind, a volume with a copy there sends more only if it has under 8 slots in flight, as it does for a lagging node. No format has changed.

@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 use std::rc::Rc;
 
 use bytes::Bytes;
-use futures::future::{join_all, select};
+use futures::future::{join_all, select, try_join_all};
 use weir_core::Policy;
 use weir_core::size::MIB;
 use weir_gateway::Threads;
@@ -421,4 +421,28 @@ fn forwarded_writes_that_are_more_than_a_link_may_queue_take_turns() {
     });
     // The link takes 8 s to carry them.
     assert!(cluster.world.try_block_on(20 * SECOND, join_all(writers)).is_some(), "a write has no answer");
+}
+
+#[test]
+fn so_do_the_appends_of_many_volumes_to_one_node() {
+    let shape = Shape {
+        throttle: false,
+        flash_bytes: 256 * MIB,
+        max_extent_slots: 8192,
+        gateway_threads: "1".parse().unwrap(),
+        ..Shape::of_mebibytes(&[1024; 4])
+    };
+    let cluster = Cluster::new(1, shape);
+    let clients = Vec::from_iter((0..16).map(|number| {
+        let name = format!("disk{number}");
+        cluster.create_volume(&name, 16384, Policy::new(3, None).unwrap(), false);
+        let client = plain_client(&cluster, 0, &name);
+        cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+        client
+    }));
+    cluster.world.narrow("g0", 128 << 20);
+    let data = Bytes::from(vec![7; 16 << 20]);
+    let writes = try_join_all(clients.iter().map(|client| client.write(0, data.clone())));
+    // The link takes 6 s to carry three copies of them.
+    cluster.world.try_block_on(20 * SECOND, writes).expect("a write has no answer").unwrap();
 }
