@@ -202,6 +202,12 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-idle-owner-leaves](bug-idle-owner-leaves.md): a gateway that left an idle cell disconnected the clients of a shared volume
 - [bug-restored-size](bug-restored-size.md): after a restore, snapshots hid writes beyond their size
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew
+- [bug-undelete-needs-every-cell](bug-undelete-needs-every-cell.md): a deleted volume was purged on time although nobody could bring it back
+- [bug-two-restored-cells](bug-two-restored-cells.md): after two cells had been restored, a name could lead to the volume that had given it up
+- [bug-foreign-etcd](bug-foreign-etcd.md): a process with a cluster's name led another cluster's store at its etcd's address
+- [bug-growth-beside-new-tenant](bug-growth-beside-new-tenant.md): `volume grow` beside `volume set-tenant` exceeded a quota
+- [bug-cell-gone-for-good](bug-cell-gone-for-good.md): a cell that was gone could not be replaced while a gateway that knew it ran
+- [bug-refused-creation](bug-refused-creation.md): a creation that its cell refused held up the cell's other changes
 - [bug-joined-ranges](bug-joined-ranges.md) (P61): the only client of a shared volume was disconnected
 - [bug-caps-in-turn](bug-caps-in-turn.md) (P46): a client that took the gateways in turn had a cap at each
 - [bug-restore-above-other-stores](bug-restore-above-other-stores.md) (P49): a restore erased every store below its etcd prefix

@@ -32,4 +32,4 @@ again for new credentials would be refused by controllers that have not been res
 
 A caller that has only an address and no credentials sends the same bytes whichever cluster its operator has in mind, so nothing can tell that it is in the wrong one.
 `a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there` is expected to fail. A stranger that runs release 0.1.0 ignores the name, and cannot be told from one's own controller
-during an upgrade. The addresses of etcd are not covered by the name.
+during an upgrade. The addresses of etcd [were covered later](bug-foreign-etcd.md).

@@ -6,6 +6,7 @@
 //! time. Clocks decide only when a standby tries.
 
 mod backup;
+mod cluster_name;
 mod election;
 mod history;
 mod leadership;

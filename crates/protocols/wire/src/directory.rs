@@ -40,6 +40,7 @@ crate::service! {
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
         680: WitnessDirectory by Controller => Outcome<Option<MetadataVersion>>,
         678: ChangeTenant by Controller => Outcome<Marking>,
+        731: GrowAdmitted by Controller => Outcome<()>,
     }
 }
 
@@ -111,6 +112,8 @@ pub struct WitnessDirectory {
 pub struct WatchCell {
     pub gate: Gate<9>,
     pub store: StoreId,
+    /// Whether the directory could bring back any deleted volume now. Only such time counts towards a purge.
+    pub can_undelete: bool,
 }
 
 /// Asks whoever answers at a cell's addresses which cell it is. This changes nothing there.
@@ -236,6 +239,8 @@ pub struct CheckClone {
 }
 
 /// Checks that the volumes can be deleted. The call is refused if one of them has a snapshot.
+///
+/// Before version 9, one without names stands in for [`WatchCell::can_undelete`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckDeletion {
     pub names: Vec<String>,
@@ -255,6 +260,23 @@ pub struct ChangeTenant {
     pub gate: Gate<9>,
     pub permit: Permit,
     pub call: SetTenant,
+    /// The volume as it was when the quota was checked.
+    pub checked: Checked,
+}
+
+/// Passes on a growth. A cell that has a directory lets a tenant's volume grow in no other way.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct GrowAdmitted {
+    pub gate: Gate<9>,
+    pub call: GrowVolume,
+    pub checked: Checked,
+}
+
+/// What the directory's check of a quota has taken a volume to be. The cell refuses the call if that no longer covers it.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Checked {
+    pub tenant: Option<String>,
+    pub size_bytes: u64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]

@@ -34,12 +34,18 @@ pub struct CellInfo {
     history: History,
     /// The last caller that knew another store, and when it called.
     foreign_caller: Option<(Instant, String)>,
+    /// That store, as an operator would name it to dismiss the word of all who know it.
+    foreign_store: String,
+    /// The last caller that knew a store which has been dismissed, and when it called.
+    outdated_caller: Option<(Instant, String)>,
     /// The last dismissed caller that has objected again, and when it did.
     dismissed_caller: Option<(Instant, String)>,
     /// Whether a node has shown in this term that the store is the one that it knows, and is in use.
     is_known_to_a_member: bool,
     /// When the directory that is on record last called, or else when this term began.
     directory_called_at: Instant,
+    /// When it last said that it could undelete, or else when this term began.
+    could_undelete_at: Instant,
     /// When a directory with another store was last refused.
     directory_refused_at: Option<Instant>,
     marks_lapsed_at: Option<Instant>,
@@ -61,9 +67,12 @@ impl CellInfo {
             record,
             history,
             foreign_caller: None,
+            foreign_store: String::new(),
+            outdated_caller: None,
             dismissed_caller: None,
             is_known_to_a_member: false,
             directory_called_at: cx.now,
+            could_undelete_at: cx.now,
             directory_refused_at: None,
             marks_lapsed_at: None,
         };
@@ -142,7 +151,11 @@ impl CellInfo {
         let Some(seen) = seen.filter(|&seen| !(self.history)(seen)) else { return Ok(()) };
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
         if seen.store != cx.metadata_version.store {
-            self.foreign_caller = Some((cx.now, caller));
+            let store = format!("store-{}", seen.store);
+            match self.is_dismissed(&store) {
+                true => self.outdated_caller = Some((cx.now, caller)),
+                false => (self.foreign_caller, self.foreign_store) = (Some((cx.now, caller)), store),
+            }
         } else if listed(&self.record.dismissed).contains(&caller) {
             self.dismissed_caller = Some((cx.now, caller));
         } else {
@@ -176,12 +189,16 @@ impl CellInfo {
     }
 
     /// From now on the objector is only turned away, and so counts as silent. Returns false if it is not one.
+    /// The name may also be that of another store, which stands for all who know it.
     pub fn dismiss(&mut self, cx: &mut Context, name: &str) -> bool {
-        let is_objector = self.objectors().any(|objector| objector == name);
+        let is_store =
+            self.foreign_caller.is_some() && !self.is_known_to_a_member && self.foreign_store == name;
+        let is_objector = is_store || self.objectors().any(|objector| objector == name);
         let Some(gate) = Gate::open(self.cluster_version()).ok().filter(|_| is_objector) else {
             return false;
         };
         tracing::warn!(name, "an objection to the metadata store has been dismissed");
+        self.foreign_caller.take_if(|_| is_store);
         let mut left =
             Vec::from_iter(self.objectors().filter(|&objector| objector != name).cloned()).into_iter();
         (self.record.rolled_back, self.record.other_objectors) =
@@ -200,7 +217,8 @@ impl CellInfo {
 
     /// Returns warnings of callers that are refused for what they have seen, and do not stop the cell.
     pub fn turned_away(&self, now: Instant) -> impl Iterator<Item = String> {
-        let stray = recent(&self.foreign_caller, now).filter(|_| self.is_known_to_a_member).map(|caller| {
+        let stray = recent(&self.foreign_caller, now).filter(|_| self.is_known_to_a_member);
+        let stray = stray.or(recent(&self.outdated_caller, now)).map(|caller| {
             format!(
                 "{caller} is turned away: it knows another metadata store, and so belongs to another cell or cluster. \
                  Give it that cell's controllers. To join this cell, a node needs erased disks and a gateway a restart."
@@ -231,7 +249,9 @@ impl CellInfo {
         recent(&self.foreign_caller, now).filter(|_| !self.is_known_to_a_member).map(|caller| {
             format!(
                 "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
-                 Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere."
+                 Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere. \
+                 If that store is gone for good with all its nodes, run `weir metadata dismiss {}`.",
+                self.foreign_store
             )
         })
     }

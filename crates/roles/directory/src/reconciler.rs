@@ -3,25 +3,28 @@
 use std::cell::{Cell, RefCell};
 use std::time::Duration;
 
-use futures::lock::Mutex;
+use futures::lock::{Mutex, MutexGuard};
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
 use weir_wire::Controllers;
-use weir_wire::admin::Outcome;
+use weir_wire::admin::{GrowVolume, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::directory::{
-    ChangeTenant, ChangeVolumes, CheckDeletion, Declined, DirectoryVersion, GetRoom, GetVolumeList,
-    IdentifyCell, MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell, WitnessDirectory,
+    ChangeTenant, ChangeVolumes, CheckDeletion, Checked, Declined, DirectoryVersion, GetRoom, GetVolumeList,
+    GrowAdmitted, IdentifyCell, MarkForDeletion, Marking, Room, VolumeList, WATCH_EVERY, WatchCell,
+    WitnessDirectory,
 };
 use weir_wire::rpc::Call;
-use weir_wire::tenants::SetTenant;
+use weir_wire::tenants::{ListAllocations, SetTenant};
 
 use crate::leader::Leader;
 use crate::volume_index::{CellStore, VolumeIndex};
 
 const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
+/// This is well within the time that a gateway waits for the directory.
+const ASKED_BEFORE_DENIAL: Duration = Duration::from_millis(200);
 /// A cell's volumes are listed this often even if nothing has changed, to find out whether a cell of version 8 has been
 /// restored from a backup.
 const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
@@ -41,6 +44,8 @@ pub struct Reconciler {
     anybody: Controllers,
     /// Whether the cell has failed to answer the last [`WatchCell`].
     is_silent: Cell<bool>,
+    /// Whether it has answered that by asking to be listed.
+    wants_list: Cell<bool>,
     /// Whether the last search for the cell has found another cluster's.
     has_met_stranger: Cell<bool>,
     /// Each volume list comes with a permit for one change, and voids the permit before it. So this lock is held from
@@ -53,6 +58,8 @@ pub struct Reconciler {
     recorded: Cell<Option<MetadataVersion>>,
     /// This is held during a call that replaces that version.
     recording: Mutex<()>,
+    /// At version 8, this is held from the look at a volume until its size or tenant has been changed.
+    changing: Mutex<()>,
     has_work: Cell<bool>,
     work_arrived: Signal,
     /// Why the last attempt failed, if it did.
@@ -68,11 +75,13 @@ impl Reconciler {
             controllers,
             anybody: Controllers::new(host, addresses),
             is_silent: Cell::default(),
+            wants_list: Cell::default(),
             has_met_stranger: Cell::default(),
             permit_in_use: Mutex::default(),
             gate: Cell::default(),
             recorded: Cell::default(),
             recording: Mutex::default(),
+            changing: Mutex::default(),
             has_work: Cell::new(false),
             work_arrived: Signal::default(),
             last_error: RefCell::default(),
@@ -163,16 +172,37 @@ impl Reconciler {
         self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(|unreachable| unreachable.to_string())
     }
 
+    /// Keeps other changes of size or tenant away from a cell that cannot tell whether they have overtaken a check.
+    pub async fn take_turn_at_version_8(&self) -> Option<MutexGuard<'_, ()>> {
+        if self.gate.get().is_none() { Some(self.changing.lock().await) } else { None }
+    }
+
+    pub async fn grow(
+        &self,
+        host: &Host,
+        call: &GrowVolume,
+        checked: Checked,
+        timeout: Duration,
+    ) -> Result<(), String> {
+        match self.gate.get() {
+            Some(gate) => {
+                self.call(host, &GrowAdmitted { gate, call: call.clone(), checked }, timeout).await?
+            }
+            None => self.call(host, call, timeout).await?,
+        }
+    }
+
     /// Has the cell give a volume to another tenant, and keeps trying until the `timeout`.
     pub async fn change_tenant(
         &self,
         leader: &Leader,
         call: &SetTenant,
+        checked: Checked,
         timeout: Duration,
     ) -> Result<(), String> {
         let change = async {
             loop {
-                let outcome = match self.permit_new_tenant(leader, call).await {
+                let outcome = match self.permit_new_tenant(leader, call, &checked).await {
                     Ok(Some(change)) => self.controllers.call(&change).await,
                     Ok(None) => self.controllers.call(call).await.map(|()| Marking::Done),
                     Err(_) => Ok(Marking::TryAgain),
@@ -194,6 +224,7 @@ impl Reconciler {
         &self,
         leader: &Leader,
         call: &SetTenant,
+        checked: &Checked,
     ) -> Result<Option<ChangeTenant>, String> {
         let _permit_in_use = self.permit_in_use.lock().await;
         let permit = self.list(leader).await?.permit;
@@ -202,7 +233,7 @@ impl Reconciler {
             call.tenant.iter().for_each(|tenant| index.note_new_tenant(self.cell, &call.name, tenant))
         };
         leader.change(note).await.map_err(|deposed| deposed.to_string())?;
-        Ok(Some(ChangeTenant { gate, permit, call: call.clone() }))
+        Ok(Some(ChangeTenant { gate, permit, call: call.clone(), checked: checked.clone() }))
     }
 
     pub async fn serve(&self, leader: &Leader) {
@@ -232,11 +263,16 @@ impl Reconciler {
     pub async fn watch(&self, leader: &Leader) {
         loop {
             leader.host.sleep(WATCH_EVERY).await;
-            let Some(gate) = self.gate.get() else { continue };
-            let call = WatchCell { gate, store: leader.metadata_version().store };
+            let can_undelete = leader.can_undelete().await;
+            let Some(gate) = self.gate.get() else {
+                self.watch_at_version_8(can_undelete).await;
+                continue;
+            };
+            let call = WatchCell { gate, store: leader.metadata_version().store, can_undelete };
             let answer = self.controllers.try_each(&call, WATCH_EVERY).await;
             self.is_silent.set(answer.is_err());
             let is_wanted = matches!(answer, Ok(true));
+            self.wants_list.set(is_wanted);
             // Another cell's list may have shown that this one shares a name, no longer does, or has old quotas.
             let is_behind = |index: &VolumeIndex| {
                 index.unsettled_due(self.cell, leader.cells()).is_some()
@@ -245,6 +281,29 @@ impl Reconciler {
             if is_wanted || leader.look(is_behind) {
                 self.wake();
             }
+        }
+    }
+
+    /// Whether the cell is up and may have names that no list has shown, as when it has just come back from a restore.
+    pub async fn has_unlisted_names(&self, leader: &Leader) -> bool {
+        let is_in_doubt = self.is_silent.get() || self.wants_list.get();
+        let is_explained = leader.look(|index| index.is_known_to_be_unchecked(self.cell));
+        let Some(gate) = self.gate.get().filter(|_| is_in_doubt && !is_explained) else { return false };
+        let call = WatchCell { gate, store: leader.metadata_version().store, can_undelete: false };
+        let answer =
+            leader.host.timeout(ASKED_BEFORE_DENIAL, self.controllers.try_each(&call, WATCH_EVERY)).await;
+        let wants_list = matches!(answer, Ok(Ok(true)));
+        if wants_list {
+            self.wake();
+        }
+        wants_list
+    }
+
+    /// Makes do with calls that change nothing in release 0.1.0.
+    async fn watch_at_version_8(&self, can_undelete: bool) {
+        self.is_silent.set(self.controllers.try_each(&ListAllocations, WATCH_EVERY).await.is_err());
+        if can_undelete {
+            let _repeated_soon = self.check_deletion(Vec::new(), WATCH_EVERY).await;
         }
     }
 

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Error, Result, bail};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
@@ -47,6 +47,24 @@ impl Client {
     /// Asks all cells at once, and fails unless every cell answers.
     pub async fn ask_all<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<Vec<T>> {
         self.ask_each(call).await?.into_iter().collect()
+    }
+
+    /// Returns the answers of the cells that give one, and why the first of the others does not. It fails if none does.
+    pub async fn ask_those_up<C: Call<Reply = Answer<T>>, T>(
+        &self,
+        call: &C,
+    ) -> Result<(Vec<T>, Option<Error>)> {
+        let (mut answers, mut silence) = (Vec::new(), None);
+        for answer in self.ask_each(call).await? {
+            match answer {
+                Ok(answer) => answers.push(answer),
+                Err(error) => silence = silence.or(Some(error)),
+            }
+        }
+        match silence {
+            Some(error) if answers.is_empty() => Err(error),
+            _ => Ok((answers, silence)),
+        }
     }
 
     /// Returns the status of the whole cluster. It fails unless every cell answers.

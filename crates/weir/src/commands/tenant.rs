@@ -68,11 +68,17 @@ async fn list(client: &Client, output: Output) -> Result<()> {
     for (name, quota) in client.ask(&ListQuotas).await? {
         by_name.entry(name).or_default().quota = quota;
     }
-    for (name, in_one_cell) in client.ask_all(&ListAllocations).await?.into_iter().flatten() {
+    let (allocations, silence) = client.ask_those_up(&ListAllocations).await?;
+    for (name, in_one_cell) in allocations.into_iter().flatten() {
         let held = &mut by_name.entry(name).or_default().held;
         *held = held.plus(in_one_cell);
     }
     let tenants = Vec::from_iter(by_name.into_iter().map(|(name, tenant)| Tenant { name, ..tenant }));
+    if tenants.is_empty()
+        && let Some(silence) = silence
+    {
+        return Err(silence);
+    }
     output.show(&tenants, || {
         if tenants.is_empty() {
             return "No tenant has a volume or a quota.".into();
@@ -88,5 +94,8 @@ async fn list(client: &Client, output: Output) -> Result<()> {
             ]);
         }
         table.to_string()
+    })?;
+    silence.map_or(Ok(()), |silence| {
+        Err(silence.context("the volumes of a cell that does not answer are not counted"))
     })
 }

@@ -76,6 +76,27 @@ fn a_cell_that_is_down_affects_no_other() {
 }
 
 #[test]
+fn deleted_volumes_and_tenants_are_within_reach_while_another_cell_is_down() {
+    let cluster = Cluster::start(&spec("cells = 3\nkeep_deleted = \"1h\"", &[64; 12]));
+    cluster.run("volume create disk junk --size 1MiB --copies 2 --cell 0");
+    cluster.run("volume create own --size 1MiB --copies 2 --cell 0 --tenant blue");
+    let id = cluster.json("volume show disk")["id"].as_str().unwrap().to_owned();
+    cluster.run("volume delete disk junk --yes");
+    cluster.kill(&["c2"]);
+
+    let partial = |line: &str| {
+        let output = cluster.command(line).output().unwrap();
+        assert!(!output.status.success(), "`{line}` hides that a cell is down");
+        String::from_utf8(output.stdout).unwrap()
+    };
+    assert!(partial("volume list --deleted").contains(&id));
+    assert!(partial("tenant list").contains("blue"));
+    assert!(partial("volume purge junk --yes").contains("Purged 1"));
+    assert!(refuse(&mut cluster.command("volume undelete disk")).contains("give --id"));
+    cluster.run(&format!("volume undelete disk --id {id}"));
+}
+
+#[test]
 fn volumes_are_served_without_the_directory_and_it_can_lose_its_store() {
     let cluster = two_cells("");
     cluster.kill(&["d0"]);

@@ -14,6 +14,7 @@ use weir_wire::rpc::{Addressee, Link, LinkError};
 
 pub use self::failure_detector::Fitness;
 use self::failure_detector::{FailureDetector, PingResult};
+use crate::cluster_name;
 use crate::history::snapshot::Manifest;
 use crate::history::{self, Damage, Follower, HEAD, Head, ReadError, Reader, TERM_HISTORY, TermHistory};
 use crate::history::{COMPACTION_LOCK, CompactionLock, SNAPSHOT, codec, log};
@@ -81,7 +82,11 @@ impl Replica {
         let rests_for = if self.has_led.replace(true) { MIN_TERM_IF_SLOW } else { Duration::ZERO };
         self.rests_until.set(self.store.host.now() + rests_for);
         loop {
-            let round = match reader.catch_up(follower).await {
+            let caught_up = async {
+                cluster_name::check(&self.store).await?;
+                reader.catch_up(follower).await
+            };
+            let round = match caught_up.await {
                 Ok(head) => {
                     check(follower)?;
                     self.round(head, &reader, &mut watch, follower).await
@@ -216,6 +221,7 @@ impl Replica {
             Some(_) => entry.when(SNAPSHOT, Some(manifest)).when(TERM_HISTORY, Some(inherited)),
             None => entry.when(COMPACTION_LOCK, None).put(SNAPSHOT, manifest),
         };
+        let entry = cluster_name::claim(store, entry).await?;
         let seal = |head: &Head| codec::seal(HEAD, head);
         if !store.swap(HEAD, old.as_ref().map(seal), seal(&head), entry).await? {
             return Ok(None);

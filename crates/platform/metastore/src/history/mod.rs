@@ -9,7 +9,7 @@
 //! | `chunk/REVISION/INDEX` | [`snapshot::Chunk`]: a slice of its sorted records | with the compaction lock |
 //! | `turn` | who may write snapshots, and how far they have come | by each such step, and a takeover |
 //!
-//! Numbers in keys are in fixed-width hexadecimal. Values are described in [`codec`].
+//! Beyond these lies the key of the cluster's name. Numbers in keys are in fixed-width hexadecimal. Values are described in [`codec`].
 
 pub mod codec;
 pub mod compaction;
@@ -34,7 +34,7 @@ use crate::store::{RetryingStore, StoreError};
 pub const HEAD: &str = "head";
 pub const TERM_HISTORY: &str = "lineage";
 pub const SNAPSHOT: &str = "snapshot";
-/// This key sorts after every other.
+/// This key sorts after every other of the history.
 pub const COMPACTION_LOCK: &str = "turn";
 
 /// Returns a key that sorts among those of a history, and is none of them.
@@ -85,6 +85,12 @@ pub enum ReadError {
     Store(#[from] StoreError),
     #[error("the metadata cannot be used: {0}")]
     Damaged(#[from] Damage),
+    #[error(
+        "the metadata store belongs to cluster '{found}', and '{own}' is meant. If the cluster has been renamed, delete \
+         the key `{}` below the store's prefix",
+        crate::cluster_name::KEY
+    )]
+    OtherCluster { own: String, found: String },
 }
 
 pub async fn read<T: DeserializeOwned>(store: &RetryingStore, key: &str) -> Result<Option<T>, ReadError> {

@@ -9,7 +9,7 @@ use std::time::Duration;
 use weir_core::compat::{Added, Gate};
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
-use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY};
+use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY, WatchCell};
 
 use super::{CALLER_COUNTS_FOR, CellInfo};
 use crate::context::Context;
@@ -19,6 +19,9 @@ const REPLACED_AFTER: Duration = WATCH_EVERY.saturating_mul(4);
 
 /// A directory that has been silent for this long may have died before it decided on a deletion.
 const MARKS_LAPSE_AFTER: Duration = Duration::from_secs(120);
+
+/// The directory's word that it can undelete holds for this long.
+const CAN_UNDELETE_FOR: Duration = WATCH_EVERY.saturating_mul(3);
 
 impl CellInfo {
     /// Records the version of a directory that lists the cell, and returns the one that was on record.
@@ -48,13 +51,25 @@ impl CellInfo {
     }
 
     /// Notes that a directory is there, and returns whether it should list the cell.
-    pub fn note_directory(&mut self, now: Instant, store: StoreId) -> bool {
-        let is_obeyed = self.directory_store() == Some(store);
+    pub fn note_directory(&mut self, now: Instant, call: WatchCell) -> bool {
+        let is_obeyed = self.directory_store() == Some(call.store);
         if is_obeyed {
             self.directory_called_at = now;
+            if call.can_undelete {
+                self.note_directory_can_undelete(now);
+            }
         }
         // A cell whose names are unchecked may have stood alone, and have given volumes to other tenants.
         !is_obeyed || self.record.unsettled.get().is_some_and(|it| it.is_restored || it.cells_compared == 0)
+    }
+
+    pub fn note_directory_can_undelete(&mut self, now: Instant) {
+        self.could_undelete_at = now;
+    }
+
+    /// Whether the cell has a directory that may be unable to bring back a deleted volume.
+    pub fn awaits_directory_to_undelete(&self, cx: &Context) -> bool {
+        cx.config.has_directory && cx.now - self.could_undelete_at > CAN_UNDELETE_FOR
     }
 
     /// Returns a gate once in each long silence of the directory.

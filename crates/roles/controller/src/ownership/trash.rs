@@ -81,6 +81,10 @@ impl Trash {
         self.remains.first().copied()
     }
 
+    pub fn is_empty(&self) -> bool {
+        self.volumes.is_empty()
+    }
+
     fn advance(&mut self, now: Instant) {
         let elapsed = now - std::mem::replace(&mut self.read_at, now);
         if !self.volumes.is_empty() {

@@ -10,7 +10,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
 use weir_wire::control::NotActive;
-use weir_wire::directory::{ChangeVolumes, Declined, Marking, Permit};
+use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::tenants::SetTenant;
 
@@ -27,11 +27,17 @@ pub async fn set_tenant(leader: Rc<Leader>, call: SetTenant) -> Outcome<()> {
     }))
 }
 
-pub async fn change_tenant(leader: Rc<Leader>, call: SetTenant, permit: Option<Permit>) -> Outcome<Marking> {
+pub async fn change_tenant(
+    leader: Rc<Leader>,
+    call: SetTenant,
+    admitted: Option<(Permit, Checked)>,
+) -> Outcome<Marking> {
+    let (permit, checked) = admitted.unzip();
     let set = |state: &mut ControllerState| {
         if !state.permits_change_of_tenant(&call, permit) {
             return Ok(ControlFlow::Break(Marking::TryAgain));
         }
+        checked.iter().try_for_each(|checked| state.check_admitted_tenant(&call, checked))?;
         state.set_tenant(&call)?;
         let id = state.volumes().find(&call.name)?;
         let is_pending = state.volumes().next_tenant_of(id).is_some();

@@ -3,10 +3,12 @@
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, MetadataVersion, Policy, StoreId, VolumeId};
+use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
+use weir_wire::admin::GrowVolume;
+use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::{
-    CellIdentity, ChangeVolumes, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room,
-    VolumeList, WitnessDirectory,
+    CellIdentity, ChangeVolumes, Checked, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room,
+    VolumeList, WatchCell, WitnessDirectory,
 };
 use weir_wire::tenants::SetTenant;
 
@@ -28,8 +30,17 @@ impl ControllerState {
         })
     }
 
-    pub fn note_directory(&mut self, store: StoreId) -> bool {
-        self.cell.note_directory(self.cx.now, store)
+    /// To its directory, a cell that takes no commands is as good as down.
+    pub fn answer_watch(&mut self, call: WatchCell) -> Answer<bool> {
+        let wants_list = self.cell.note_directory(self.cx.now, call);
+        self.takes_commands().then_some(wants_list).ok_or(NotActive)
+    }
+
+    pub fn check_deletion(&mut self, names: &[String]) -> Result<(), String> {
+        if names.is_empty() {
+            self.cell.note_directory_can_undelete(self.cx.now);
+        }
+        self.volumes.check_have_no_snapshots(&self.volumes.existing(names))
     }
 
     pub fn identify_as(&self, cell: CellId) -> Result<CellIdentity, String> {
@@ -94,7 +105,11 @@ impl ControllerState {
         let (delete, spared): (Vec<_>, _) =
             delete.into_iter().partition(|name| self.volumes.snapshots_of(name).next().is_none());
         self.delete_volumes(&delete)?;
-        create.into_iter().try_for_each(|call| self.create_volumes(call))?;
+        // The cell may have lost a failure domain since it offered room. That must not hold up the rest.
+        let mut created = Ok(());
+        for call in create {
+            created = created.and(self.create_volumes(call));
+        }
         rename.iter().try_for_each(|call| self.rename_volume(call))?;
         let mut missing = Vec::new();
         for call in undelete {
@@ -110,6 +125,10 @@ impl ControllerState {
                 Some(_) => self.add_clones(snapshot, call)?,
                 None => missing.push(snapshot),
             }
+        }
+        // The directory asks again for the creations, and is then told why.
+        if missing.is_empty() && spared.is_empty() {
+            created?;
         }
         Ok(Declined { missing, spared })
     }
@@ -141,6 +160,33 @@ impl ControllerState {
         !needs_permit || is_repeat || permit == Some(self.cell.permit())
     }
 
+    /// Fails if the volume has grown or changed hands since the directory checked the new tenant's quota.
+    pub fn check_admitted_tenant(&self, call: &SetTenant, checked: &Checked) -> Result<(), String> {
+        let Some(info) = self.volumes.named(&call.name).map(|volume| &volume.record.info) else {
+            return Ok(());
+        };
+        let is_covered = info.tenant == checked.tenant && info.size_bytes <= checked.size_bytes;
+        match is_covered || call.tenant.is_none() || info.tenant == call.tenant {
+            true => Ok(()),
+            false => Err(changed_meanwhile(&call.name)),
+        }
+    }
+
+    /// Fails if the growth would give a tenant more than the directory has `checked` against its quota.
+    pub fn check_admitted_growth(&self, call: &GrowVolume, checked: Option<&Checked>) -> Result<(), String> {
+        let info = self.volumes.named(&call.name).map(|volume| &volume.record.info);
+        let Some(info) = info.filter(|info| info.tenant.is_some() && call.size_bytes > info.size_bytes)
+        else {
+            return Ok(());
+        };
+        match checked {
+            Some(checked) if info.tenant == checked.tenant && info.size_bytes >= checked.size_bytes => Ok(()),
+            Some(_) => Err(changed_meanwhile(&call.name)),
+            None if Gate::<9>::open(self.cell.cluster_version()).is_ok() => self.check_stands_alone(),
+            None => Ok(()),
+        }
+    }
+
     /// The volumes have just been found unused.
     pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, String> {
         self.cell.check_answers_as(&self.cx, self.cell.id())?;
@@ -153,4 +199,10 @@ impl ControllerState {
         volumes.iter().for_each(|&id| self.volumes.set_marked(&mut self.cx, id, true));
         Ok(Marking::Done)
     }
+}
+
+fn changed_meanwhile(name: &str) -> String {
+    format!(
+        "another command has changed the size or the tenant of volume '{name}' meanwhile: repeat this one"
+    )
 }

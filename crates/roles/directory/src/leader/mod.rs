@@ -167,6 +167,12 @@ impl Leader {
             None if tenant.is_some() => self.check_has_heard_all(volume_index).ok().map(|()| None),
             None => self.check_knows_all_names(volume_index).ok().map(|()| None),
         };
+        if self.look(find) == Some(None) {
+            let news = join_all(self.reconcilers.iter().map(|cell| cell.has_unlisted_names(self))).await;
+            if news.contains(&true) {
+                return Err(NotActive);
+            }
+        }
         self.read(find).await?.ok_or(NotActive)
     }
 

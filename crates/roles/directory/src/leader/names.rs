@@ -4,11 +4,13 @@ use std::slice;
 
 use weir_wire::admin::Outcome;
 use weir_wire::control::VolumeInfo;
+use weir_wire::directory::WATCH_EVERY;
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::seen::Bearer;
 use weir_wire::tenants::Allocation;
 
 use super::{CELL_TIMEOUT, Leader};
+use crate::reconciler::Reconciler;
 use crate::volume_index::VolumeIndex;
 
 impl Leader {
@@ -54,6 +56,15 @@ impl Leader {
         };
         self.give_names(call.request, slice::from_ref(&call.name), "brought back", call.too_late(), record)
             .await
+    }
+
+    /// Whether any deleted volume could be brought back now. That takes the store, and may take every cell: to find the
+    /// volume by its name, to learn that the name is free, to witness it, or to check a quota.
+    pub async fn can_undelete(&self) -> bool {
+        let is_in_touch =
+            matches!(self.host.timeout(WATCH_EVERY / 2, self.leadership.durable()).await, Ok(Ok(())));
+        let works = |cell: &Reconciler| self.look(|index| index.has_listed(cell.cell)) && !cell.is_failing();
+        is_in_touch && self.reconcilers.iter().all(works)
     }
 
     async fn describe_deleted(&self, call: &UndeleteVolume) -> Result<VolumeInfo, String> {

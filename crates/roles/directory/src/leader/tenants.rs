@@ -6,6 +6,7 @@ use futures::future::try_join_all;
 use futures::lock::MutexGuard;
 use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
+use weir_wire::directory::Checked;
 use weir_wire::tenants::{Allocation, ListAllocations, Quotas, SetQuota, SetTenant};
 
 use super::{CELL_TIMEOUT, Leader};
@@ -79,7 +80,8 @@ impl Leader {
         let wanted =
             |info: VolumeInfo| (info.tenant, Allocation::of_growth(info.size_bytes, call.size_bytes));
         self.confirmed(()).await?;
-        let pass_on = async |cell: &Reconciler| cell.call(&self.host, call, CHANGE_TIMEOUT).await?;
+        let pass_on =
+            async |cell: &Reconciler, checked| cell.grow(&self.host, call, checked, CHANGE_TIMEOUT).await;
         Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
@@ -88,7 +90,8 @@ impl Leader {
             (call.tenant.clone(), Allocation::of(usize::from(info.tenant != call.tenant), info.size_bytes))
         };
         self.confirmed(()).await?;
-        let pass_on = async |cell: &Reconciler| cell.change_tenant(self, call, CHANGE_TIMEOUT).await;
+        let pass_on =
+            async |cell: &Reconciler, checked| cell.change_tenant(self, call, checked, CHANGE_TIMEOUT).await;
         Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 
@@ -98,14 +101,17 @@ impl Leader {
         &self,
         name: &str,
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
-        pass_on: impl AsyncFnOnce(&Reconciler) -> Result<(), String>,
+        pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), String>,
     ) -> Result<(), String> {
         let missing = || format!("there is no volume '{name}'");
         self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
         let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
+        let _turn = reconciler.take_turn_at_version_8().await;
         let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
-        let (tenant, more) = wanted(report.ok_or_else(missing)?.info);
+        let info = report.ok_or_else(missing)?.info;
+        let checked = Checked { tenant: info.tenant.clone(), size_bytes: info.size_bytes };
+        let (tenant, more) = wanted(info);
         let _admission = self.admit(tenant.as_deref(), more).await?;
-        pass_on(reconciler).await
+        pass_on(reconciler, checked).await
     }
 }

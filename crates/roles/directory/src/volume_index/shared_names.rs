@@ -1,7 +1,7 @@
 //! Names that two cells have.
 //!
 //! A cell that has been restored may bring back a name that has gone to another cell since. The other volume is the newer
-//! one and keeps the name, and the restored one is renamed. In any other case nobody can tell which volume is meant, so
+//! one and keeps the name, and the restored one is renamed. If both are restored, or in any other case, nobody can tell which volume is meant, so
 //! neither is served until an operator has renamed or deleted one.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -34,7 +34,12 @@ impl VolumeIndex {
         let Some(due) = self.unsettled_due(cell, cells) else { return };
         if recorded.is_restored && !due.is_restored {
             let leaving = self.leaving_names();
-            for from in due.shared.iter().filter(|&name| !leaving.contains(&(cell, name.clone()))) {
+            let holders = self.holders();
+            let has_moved_on = |name: &&String| {
+                let is_firm = |&other: &CellId| !self.is_restored(other) && !self.is_disputed(other, name);
+                holders[*name].iter().any(is_firm) && !leaving.contains(&(cell, (*name).clone()))
+            };
+            for from in Vec::from_iter(due.shared.iter().filter(has_moved_on)) {
                 changes.rename.push(self.rename_restored(cell, from, list.permit.0.into()));
             }
         }
@@ -57,8 +62,23 @@ impl VolumeIndex {
         (due != *recorded).then_some(due)
     }
 
-    /// Leaves out the names that all other cells are about to give up, unless this one is too.
-    fn names_shared_by(&self, cell: CellId) -> BTreeSet<String> {
+    /// Whether the cell's last list has shown why it keeps asking for another.
+    pub fn is_known_to_be_unchecked(&self, cell: CellId) -> bool {
+        self.unsettled.get(&cell).is_some_and(|it| it.is_restored || it.cells_compared == 0)
+    }
+
+    fn is_restored(&self, cell: CellId) -> bool {
+        self.unsettled.get(&cell).is_some_and(|it| it.is_restored)
+    }
+
+    /// Whether the cell has on record that the name is shared. Of two restored cells, the one that is settled first has
+    /// only this to show that it has no better right to the name.
+    fn is_disputed(&self, cell: CellId, name: &str) -> bool {
+        self.unsettled.get(&cell).is_some_and(|it| it.shared.contains(name))
+    }
+
+    /// Returns the names that may be in several cells, each with those of its cells that have been heard.
+    fn holders(&self) -> BTreeMap<&String, BTreeSet<CellId>> {
         let mut holders = BTreeMap::<&String, BTreeSet<CellId>>::new();
         for (&rival, names) in &self.rivals {
             for name in names.keys() {
@@ -66,13 +86,19 @@ impl VolumeIndex {
                 holders.entry(name).or_default().extend(cells.filter(|cell| self.heard.contains(cell)));
             }
         }
+        holders
+    }
+
+    /// Leaves out the names that all other cells are about to give up, unless this one is too.
+    fn names_shared_by(&self, cell: CellId) -> BTreeSet<String> {
+        let mut holders = self.holders();
         let leaving = if holders.is_empty() { BTreeSet::new() } else { self.leaving_names() };
-        let yields = |cell, name: &String| {
-            self.unsettled.get(&cell).is_some_and(|it| it.is_restored)
-                || leaving.contains(&(cell, name.clone()))
-        };
-        holders.retain(|name, cells| {
-            cells.remove(&cell) && cells.iter().any(|&other| yields(cell, name) || !yields(other, name))
+        holders.retain(|&name, cells| {
+            let is_leaving = |cell| leaving.contains(&(cell, name.clone()));
+            let may_keep = !self.is_restored(cell) && !is_leaving(cell);
+            let yields =
+                |other| is_leaving(other) || self.is_restored(other) && !self.is_disputed(cell, name);
+            cells.remove(&cell) && cells.iter().any(|&other| !(may_keep && yields(other)))
         });
         holders.into_keys().cloned().collect()
     }

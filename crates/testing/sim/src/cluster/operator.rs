@@ -161,8 +161,12 @@ impl Cluster {
     /// Takes a backup of the first cell's store, and restores it there.
     #[track_caller]
     pub fn restore_store_from_itself(&self) {
+        self.restore_cell_from_itself(0);
+    }
+
+    pub fn restore_cell_from_itself(&self, cell: usize) {
         let host = self.world.host();
-        let store = self.stores[0].connect(&host, "test");
+        let store = self.stores[cell].connect(&host, "test");
         self.wait("a backup and a restore", async {
             let backup = weir_metastore::backup(&host, store.clone()).await;
             let mut backup = backup.expect("the store answers").expect("the store is not empty");

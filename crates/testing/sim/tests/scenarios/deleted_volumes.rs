@@ -5,11 +5,12 @@ use std::io::IoSlice;
 
 use weir_core::{Policy, VolumeId};
 use weir_host::Inbox;
-use weir_sim::Machine::{Controller, Gateway};
+use weir_sim::Machine::{Controller, Directory, Gateway};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{AttachMode, ListClients};
-use weir_wire::names::{PurgeVolumes, UndeleteVolume};
+use weir_wire::admin::{AttachMode, GetStatus, ListClients};
+use weir_wire::names::{ListDeleted, PurgeVolumes, UndeleteVolume};
 
+use crate::directory_stores::at_version_8;
 use crate::{SECOND, replicated};
 
 const BLOCKS: u32 = 200;
@@ -46,6 +47,30 @@ fn a_volume_that_is_deleted_under_its_writer_is_sealed_and_repaired_while_it_is_
         assert_ne!(guest.try_write(0..1), Outcome::Done);
         undelete(&cluster, &volume, id);
         cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn the_time_of_a_deleted_volume_does_not_run_while_the_directory_or_another_cell_is_down() {
+    for (is_old, is_directory) in [(false, false), (false, true), (true, false), (true, true)] {
+        let cluster = Cluster::new(1, Shape { keep_deleted: 60 * SECOND, cells: 2, ..Shape::roomy(8) });
+        let cluster = if is_old { at_version_8(cluster) } else { cluster };
+        let volume = replicated(&cluster, 2, BLOCKS);
+        cluster.attach(&volume, 0).write(0..BLOCKS);
+        let id = delete(&cluster, &volume);
+        let cell = usize::from(id.cell.0);
+        cluster.process(if is_directory { Directory(0) } else { Controller(1 - cell) }).crash();
+        cluster.world.run_for(200 * SECOND);
+        assert_eq!(cluster.ask_cell(cell, &ListDeleted).len(), 1, "volumes that are kept");
+        assert!(cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|it| it.contains("stands still")));
+
+        cluster.heal();
+        cluster.world.run_for(20 * SECOND);
+        undelete(&cluster, &volume, id);
+        cluster.read_back(&volume, 0);
+        delete(&cluster, &volume);
+        cluster.world.run_for(61 * SECOND);
+        assert_eq!(cluster.ask_cell(cell, &ListDeleted).len(), 0, "volumes that have outlived their time");
     }
 }
 

@@ -1,17 +1,18 @@
 //! Whatever becomes of the directory's store or of a cell's, a name leads to one volume, and quotas hold.
 
+use std::collections::BTreeMap;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::CellId;
 use weir_core::compat::{ClusterVersion, Gate};
-use weir_metastore::MemoryStore;
+use weir_metastore::{MemoryStore, Overwrite, Replica};
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
-use weir_wire::admin::{CreateVolumes, DeleteVolumes, GetStatus, ListVolumes};
+use weir_wire::admin::{CreateVolumes, DeleteVolumes, DismissObjection, GetStatus, GrowVolume, ListVolumes};
 use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
 use weir_wire::names::RenameVolume;
@@ -100,7 +101,11 @@ fn start_gateway_while_the_cells_are(cluster: &Cluster, cells: &[usize]) {
 }
 
 fn two_cells_at_version_8() -> Cluster {
-    let cluster = two_cells();
+    at_version_8(two_cells())
+}
+
+/// The cluster must have two cells.
+pub fn at_version_8(cluster: Cluster) -> Cluster {
     [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
     (0..DIRECTORY).for_each(|cell| set_back_to_version_8(&cluster, cell));
     cluster.heal();
@@ -296,6 +301,26 @@ fn a_restored_cell_does_not_bring_back_a_name_that_another_cell_has_taken() {
     assert_eq!(["db", "db.restored-1"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
 
+#[test]
+fn a_name_that_a_restored_cell_lists_is_not_denied() {
+    for delay in 0..4 {
+        let cluster = two_cells();
+        assert!(create(&cluster, "db", 0));
+        cluster.stop_gateway(0);
+        let backup = cluster.stores[0].image();
+        let rename =
+            RenameVolume { request: 1, from: "db".into(), to: "new".into(), seen: Default::default() };
+        cluster.ask_front(&rename).unwrap();
+        cluster.process(Controller(0)).crash();
+        cluster.stores[0].replace(backup);
+        cluster.restore_store_from_itself();
+        cluster.world.run_for(3 * SECOND + delay * SECOND / 4);
+        cluster.heal();
+        assert_eq!(cluster.ask_cell(0, &ListVolumes)[0].info.name, "db");
+        assert_eq!(cluster.ask_front(&FindCell { name: "db".into() }), Some(CellId(0)));
+    }
+}
+
 fn warns_of(cluster: &Cluster, cell: usize, words: &str) -> bool {
     cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|warning| warning.contains(words))
 }
@@ -321,6 +346,40 @@ fn a_restored_cell_serves_no_name_until_the_directory_has_heard_every_cell() {
     cluster.wait_until("the old volume to be renamed", || volumes_named(&cluster, "db") == 1);
     assert_eq!(cluster.ask_cell(1, &ListVolumes)[0].info.name, "db");
     assert_eq!(opens(&cluster, "db"), Some(true));
+}
+
+#[test]
+fn a_name_that_two_restored_cells_have_leads_to_neither_until_one_volume_has_been_renamed() {
+    for (first, loses_directory) in [(0, false), (1, false), (0, true), (1, true)] {
+        let cluster = two_cells();
+        assert!(create(&cluster, "db", 0));
+        let backup = cluster.stores[0].image();
+        let rename = |request, to: &str| {
+            cluster.ask_front(&RenameVolume {
+                request,
+                from: "db".into(),
+                to: to.into(),
+                seen: Default::default(),
+            })
+        };
+        rename(1, "retired").unwrap();
+        cluster.wait_until("the name to be free", || create(&cluster, "db", 1));
+        cluster.stop_gateway(0);
+        [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
+        cluster.stores[0].replace(backup);
+        (0..2).for_each(|cell| cluster.restore_cell_from_itself(cell));
+        if loses_directory {
+            cluster.stores[DIRECTORY].replace(Default::default());
+        }
+        [Controller(first), Directory(0)].into_iter().for_each(|it| cluster.ensure_running(it));
+        cluster.world.run_for(15 * SECOND);
+        cluster.heal();
+        assert_eq!(opens(&cluster, "db"), None, "whether a volume is opened");
+        assert!((0..2).all(|cell| warns_of(&cluster, cell, "such as 'db'")));
+
+        rename(2, "other").unwrap();
+        assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
+    }
 }
 
 /// Gives both cells a volume `db` behind the directory's back, as release 0.1.0 could.
@@ -411,6 +470,24 @@ fn a_volume_that_is_created_after_a_restore_is_a_new_one() {
     assert!(!(is_created && is_old), "an old volume is handed out as new");
 }
 
+#[test]
+fn a_creation_that_its_cell_refuses_holds_up_no_other_change() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    cluster.process(Directory(0)).crash();
+    let permit =
+        cluster.ask(&GetVolumeList { cell: CellId(0), directory: Default::default() }).unwrap().permit;
+    let too_wide = CreateVolumes { policy: copies(3), ..creation(&cluster, "wide", 0) };
+    cluster.destroy(0);
+    cluster.forget(0);
+    let create = vec![too_wide, creation(&cluster, "narrow", 0)];
+    let rename =
+        vec![RenameVolume { request: 1, from: "db".into(), to: "b".into(), seen: Default::default() }];
+    let refusal = cluster.ask(&ChangeVolumes { create, rename, ..ChangeVolumes::empty(permit) }).unwrap_err();
+    assert!(refusal.contains("failure domains"), "{refusal}");
+    assert_eq!(cluster.ask(&ListNames), ["b", "narrow"]);
+}
+
 pub fn quota_of(volumes: u64) -> SetQuota {
     SetQuota { tenant: "blue".into(), quota: TenantQuota { volumes: Some(volumes), size_bytes: None } }
 }
@@ -437,6 +514,36 @@ fn a_quota_does_not_go_back_with_the_store_of_the_directory() {
     cluster.stores[DIRECTORY].replace(old);
     cluster.heal();
     assert_eq!(cluster.ask_front(&ListQuotas)["blue"], quota_of(1).quota);
+}
+
+#[test]
+fn a_volume_that_grows_while_it_is_given_to_a_tenant_keeps_to_the_quota() {
+    for cluster in [two_cells(), two_cells_at_version_8()] {
+        let quota = TenantQuota { volumes: None, size_bytes: Some(1 << 20) };
+        cluster.ask_front(&SetQuota { tenant: "blue".into(), quota }).unwrap();
+        for nth in 0..40 {
+            let name = format!("disk-{nth}");
+            cluster.ask_front(&CreateVolumes { tenant: None, ..creation(&cluster, &name, 0) }).unwrap();
+            let grow = GrowVolume { name: name.clone(), size_bytes: 1 << 30, seen: Default::default() };
+            let give = SetTenant { name, tenant: Some("blue".into()), seen: Default::default() };
+            let (directory, host) = (client_of(&cluster, Directory(0)), cluster.world.host());
+            let grown = async {
+                host.sleep(Duration::from_micros(250 * nth)).await;
+                directory.call(&grow).await
+            };
+            let (grown, given) = cluster.wait("both", futures::future::join(grown, directory.call(&give)));
+            assert_ne!(grown.is_ok(), given.is_ok(), "just one must succeed: {grown:?}, {given:?}");
+        }
+    }
+}
+
+#[test]
+fn a_cell_lets_a_tenant_s_volume_grow_only_through_the_directory() {
+    let cluster = two_cells();
+    assert!(create(&cluster, "db", 0));
+    let grow = GrowVolume { name: "db".into(), size_bytes: 1 << 30, seen: Default::default() };
+    assert!(cluster.ask_cell(0, &grow).unwrap_err().contains("ask the cluster's directory"));
+    cluster.ask_front(&grow).unwrap();
 }
 
 /// Tenant blue has had a quota of one volume since cell 0 stood alone.
@@ -631,8 +738,66 @@ fn a_gateway_serves_no_volume_of_another_cluster_at_the_addresses_that_its_direc
 }
 
 #[test]
+fn a_process_with_a_name_neither_leads_nor_copies_nor_overwrites_the_store_of_another_cluster() {
+    let (cluster, store) = (two_cells(), MemoryStore::default());
+    let start = |name: &str, machine: Machine| {
+        let process = cluster.world.start(&machine.to_string());
+        let host = process.host().in_cluster(Some(name.into()));
+        let replica = Replica::new(&host, store.connect(&host, process.name()), machine.address());
+        (host, replica)
+    };
+    let leads = |replica: &Replica| {
+        cluster.world.try_block_on(60 * SECOND, replica.campaign(&mut BTreeMap::new())).is_some()
+    };
+    let ((their_host, theirs), (our_host, ours)) =
+        (start("theirs", Directory(1)), start("ours", Directory(2)));
+    assert!(leads(&theirs));
+    assert!(!leads(&ours), "the other cluster's store is led");
+    assert!(ours.not_ready_reason().unwrap().contains("belongs to cluster 'theirs'"));
+
+    let back_up = |host| cluster.wait("a backup", weir_metastore::backup(host, store.connect(host, "test")));
+    assert!(back_up(&our_host).is_err());
+    let backup = back_up(&their_host).unwrap().unwrap();
+    let restore = |host| {
+        let (store, backup) = (store.connect(host, "test"), backup.clone());
+        cluster.wait(
+            "a restore",
+            weir_metastore::restore(host, store, backup, Overwrite::Anything, Duration::ZERO),
+        )
+    };
+    assert!(restore(&our_host).is_err() && restore(&their_host).is_ok());
+    assert!(!leads(&ours) && leads(&theirs));
+}
+
+#[test]
 fn a_directory_takes_an_empty_store_for_a_cell_that_is_gone_and_then_the_cell_s_own_again() {
     run_cell_1_on_an_empty_store_for_a_while(two_cells(), false);
+}
+
+#[test]
+fn a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_been_dismissed() {
+    let cluster = two_cells();
+    let volumes = ["a", "b"].map(|name| cluster.create_volume(name, 8, copies(2), false));
+    let volume = volumes.iter().find(|it| cluster.report_on(it).info.id.cell == CellId(1)).unwrap();
+    let guest = cluster.attach(volume, 0);
+    guest.write(0..1);
+    cluster.world.run_for(10 * SECOND);
+    let nodes = (1..cluster.shape.nodes()).step_by(2).map(Machine::Node);
+    nodes.chain([Controller(1), Directory(0)]).for_each(|machine| cluster.process(machine).crash());
+    cluster.stores[1].replace(Default::default());
+    cluster.ensure_running(Controller(1));
+    cluster.world.run_for(10 * SECOND);
+    cluster.ensure_running(Directory(0));
+    assert!(!create(&cluster, "early", 0), "an empty store is believed against a gateway's word");
+
+    let warnings = cluster.ask_cell(1, &GetStatus).warnings.concat();
+    let (_, advice) = warnings.split_once("`weir metadata dismiss ").expect("status shows a way out");
+    let name = advice.split('`').next().unwrap().into();
+    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    assert_eq!(cluster.ask_cell(1, &DismissObjection { gate, name }), Ok(true));
+    cluster.restart(Controller(1));
+    cluster.world.run_for(30 * SECOND);
+    assert!(create(&cluster, "other", 0));
 }
 
 /// The empty store has version 9, and is the first that this directory meets.

@@ -1,6 +1,6 @@
 //! `weir volume list --deleted`, `weir volume undelete` and `weir volume purge`.
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::{Context, Error, Result, anyhow, bail};
 use serde::Serialize;
 use serde_json::json;
 use weir_core::size::Size;
@@ -38,13 +38,26 @@ impl From<DeletedVolume> for Deleted {
     }
 }
 
-async fn list_all(client: &Client) -> Result<Vec<DeletedVolume>> {
+/// Returns the deleted volumes of the cells that answer, and an error if some cell does not.
+async fn list_all(client: &Client) -> Result<(Vec<DeletedVolume>, Option<Error>)> {
     client.own_cells().await?;
-    Ok(client.ask_all(&ListDeleted).await?.concat())
+    let (listed, silence) = client.ask_those_up(&ListDeleted).await?;
+    Ok((listed.concat(), silence))
+}
+
+/// A silent cell may have the volume.
+fn not_found(name: &str, silence: Option<Error>) -> Error {
+    silence.unwrap_or_else(|| anyhow!("no deleted volume '{name}' is kept"))
 }
 
 pub async fn list(client: &Client, output: Output) -> Result<()> {
-    let mut volumes = Vec::from_iter(list_all(client).await?.into_iter().map(Deleted::from));
+    let (volumes, silence) = list_all(client).await?;
+    let mut volumes = Vec::from_iter(volumes.into_iter().map(Deleted::from));
+    if volumes.is_empty()
+        && let Some(silence) = silence
+    {
+        return Err(silence);
+    }
     volumes.sort_by(|a, b| a.name.cmp(&b.name));
     output.show(&volumes, || {
         if volumes.is_empty() {
@@ -64,7 +77,8 @@ pub async fn list(client: &Client, output: Output) -> Result<()> {
             ]);
         }
         table.to_string()
-    })
+    })?;
+    silence.map_or(Ok(()), Err)
 }
 
 #[derive(clap::Args)]
@@ -81,11 +95,20 @@ pub struct Undelete {
 impl Undelete {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { name, id, new_name } = self;
-        let kept = list_all(client).await?.into_iter().filter(|volume| volume.info.name == name);
+        let (kept, silence) = list_all(client).await?;
+        let kept = kept.into_iter().filter(|volume| volume.info.name == name);
         let mut ids = Vec::from_iter(kept.map(|volume| volume.info.id));
-        ensure!(!ids.is_empty(), "no deleted volume '{name}' is kept");
+        if ids.is_empty() {
+            return Err(not_found(&name, silence));
+        }
         let choice = some_of(&Vec::from_iter(ids.iter().map(VolumeId::to_string)));
         ids.retain(|kept| id.as_ref().is_none_or(|id| *id == kept.to_string()));
+        if let Some(silence) = silence.filter(|_| id.is_none() || ids.is_empty()) {
+            let advice = format!(
+                "a cell that does not answer may keep a deleted volume '{name}' too, so wait for it or give --id with one of {choice}"
+            );
+            return Err(silence.context(advice));
+        }
         let [volume] = ids[..] else {
             bail!("say which deleted volume '{name}' is meant, with --id and one of {choice}")
         };
@@ -111,11 +134,11 @@ pub struct Purge {
 
 impl Purge {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let mut volumes = list_all(client).await?;
+        let (mut volumes, silence) = list_all(client).await?;
         volumes.retain(|volume| self.all || self.names.contains(&volume.info.name));
         let names = Vec::from_iter(volumes.iter().map(|volume| &volume.info.name));
         if let Some(name) = self.names.iter().find(|name| !names.contains(name)) {
-            bail!("no deleted volume '{name}' is kept");
+            return Err(not_found(name, silence));
         }
         let (what, raw_bytes) =
             (count(names.len(), "deleted volume"), volumes.iter().map(|volume| volume.raw_bytes).sum());
@@ -125,6 +148,9 @@ impl Purge {
         purge(client, Vec::from_iter(volumes.iter().map(|volume| volume.info.id))).await?;
         output.show(&json!({ "purged": names, "raw_bytes": raw_bytes }), || {
             format!("Purged {what}, with {} of raw space.", Size(raw_bytes))
+        })?;
+        silence.map_or(Ok(()), |silence| {
+            Err(silence.context("nothing was purged in a cell that does not answer"))
         })
     }
 }

@@ -145,11 +145,10 @@ impl Command {
             Self::Grow { name, size } => {
                 let (cell, volume) = describe(client, &name).await?;
                 let size = size.applied_to(volume.info.size_bytes);
-                // Only the directory knows the quotas.
-                let asked = if volume.info.tenant.is_some() { client } else { cell };
                 let sighting = Sighting::of(cell, &volume.info).await?;
                 let call = GrowVolume { name: name.clone(), size_bytes: size.0, seen: sighting.seen() };
-                sighting.order(asked, &call).await?;
+                // Only the directory knows the quotas, and the volume may be getting a tenant.
+                sighting.order(client, &call).await?;
                 output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })

@@ -116,13 +116,8 @@ impl Volume {
 
 /// Returns the volumes of the cells that answer, and the error of a cell that did not.
 async fn list_all(client: &Client) -> Result<(Vec<Volume>, Option<Error>)> {
-    let (mut volumes, mut silence) = (Vec::new(), None);
-    for answer in client.ask_each(&ListVolumes).await? {
-        match answer {
-            Ok(listed) => volumes.extend(listed.into_iter().map(|report| Volume::new(client, report))),
-            Err(error) => silence = silence.or(Some(error)),
-        }
-    }
+    let (listed, silence) = client.ask_those_up(&ListVolumes).await?;
+    let mut volumes = Vec::from_iter(listed.into_iter().flatten().map(|report| Volume::new(client, report)));
     volumes.sort_by(|a, b| a.name.cmp(&b.name));
     match silence {
         Some(error) if volumes.is_empty() => Err(error),

@@ -26,6 +26,13 @@ impl ControllerState {
             .collect();
         warnings.extend(self.witness_warnings());
         warnings.extend(self.cell.directory_warnings(&self.cx));
+        if self.cell.awaits_directory_to_undelete(&self.cx) && !self.trash.is_empty() {
+            warnings.push(
+                "The time of deleted volumes stands still, since the directory or one of its cells is down or failing. \
+                 `weir volume purge` frees their space all the same."
+                    .into(),
+            );
+        }
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);
