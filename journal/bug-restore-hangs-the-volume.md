@@ -46,3 +46,15 @@ An independent review of the fix found that an acceptance could outlive its occa
 - A checkpoint is more than its summary. Its pages lie among the data in any extent of the log, and room is freed only by whole extents. So a busy volume would keep most of what it had, and trims would give nothing back.
 - A backup only reads the store, and may be taken with no controller running. It would have to write to the store that it is meant to save, and a copy of etcd's own would hold nothing back.
 - A full cell would have to give those pieces up, so it would still be no promise.
+
+## A trim whose leaf is gone
+
+An independent tester of the operator's commands met the hang again on real processes. A guest had trimmed a range just before the backup, and the extent with that range's old leaf of the map was cleaned afterwards.
+The replay needs the leaf to enter a trim. After `accept-loss` it only left out lost slots of the log, so it failed again and again, and requests waited. The last writes of a log that lacks a copy need their leaves too.
+
+The replay now also goes on without lost pages, once the loss has been accepted. Writes wait in the map for their leaf, as they always could. A trim is entered wherever there is a leaf. Elsewhere it only drops
+the earlier writes of the tail, so its blocks give errors like that leaf's others. A replay that still fails after a restore now fails the requests too.
+
+`a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_that_leaf` and the test after it show it. No format has changed.
+
+**What is left.** The blocks of a lost leaf give errors even if a trim has covered them all, since nothing says which extents to count them out of. If the leaf returns after all, that trim is among the writes that were given up.

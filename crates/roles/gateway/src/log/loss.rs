@@ -1,6 +1,7 @@
 //! Asks whether an operator has accepted the loss of a part of the log, and until then tells them how to.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::compat::{Added, Gate};
@@ -8,6 +9,7 @@ use weir_core::{ExtentNumber, Restoration};
 use weir_host::Instant;
 use weir_wire::loss::ReportLoss;
 
+use crate::extents::Location;
 use crate::ownership::Ownership;
 
 /// What one recovery has learnt of the operator's will.
@@ -19,6 +21,8 @@ pub struct Loss {
     /// Many slices may be waiting at once, and one question does for all.
     next_asking: Cell<Instant>,
     has_occurred: Cell<bool>,
+    /// The slots with pages of the map that the recovery has gone on without.
+    pub pages: RefCell<BTreeSet<Location>>,
 }
 
 impl Loss {
@@ -33,6 +37,7 @@ impl Loss {
             accepted_below: Cell::default(),
             next_asking: Cell::default(),
             has_occurred: Cell::new(false),
+            pages: RefCell::default(),
         }
     }
 

@@ -7,7 +7,7 @@
 use std::ops::Range;
 
 use super::page::FANOUT;
-use super::{BlockMap, Location, Missing};
+use super::{BlockMap, Location, Missing, leaves_of};
 
 impl BlockMap {
     /// Enters a block that has been written whole, and returns where it was if that is known. It needs no page. Until
@@ -20,6 +20,21 @@ impl BlockMap {
         let superseded = self.summary.deferred.insert(block, location);
         self.count_move(superseded, Some(location));
         superseded
+    }
+
+    /// Forgets what has been written to those of the blocks whose leaves are missing, so that reading them needs the
+    /// leaf. Returns the other blocks.
+    pub fn forget_without_leaves(&mut self, blocks: &Range<u64>) -> Vec<Range<u64>> {
+        let part_in = |leaf: u64| blocks.start.max(leaf * FANOUT)..blocks.end.min((leaf + 1) * FANOUT);
+        let (with, without): (Vec<_>, Vec<_>) =
+            leaves_of(blocks).map(part_in).partition(|part| self.locate(part.start).is_ok());
+        for part in without {
+            self.summary.partial.forget(&part);
+            for (_, location) in Vec::from_iter(self.summary.deferred.extract_if(part, |_, _| true)) {
+                self.count_move(Some(location), None);
+            }
+        }
+        with
     }
 
     /// Works like [`Self::locate`], but a deferred block is found without its leaf.

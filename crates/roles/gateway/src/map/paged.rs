@@ -1,7 +1,7 @@
 //! The block map with its pages read on demand.
 
 use std::cell::{Cell, Ref, RefCell, RefMut};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
@@ -111,6 +111,35 @@ impl PagedMap {
     pub async fn pin_each(&self, ranges: impl Iterator<Item = Range<u64>>) -> Result<Vec<LeafPin>, IoError> {
         let pins = stream::iter(ranges).map(async |blocks| self.pin(&blocks).await);
         pins.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect().await
+    }
+
+    /// Works like [`Self::pin_each`], but leaves the pages missing that no piece has. `lost` remembers their slots.
+    pub async fn pin_what_is_left(
+        &self,
+        ranges: impl Iterator<Item = Range<u64>>,
+        lost: &RefCell<BTreeSet<Location>>,
+    ) -> Result<Vec<LeafPin>, IoError> {
+        let leaves = Vec::from_iter(ranges.map(|blocks| leaves_of(&blocks)));
+        let pins = leaves.iter().map(|leaves| self.borrow().pin(leaves.clone())).collect();
+        let load = async |missing: Missing| match self.load(missing).await {
+            Err(IoError::Unreadable) => {
+                lost.borrow_mut().insert(missing.location);
+                self.ownership.note_progress();
+                Ok(())
+            }
+            outcome => outcome,
+        };
+        loop {
+            let each = leaves.iter().cloned().flatten();
+            let missing = each.filter_map(|leaf| self.borrow().page(PageKey::Leaf(leaf)).err());
+            let untried = missing.filter(|missing| !lost.borrow().contains(&missing.location));
+            let by_slot = BTreeMap::from_iter(untried.map(|missing| (missing.location, missing)));
+            if by_slot.is_empty() {
+                return Ok(pins);
+            }
+            let loads = stream::iter(by_slot.into_values()).map(&load);
+            loads.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect::<()>().await?;
+        }
     }
 
     /// Loads a missing page, or waits for another task to. It returns when the map is worth looking at again.

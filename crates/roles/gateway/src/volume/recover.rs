@@ -123,7 +123,10 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     *volume.map.borrow_mut() = BlockMap::new(stored);
     volume.map.borrow_mut().warm_up(warm);
     volume.checkpointer.note_recovered(summary);
-    let under_replicated = replay(volume, &loss, replay_from, &ended).await?;
+    let under_replicated = replay(volume, &loss, replay_from, &ended).await.inspect_err(|error| {
+        let is_lost = matches!(error, RecoveryError::Lost);
+        ownership.fail_early_requests(is_lost && loss.is_from_backup(replay_from.extent()));
+    })?;
     let soundness = volume.map.borrow().check();
     soundness.inspect_err(|broken| ownership.report_bug(broken)).map_err(RecoveryError::Broken)?;
     let replay = lap();
@@ -142,7 +145,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         // Empty extents may be sealed and deleted meanwhile, and then no copy could confirm their ends again.
         grant.extents.retain(|extent| extents.get(extent.number).is_some());
         let attempt = Rc::new(Rewriting::default());
-        let rewriting = pin!(re_replicate(volume, under_replicated, attempt.clone()));
+        let rewriting = pin!(re_replicate(volume, &loss, under_replicated, attempt.clone()));
         let watching = pin!(watch_lacking(volume, &loss, &grant, &ended));
         if !select(rewriting, watching).await.factor_first().0? {
             attempt.is_given_up.set(true);
@@ -189,15 +192,20 @@ impl Caller for Rewriting {
 /// checkpoint then leaves nothing that needs the old tail, which is cut off. Returns true once that is so.
 async fn re_replicate(
     volume: &Volume,
+    loss: &Loss,
     tail: UnderReplicated,
     attempt: Rc<Rewriting>,
 ) -> Result<bool, IoError> {
     let (mut slots, mut pins) = (BytesMut::new(), Vec::new());
     for (at, slot) in tail {
         if let Some(Record::Block(block)) = Record::of(&slot, volume.ownership.info.id) {
-            pins.push(volume.map.pin(&(block..block + 1)).await?);
+            let blocks = std::iter::once(block..block + 1);
+            pins.extend(match loss.has_occurred() {
+                true => volume.map.pin_what_is_left(blocks, &loss.pages).await?,
+                false => volume.map.pin_each(blocks).await?,
+            });
             let map = volume.map.borrow();
-            if map.locate(block) == Ok(Some(at)) {
+            if map.locate_for_read(block) == Ok(Some(at)) {
                 // A whole block replaces its fragments, so it must have their bytes. Other fragments are in the checkpoint.
                 let data = map.partial().overlay(block * BLOCK..(block + 1) * BLOCK).lay_over_block(&slot);
                 Record::Block(block).push(&mut slots, volume.ownership.info.id, &data.concat());

@@ -171,6 +171,73 @@ fn a_volume_whose_sealed_log_has_been_cleaned_since_the_backup_gives_errors_unti
     }
 }
 
+/// The checkpoint has the leaf of the first blocks in the extent that held them. The log after it gives those blocks up,
+/// so that extent is gone by the time of the restore.
+fn restored_without_a_leaf(seed: u64, give_up: impl FnOnce(&Cluster)) -> Cluster {
+    let cluster = Cluster::new(seed, Shape::roomy(8));
+    cluster.create_volume("disk", 1024, Policy::new(3, None).unwrap(), false);
+    for blocks in [0..8, 512..560] {
+        // Otherwise the blocks would wait in the summary for their leaf.
+        read(&cluster, blocks.start);
+        write(&cluster, blocks, OLD);
+        restart_gateway(&cluster);
+    }
+    let first = cluster.extents()[0].id;
+    write(&cluster, 768..792, NEW);
+    give_up(&cluster);
+    let backup = back_up(&cluster);
+    cluster.wait_until("the extent to go", || {
+        read(&cluster, 8);
+        write(&cluster, 8..9, NEW);
+        restart_gateway(&cluster);
+        cluster.extents().iter().all(|extent| extent.id != first)
+    });
+    cluster.world.run_for(3 * SECOND);
+    restore(&cluster, backup);
+    cluster
+}
+
+#[test]
+fn a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_that_leaf() {
+    for seed in 0..4 {
+        let cluster = restored_without_a_leaf(seed, |cluster| {
+            write(cluster, 0..1, NEW);
+            cluster.wait("a trim", connect(cluster).trim(0, 513 * BLOCK_BYTES as u32)).unwrap();
+        });
+        run_all_for(&cluster, 10 * SECOND);
+        assert_eq!(read(&cluster, 513), None);
+        accept_loss(&cluster);
+        cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
+        for _ in 0..2 {
+            let expected = [None, None, Some(0), Some(OLD), Some(NEW)];
+            assert_eq!([0, 1, 512, 513, 768].map(|block| read(&cluster, block)), expected, "seed {seed}");
+            restart_gateway(&cluster);
+        }
+    }
+}
+
+/// The takeover looks those blocks up, to write them again.
+#[test]
+fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away() {
+    for seed in 0..4 {
+        let mut away = 0;
+        let cluster = restored_without_a_leaf(seed, |cluster| {
+            write(cluster, 0..8, NEW);
+            // Any node of an extent that has gone would be waited for.
+            let extents = cluster.extents();
+            let gone = || extents[..1].iter().chain(&extents[3..]);
+            let has_none = |name: &&String| gone().all(|it| !it.nodes.contains(name));
+            away = extents[2].nodes.iter().find(has_none).unwrap()[1..].parse().unwrap();
+        });
+        cluster.heal();
+        cluster.process(Node(away)).crash();
+        cluster.world.run_for(60 * SECOND);
+        accept_loss(&cluster);
+        cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
+        assert_eq!([0, 512].map(|block| read(&cluster, block)), [Some(NEW), Some(OLD)], "seed {seed}");
+    }
+}
+
 /// The longer write makes the log open an extent in advance, which nodes that have stayed up know to be empty.
 #[test]
 fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
