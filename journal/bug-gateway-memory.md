@@ -24,13 +24,24 @@ A request that an owner turns away is sent again whole, after a question to the 
 **An independent review** added the tests of the refused write, the half-read write and the outbox's buffers, and saw each fail without its fix.
 It had four gateways forward 512 MiB to a capped owner at once, and every write was answered and read back.
 
-## What is left (P57)
+## Replies that other gateways leave unread (P57)
 
-The audit's `greedy-3` grew an owner by 1.28 GB while another gateway was flooded with large reads. With the same seed it did so again, by 1,355 and 1,546 MiB. The memory came back afterwards. There are three causes.
+**The cause.** A forwarded reply gave its room back when it was queued. So each gateway that froze left the owner with all that it had asked for.
 
-- **A forwarded read is held twice.** The owner copies its blocks into one buffer to add the checksum, and it counts once.
-- **The allocator keeps what is freed for ten seconds.** With `MIMALLOC_PURGE_DELAY=0` the same two builds grew by 921 and 948 MiB, and passed.
-- **A reply gives its room back when it is queued.** So each gateway that freezes leaves the owner with all that it had asked for. The expected failure shows this one.
+**The fix.** The reply keeps its room until it has left. A link that is not read is closed after 2 s if others lack that room.
 
-No fix has been tried. The blocks could be sent as they are, with a checksum that is worked out in parts. A reply could keep its room until it has left, but a link that is not read must then be closed in time, or frozen
-gateways would shut out the others.
+**The tests.** `an_owner_holds_no_more_for_a_volume_however_many_gateways_leave_its_replies_unread`, and the one after it.
+
+## Clients that hang up together (P57)
+
+**How it showed.** The audit's `greedy-3` grew an owner by 1.0 to 1.56 GB just as another gateway was flooded. Counting what was allocated showed that up to 1.3 GB was in use, and that it rose as the owner's own flood ended.
+
+**The cause.** A hang-up ends a request's wait for room, and the request was then carried out all the same, outside every budget. So each client that had gone had one read of up to 32 MiB made for it, and all at once.
+
+**The fix.** The request is dropped.
+
+**The test.** `reads_that_wait_for_room_are_not_all_carried_out_when_their_clients_hang_up`. With seeds 2801 and 2802, no gateway in that trial now grows by more than 0.42 GB.
+
+**What it cost.** Nothing.
+
+**Attempts that failed.** We first blamed forwarded reads that are held twice, and the allocator, which keeps what is freed for ten seconds. A gateway that returned its free memory as it grew still grew by 1.54 GB.

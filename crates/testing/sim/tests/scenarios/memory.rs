@@ -167,6 +167,37 @@ fn small_replies_that_are_not_read_take_little_memory() {
 }
 
 #[test]
+fn reads_that_wait_for_room_are_not_all_carried_out_when_their_clients_hang_up() {
+    const BYTES: u32 = 4 << 20;
+    let cluster = cluster();
+    replicated(&cluster, 2, BYTES / 4096);
+    let owner = plain_client(&cluster, 0, "disk");
+    cluster.wait("a write", owner.write(0, vec![1; BYTES as usize].into())).unwrap();
+    let begin_reads = |count| {
+        let stream = connect_rudely(&cluster);
+        send(&cluster, &*stream, header(READ, 0, BYTES).repeat(count));
+        stream
+    };
+    let _holders = [(); 3].map(|()| begin_reads(20));
+    cluster.world.run_for(SECOND);
+    let waiters = [(); 50].map(|()| begin_reads(1));
+    cluster.world.run_for(SECOND);
+
+    let before = held_bytes();
+    // The nodes answer all the reads together, however far apart the hang-ups are noticed.
+    (0..4).for_each(|node| cluster.process(Node(node)).pause());
+    waiters.iter().for_each(|stream| stream.close());
+    cluster.world.run_for(SECOND / 2);
+    (0..4).for_each(|node| cluster.process(Node(node)).resume());
+    let samples = (0..20_000).map(|_| {
+        cluster.world.run_for(SECOND / 20_000);
+        held_bytes()
+    });
+    let mib = (samples.max().unwrap() - before) >> 20;
+    assert!(mib < 32, "{mib} MiB more are held for clients that have gone");
+}
+
+#[test]
 fn zeroings_keep_to_the_budget_of_their_connection() {
     let cluster = Cluster::new(1, Shape { gateways: 1, ..Shape::of_mebibytes(&[256; 4]) });
     replicated(&cluster, 2, 128 * 256);
