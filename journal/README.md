@@ -193,6 +193,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-strict-umask](bug-strict-umask.md) (R13): under a strict umask, `weir join` left roles that could not start
 - [bug-piecemeal-plans](bug-piecemeal-plans.md) (R1): after one loss, pieces found no room although the headroom held
 - [bug-idle-reserve](bug-idle-reserve.md): a write that was sent again kept the last reserve from the cleaners, and overwrites were refused
+- [bug-early-refusal](bug-early-refusal.md): a trim got ENOSPC while nodes came and went
 - [bug-paused-room](bug-paused-room.md) (R2): room that could not be used counted as headroom and as free
 - [bug-late-first-write](bug-late-first-write.md): after a takeover, a volume's first write waited behind the others' backlogs
 - [bug-drained-flash-vouches-for-nothing](bug-drained-flash-vouches-for-nothing.md): a node whose only flash had been drained vouched for nothing after a restart

@@ -334,6 +334,7 @@ impl SpaceAccounts {
         extents: &Extents,
     ) {
         self.write_off_absent_nodes(nodes);
+        self.forget_waits_if_unsettled(backlog, nodes);
         let in_use = volumes.copies_in_use().map(|copies| self.level(copies));
         let margin_bytes =
             in_use.map(|level| level.free_bytes.saturating_sub(level.new_data_floor_bytes())).min();

@@ -13,7 +13,7 @@ use weir_wire::status::NodeState;
 use super::admission::TIMEOUT_WHILE_RECOVERING;
 use super::{Backlog, SpaceAccounts};
 use crate::extents::Extents;
-use crate::membership::Membership;
+use crate::membership::{Membership, Node};
 
 /// With no room even to clean, and nothing under way, clients wait only for this long.
 const TIMEOUT_WITHOUT_ROOM: Duration = Duration::from_secs(10);
@@ -60,28 +60,23 @@ impl SpaceAccounts {
         waits.filter(|&(_, needed)| needed <= grade).for_each(|(wait, _)| *wait = None);
     }
 
+    /// Has every wait begin again while nodes come and go, also if nobody asks meanwhile.
+    pub(super) fn forget_waits_if_unsettled(&mut self, backlog: Backlog, nodes: &Membership) {
+        // A suspect will soon be back or lost, but a node in maintenance may stay away for a day.
+        let is_suspect = |node: &Node| node.state == NodeState::Suspect && node.record.maintenance.is_none();
+        if backlog.is_halted || backlog.is_mass_failure || nodes.iter().any(|(_, node)| is_suspect(node)) {
+            self.waits = Default::default();
+        }
+    }
+
     /// Notes that an extent could not be placed. Returns whether the clients that wait for it are to be refused.
-    pub fn gives_up(
-        &mut self,
-        now: Instant,
-        backlog: Backlog,
-        nodes: &Membership,
-        extents: &Extents,
-        policy: Policy,
-        purpose: Purpose,
-    ) -> bool {
+    pub fn gives_up(&mut self, now: Instant, extents: &Extents, policy: Policy, purpose: Purpose) -> bool {
         let index = match purpose {
             Purpose::Gc => 0,
             Purpose::Trims => 1,
             Purpose::Writes => 2,
             Purpose::Growth | Purpose::Cleaning { .. } | Purpose::CopyingOut => return false,
         };
-        // A suspect will soon be back or lost, but a node in maintenance may stay away for a day.
-        let is_unsettled = backlog.is_halted
-            || backlog.is_mass_failure
-            || nodes
-                .iter()
-                .any(|(_, node)| node.state == NodeState::Suspect && node.record.maintenance.is_none());
         let level = self.level(policy.copies());
         let under_way_bytes =
             self.pending_free_bytes - self.written_off_bytes + self.building_bytes + extents.open_raw_bytes();
@@ -91,7 +86,7 @@ impl SpaceAccounts {
         let best_bytes = i128::from(level.free_bytes) - i128::from(self.deficit_bytes);
 
         let wait = &mut self.waits[Self::index_of(policy.copies())].0[index];
-        wait.take_if(|wait| is_unsettled || !wait.is_current(now) || best_bytes > wait.best_bytes);
+        wait.take_if(|wait| !wait.is_current(now) || best_bytes > wait.best_bytes);
         let new = Wait { best_bytes, improved_at: now, progressed_at: now, asked_at: now, is_refused: false };
         let wait = wait.get_or_insert(new);
         (wait.asked_at, wait.is_refused) = (now, now - wait.progressed_at >= timeout);

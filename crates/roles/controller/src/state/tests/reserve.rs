@@ -1,5 +1,5 @@
 use weir_core::{ExtentNumber, Policy};
-use weir_wire::control::{Garbage, Grade, Notification, Purpose, WriteAdmission};
+use weir_wire::control::{Garbage, Grade, Notification, Opened, Purpose, WriteAdmission};
 
 use super::rig::*;
 use crate::extents::slots;
@@ -145,6 +145,23 @@ fn overwrites_go_on_waiting_for_stripes_while_a_node_is_only_suspect() {
     rig.run(100.0);
     assert_eq!(rig.cell.space.map().deficit_bytes(), 0, "moves off the silent node took the headroom");
     assert_eq!(rig.cell.space.level(3).write_admission, WriteAdmission::Overwrites);
+}
+
+#[test]
+fn the_wait_for_a_place_begins_again_if_nodes_come_and_go_while_nobody_asks() {
+    let mut rig = Rig::new(&[256; 4]);
+    let owned = another_volume(&mut rig, "disk", copies(3));
+    let is_refused_after = |rig: &mut Rig, seconds| {
+        rig.run(seconds);
+        let call = rig.open_call(owned, Purpose::Trims);
+        matches!(rig.cell.open(call).unwrap(), Opened::Nowhere { .. })
+    };
+    [0, 1].into_iter().for_each(|node| rig.kill(node));
+    assert!(!is_refused_after(&mut rig, 8.0));
+    rig.restart(1);
+    rig.run(1.0);
+    rig.kill(2);
+    assert_eq!([8.0, 2.0, 9.0].map(|seconds| is_refused_after(&mut rig, seconds)), [false, false, true]);
 }
 
 #[test]
