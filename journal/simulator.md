@@ -165,3 +165,28 @@ The twelve fuzz targets ran for ten minutes each on the same commit, and found n
 
 At 531475d, 10,650 seeds ran: 6,000 plain, 3,000 with snapshots, and 1,650 with snapshots and several cells. One failed, when [a conversion lost its room](changing-policies.md#promised-room-was-not-kept).
 With that mended, at 65e08e0, that seed and 7,121 new ones were clean, 3,273 of them with snapshots.
+
+## Harsher seeds
+
+Several planted bugs had come to pass 400 seeds, since other fixes had narrowed the ways to them. So clients now write again what got no answer, amend their own writes,
+and fall back from a new connection that stalls. A node can lose power with the gateways just as a write is acknowledged, snapshots that were taken together are read at once,
+and half of the migrations refuse late writes. `late-sharer` has taken the place of `unfenced-sharer`: the rule that it undoes also stops what the older patch let through, except on attachments that accept late writes.
+
+At 5349066 each of the 28 patches was caught, by seeds that pass without it. All but two were run in the debug profile. These took longest:
+
+| Patch | First seed to fail | How |
+|---|---|---|
+| `bare-tail` | 182 | A stale read |
+| `no-lease` | 59 | A stale read |
+| `snapshot-no-hold` | 54 | Snapshots that were taken together disagreed |
+| `late-sharer` | 33 | An abandoned write landed late |
+| `no-rivals` | 29 | An abandoned write landed late |
+
+Over 6,000 seeds were run on the way, of which 3,800 had only a part of the faults, or only full cells. None gave a wrong answer or lost data. Seven failed:
+
+| Seeds | What happened | Cause |
+|---|---|---|
+| 31 with `--snapshots` | An overwrite on a full cell was refused | [An idle extent kept the last reserve](bug-idle-reserve.md) |
+| 82240138 with `--checked` | A trim was refused while nodes came and went | [Short outages added up](bug-early-refusal.md) |
+| Two with only faults of disks and nodes | A blank disk was never taken, and a takeover waited for one | The end of a drain made the controller forget the node's mounts. [It no longer does](bug-late-disks.md), as `the_end_of_a_drain_does_not_keep_such_a_node_from_taking_the_blank_disk` shows |
+| 82000504, 82100257, and 82140172 with `--checked` | The trial write to a shared volume got no turn | [The trial was wrong](replaced-tests.md) |

@@ -137,6 +137,19 @@ fn a_node_that_began_anew_beneath_a_late_mount_takes_the_blank_disk_that_is_then
 }
 
 #[test]
+fn the_end_of_a_drain_does_not_keep_such_a_node_from_taking_the_blank_disk() {
+    let (cluster, volume, homes) = black_out_with_data(1, 4, 2);
+    cluster.destroy(homes[0]);
+    power_on_with(&cluster, &homes[..1], "slow/spindle-1", Drive::unmount);
+    assert!(cluster.drain(homes[0]));
+    cluster.resume_all();
+    cluster.process(Node(homes[0])).lose_power();
+    power_on_with(&cluster, &homes[..1], "slow/spindle-1", Drive::revive);
+    cluster.wait_until("the blank disk to be taken", || is_whole(&cluster, homes[0]));
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
 fn no_blank_file_is_taken_while_more_nodes_have_one_than_the_policy_survives() {
     for (seed, part, hide) in (0..).zip(PARTS).flat_map(with_each_way_to_hide) {
         let (cluster, volume, homes) = black_out_with_data(seed, 5, 2);
