@@ -19,3 +19,9 @@ A tenant has eight turns for each cell and each kind of question (`gateway/disco
 While a tenant's share is held by a dead cell, its other cells get 4 MiB each.
 
 **Rejected.** A time limit on a turn. One tenant's waiting lookups could then use up the gateway's connections to the controllers.
+
+## What a second tester found
+
+- **Forwarded requests** had one room for all cells too. Each cell is now assured of 32 MiB there as well (`requests_that_were_forwarded_for_one_cell_leave_room_for_those_of_another`).
+- **A question that only the directory could answer** kept its turn while that was down. Such a question now gives up its turn after 1.5 s, and asks again in a queue of its own (`nor_do_those_that_wait_for_the_directory_to_deny_a_name`).
+  Many that begin at once still delay a newcomer by 1.5 s for each eight.

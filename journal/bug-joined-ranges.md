@@ -10,3 +10,6 @@ closed that one for "another connection may have written the same bytes", althou
 **The test.** `nor_are_they_for_what_earlier_connections_have_written`.
 
 **What it cost.** Up to 1 MiB more for each shared volume.
+
+**What a second tester found.** After a discard of the whole volume, a neighbour that wrote on both sides of a client's region was given that region too, since it was one old range between two of its own.
+Ranges are now taken to be in one region only if they are near each other (`nor_for_what_a_neighbour_writes_on_both_sides_of_their_region`).

@@ -15,3 +15,15 @@ Ending the epoch would have been simpler, but may disconnect the other clients o
 `nor_does_a_write_land_after_a_change_of_attachments_or_of_tenant_or_a_deletion`, which passed before too.
 
 **The cost.** While such a write cannot reach the nodes, the command disconnects the clients, and fails after 10 s. Each write takes an entry in a list. No format has changed.
+
+## A write that was still on its way
+
+**How it showed.** An independent tester of that fix found it on real processes. A client hung up while its forwarded write was on a slow link. `evict --all` found no client, and the write landed afterwards.
+
+**The cause.** Only the owner listed such writes, and it had not received this one.
+
+**The fix.** The client's own gateway lists it too, so that the command names it to the owner, which refuses it from then on. If the link has failed under a write, the gateway remembers its connection for half an hour (`gateway/route/writes_under_way`).
+
+**The test.** `nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner`.
+
+**What it cost.** For that half hour, each `evict --all` lists that client again. A gateway that dies forgets this, while its kernel may still deliver the write. The owner drops that only if the close has arrived with it.

@@ -27,7 +27,7 @@ const MAX_BYTES: u64 = 256 << 20;
 const LIGHT_USER_BYTES: u64 = 4 << 20;
 const MAX_BYTES_WITH_LIGHT_USERS: u64 = 512 << 20;
 /// Requests for a cell that is down keep their room, so that limit does not hold for a cell with less than this.
-const ASSURED_BYTES_PER_CELL: u64 = 32 << 20;
+pub const ASSURED_BYTES_PER_CELL: u64 = 32 << 20;
 /// A connection may always have this much, so that busy ones cannot shut out a quiet one.
 const ASSURED_BYTES: u64 = 64 << 10;
 /// However little a request moves, it has a task, and whole slots for the blocks that it touches. This also bounds

@@ -15,6 +15,8 @@ const MAX_AT_ONCE: usize = 8;
 pub enum Question {
     WhichCell,
     WhichName,
+    /// Either of those, once it has gone unanswered. So those who wait hold up nobody who has just come.
+    Again,
     Listing,
     To(CellId),
 }

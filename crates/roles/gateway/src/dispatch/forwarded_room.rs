@@ -5,11 +5,11 @@ use std::collections::BTreeMap;
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::VolumeId;
+use weir_core::{CellId, VolumeId};
 use weir_host::{Host, Outbox};
 use weir_wire::forward::{Forward, Operation};
 
-use crate::budget::{SharedBudget, UNRESERVED_REPLY_BYTES, room_for};
+use crate::budget::{ASSURED_BYTES_PER_CELL, SharedBudget, UNRESERVED_REPLY_BYTES, room_for};
 
 /// A link is closed if nothing has been read from it for this long, while others were turned away for lack of room.
 const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(2);
@@ -19,6 +19,7 @@ pub struct ForwardedRoom {
     all: SharedBudget,
     /// Only volumes with a request under way are listed.
     volumes: RefCell<BTreeMap<VolumeId, SharedBudget>>,
+    bytes_by_cell: RefCell<BTreeMap<CellId, u64>>,
     times_short: Cell<u64>,
 }
 
@@ -33,13 +34,17 @@ impl ForwardedRoom {
     /// Returns `None` if there is no room. The request cannot wait here, since its link has those of other tenants too.
     pub fn take(self: &Rc<Self>, call: &Forward) -> Option<Taken> {
         let (mut volumes, bytes) = (self.volumes.borrow_mut(), room_for(call.operation, call.bytes));
-        let has_room =
-            self.all.admits_forwarded(volumes.get(&call.volume).unwrap_or(&SharedBudget::default()), bytes);
+        let mut cells = self.bytes_by_cell.borrow_mut();
+        let has_room = cells.get(&call.volume.cell).is_none_or(|&held| held < ASSURED_BYTES_PER_CELL)
+            || self
+                .all
+                .admits_forwarded(volumes.get(&call.volume).unwrap_or(&SharedBudget::default()), bytes);
         self.times_short.update(|times| times + u64::from(!has_room));
         // An opening is answered at once, and a new writer must not be kept out by the readers.
         (has_room || matches!(call.operation, Operation::Open(_))).then(|| {
             volumes.entry(call.volume).or_default().take(bytes);
             self.all.take(bytes);
+            *cells.entry(call.volume.cell).or_default() += bytes;
             Taken { room: self.clone(), volume: call.volume, bytes }
         })
     }
@@ -70,6 +75,9 @@ impl Drop for Taken {
         let mut volumes = self.room.volumes.borrow_mut();
         self.room.all.give_back(self.bytes);
         volumes[&self.volume].give_back(self.bytes);
+        let mut cells = self.room.bytes_by_cell.borrow_mut();
+        cells.entry(self.volume.cell).and_modify(|held| *held -= self.bytes);
+        cells.retain(|_, held| *held > 0);
         if volumes[&self.volume].is_empty() {
             volumes.remove(&self.volume);
         }

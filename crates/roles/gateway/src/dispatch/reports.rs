@@ -90,7 +90,7 @@ impl Dispatcher {
                 }
                 let Some(whom) = evicted else { return Some(route.open_clients()) };
                 route.evict(&whom);
-                Some([route.open_clients(), route.lingering_writers()].concat())
+                Some([route.open_clients(), route.lingering_writers(&whom)].concat())
             })
         };
         clients.extend(join_all(volumes.iter().map(ask)).await.into_iter().flatten().flatten().flatten());

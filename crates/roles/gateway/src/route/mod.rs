@@ -39,7 +39,7 @@ use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
 use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{AttachmentId, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
-use writes_under_way::WritesUnderWay;
+use writes_under_way::{AstrayWrites, WritesUnderWay};
 
 use crate::cell::CellClient;
 use crate::volume::{Caller, IoError, LastWriters, Request, Volume, VolumeLimits, WarmPages};
@@ -95,6 +95,7 @@ pub struct Route {
     last_writers: Rc<RefCell<LastWriters>>,
     clients: RefCell<Vec<Rc<dyn Client>>>,
     writes_under_way: WritesUnderWay,
+    astray_writes: RefCell<AstrayWrites>,
     permits: Permits,
     shut_outs: RefCell<ShutOutLog>,
     /// Each request that another gateway has forwarded holds this for reading.
@@ -133,6 +134,7 @@ impl Route {
             last_writers: Rc::default(),
             clients: RefCell::default(),
             writes_under_way: WritesUnderWay::default(),
+            astray_writes: RefCell::default(),
             permits: Permits::default(),
             shut_outs: RefCell::default(),
             forwarded: tokio::sync::RwLock::default(),
@@ -183,6 +185,7 @@ impl Route {
     fn is_needless(&self) -> bool {
         self.owned().is_none()
             && self.clients.borrow().is_empty()
+            && self.astray_writes.borrow().writers(self.host.now()).next().is_none()
             && self.shut_outs(self.host.now()).is_none()
             && self.shut_outs.borrow().awaits_nobody()
             && self.cell.session().is_none_or(|session| self.claims.get().are_over(session))
@@ -210,8 +213,10 @@ impl Route {
     }
 
     /// Lists the clients, of any gateway, that have gone while a write of theirs may still land. Once the volume has closed
-    /// there are none, since its next recovery settles every write before anything is read.
-    pub fn lingering_writers(&self) -> Vec<OpenClient> {
+    /// its owner has none, since the next recovery settles every write before anything is read.
+    ///
+    /// Another gateway lists those whose writes may be on their way, unless they are among the `evicted`, whom the owner refuses.
+    pub fn lingering_writers(&self, evicted: &Whom) -> Vec<OpenClient> {
         let describe = |fencing_token| OpenClient {
             volume: self.info.id,
             name: "a client that has gone".into(),
@@ -220,7 +225,16 @@ impl Route {
             tenant: None,
             open_for: None,
         };
-        self.owned().iter().flat_map(|_| self.writes_under_way.abandoned_by()).map(describe).collect()
+        let mut writers = self.writes_under_way.abandoned_by();
+        match (self.owned(), evicted) {
+            (Some(_), _) => {}
+            (None, Whom::Connections(barred)) if self.info.shared => {
+                writers.extend(self.astray_writes.borrow().writers(self.host.now()));
+                writers.retain(|writer| !barred.contains(writer));
+            }
+            (None, _) => writers.clear(),
+        }
+        writers.into_iter().map(describe).collect()
     }
 
     /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the

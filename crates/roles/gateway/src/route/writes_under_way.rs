@@ -4,13 +4,36 @@
 //! can be reached, even if its client has long gone.
 
 use std::cell::RefCell;
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
+use std::time::Duration;
 
 use slab::Slab;
 use weir_core::FencingToken;
+use weir_host::Instant;
 
 use crate::volume::Caller;
+
+/// No socket goes on sending for this long after it has been closed.
+const ASTRAY_FOR: Duration = Duration::from_secs(1800);
+const MAX_ASTRAY: usize = 4096;
+
+/// The connections with a forwarded write that has had no answer, and so may yet reach the owner.
+#[derive(Default)]
+pub struct AstrayWrites(BTreeMap<FencingToken, Instant>);
+
+impl AstrayWrites {
+    pub fn note(&mut self, by: FencingToken, now: Instant) {
+        self.0.insert(by, now);
+        if self.0.len() > MAX_ASTRAY {
+            self.0.pop_first();
+        }
+    }
+
+    pub fn writers(&self, now: Instant) -> impl Iterator<Item = FencingToken> {
+        self.0.iter().filter(move |&(_, &at)| now - at < ASTRAY_FOR).map(|(&by, _)| by)
+    }
+}
 
 #[derive(Default)]
 pub struct WritesUnderWay(RefCell<Slab<(FencingToken, Rc<dyn Caller>)>>);

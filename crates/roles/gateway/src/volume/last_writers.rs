@@ -14,6 +14,8 @@ use weir_wire::forward::WriteSequence;
 const MAX_RANGES: usize = 1 << 16;
 /// Two ranges of one connection are taken to be in one region if fewer than this many lie between them.
 const MAX_ENCLOSED: usize = 16;
+/// Nor may they be further apart than this many times the usual distance between two ranges.
+const MAX_SPACINGS: u64 = 256;
 
 #[derive(Default)]
 pub struct LastWriters {
@@ -144,12 +146,17 @@ impl LastWriters {
     /// earlier connections have left within a region counts by its own age, and not by that of the writes around it.
     fn join_neighbours(&mut self, count: usize) {
         let ranges: Vec<(u64, Written)> = std::mem::take(&mut self.ranges).into_iter().collect();
+        let mut spacings = Vec::from_iter(ranges.windows(2).map(|pair| pair[1].0 - pair[0].0));
+        let max_distance = MAX_SPACINGS * *spacings.select_nth_unstable(ranges.len() / 2 - 1).1;
         let harm = |border: usize| {
             let ((_, left), (start, right)) = (ranges[border - 1], ranges[border]);
             let age = (left.by != right.by).then(|| {
                 let (before, after) = ranges.split_at(border);
-                let enclosed =
-                    [last_enclosed(left.by, after.iter()), last_enclosed(right.by, before.iter().rev())];
+                let is_near = |(other, _): &&(u64, Written)| other.abs_diff(start) <= max_distance;
+                let enclosed = [
+                    last_enclosed(left.by, after.iter().take_while(is_near)),
+                    last_enclosed(right.by, before.iter().rev().take_while(is_near)),
+                ];
                 enclosed.into_iter().flatten().fold(left.at.max(right.at), Ord::min)
             });
             (age, start - left.end, border)
@@ -240,6 +247,18 @@ mod tests {
                 writers.note(&(start..start + 4096), own, None);
             }
         }
+    }
+
+    #[test]
+    fn nor_for_what_a_neighbour_writes_on_both_sides_of_their_region() {
+        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+        writers.note(&(0..3 << 30), FencingToken(9), None);
+        let opened = writers.sequence();
+        for _ in 0..2 * MAX_RANGES {
+            let start = (rng.random_range(0..2) << 31) + rng.random_range(0..1 << 18) * 4096;
+            writers.note(&(start..start + 4096), ONE, None);
+        }
+        assert!(writers.are_untouched(&(1 << 30..2 << 30), OTHER, opened));
     }
 
     #[test]

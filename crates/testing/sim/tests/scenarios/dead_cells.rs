@@ -2,7 +2,7 @@
 
 use weir_core::CellId;
 use weir_nbd::Client;
-use weir_sim::Machine::Controller;
+use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::admin::CreateVolumes;
 
@@ -40,4 +40,32 @@ fn claims_that_wait_for_one_cell_leave_turns_for_those_of_another() {
     let (began, well) = (cluster.world.elapsed(), plain_client(&cluster, 0, "well"));
     cluster.wait("a write", well.write(0, vec![1; 4096].into())).unwrap();
     assert!(cluster.world.elapsed() - began < 5 * SECOND, "the write has waited");
+}
+
+#[test]
+fn requests_that_were_forwarded_for_one_cell_leave_room_for_those_of_another() {
+    let cluster = Cluster::new(1, Shape { cells: 2, gateways: 3, ..Shape::roomy(8) });
+    let stuck = Vec::from_iter((0..28).map(|nth| format!("stuck{nth}")));
+    for (cell, names) in [(0, vec!["well".into()]), (1, stuck.clone())] {
+        let (request, policy, cell) = (cell.into(), copies(2), Some(CellId(cell)));
+        let creation =
+            CreateVolumes { request, names, size_bytes: 32 << 20, policy, shared: true, tenant: None, cell };
+        cluster.ask_front(&creation).unwrap();
+    }
+    let own = |name: &str| {
+        let client = plain_client(&cluster, 0, name);
+        cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
+        client
+    };
+    let _owners = Vec::from_iter(stuck.iter().map(String::as_str).chain(["well"]).map(own));
+    let clients = Vec::from_iter(
+        stuck.iter().zip([1, 2].into_iter().cycle()).map(|(name, at)| plain_client(&cluster, at, name)),
+    );
+    (0..8)
+        .filter(|&node| cluster.shape.cell_of(node) == 1)
+        .for_each(|node| cluster.process(Node(node)).pause());
+    let _waiting = Vec::from_iter(clients.iter().map(|client| client.read(0, 32 << 20)));
+    cluster.world.run_for(SECOND);
+    let well = plain_client(&cluster, 1, "well");
+    assert!(cluster.world.try_block_on(5 * SECOND, well.read(0, 1 << 20)).is_some(), "the read waits");
 }

@@ -11,8 +11,9 @@ use weir_host::Host;
 use weir_nbd::Client;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Shape};
-use weir_wire::admin::{CapVolume, GrowVolume};
+use weir_wire::admin::{CapVolume, EvictClients, GrowVolume};
 use weir_wire::usage::Caps;
+use weir_wire::writers::Whom;
 
 use crate::allocator::reallocations;
 use crate::neighbours::open_filled;
@@ -122,6 +123,30 @@ fn a_cap_holds_for_a_client_that_takes_the_gateways_in_turn() {
         let rate = (12 * bytes) as f64 / (cluster.world.elapsed() - began).as_secs_f64() / MIB as f64;
         assert!(rate < 2.2, "{rate} MiB a second were written under a cap of 2");
     }
+}
+
+#[test]
+fn requests_that_are_given_up_behind_a_cap_end_at_once_and_cost_nothing() {
+    let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
+    let volume = replicated(&cluster, 2, 32 * 256);
+    let caps = Caps { ops_per_second: None, bytes_per_second: NonZeroU64::new(MIB) };
+    cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+    let (reader, writer) = (plain_client(&cluster, 0, "disk"), plain_client(&cluster, 0, "disk"));
+    cluster.wait("a write", writer.write(0, vec![1; 4096].into())).unwrap();
+    drop(reader.read(0, 32 << 20));
+    cluster.world.run_for(SECOND);
+    drop(writer.write(0, vec![2; 4096].into()));
+    cluster.world.run_for(SECOND);
+
+    drop(writer);
+    cluster.world.run_for(2 * SECOND);
+    let eviction = EvictClients {
+        volumes: vec![cluster.report_on(&volume).info.id],
+        whom: Whom::Connections(Vec::new()),
+    };
+    assert_eq!(cluster.ask(&eviction).clients.len(), 1, "the write still waits");
+    drop(reader);
+    assert!(cluster.world.try_block_on(2 * SECOND, plain_client(&cluster, 0, "disk").read(0, 512)).is_some());
 }
 
 #[test]

@@ -12,6 +12,7 @@ use weir_wire::names::{PurgeVolumes, UndeleteVolume};
 use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
 use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
+use weir_world::{Conditions, Latency};
 
 use crate::{SECOND, plain_client, replicated};
 
@@ -287,6 +288,40 @@ fn an_eviction_is_not_confirmed_while_the_client_s_write_may_still_land() {
         };
         // This is what `weir volume evict --all` does, each time that it is given.
         check_nothing_lands_after(&cluster, || evict(evict(Vec::new())).is_empty());
+    }
+}
+
+/// The longer delay outlasts the link, so the client's gateway has given the write up by the time that it arrives.
+#[test]
+fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
+    for (delay, evicted_after) in [(2 * SECOND, SECOND / 10), (12 * SECOND, 8 * SECOND)] {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+        let owners = plain_client(&cluster, 0, "disk");
+        cluster.wait("a write", owners.write(8192, vec![1; 4096].into())).unwrap();
+        let client = plain_client(&cluster, 1, "disk");
+        cluster.wait("a write", client.write(4096, vec![1; 4096].into())).unwrap();
+        cluster.process(Gateway(1)).pause();
+        drop(client.write(0, vec![2; 512].into()));
+        cluster.world.run_for(SECOND / 1000);
+        cluster.world.adjust(|world| world.network_latency = Latency::between(delay, delay));
+        cluster.process(Gateway(1)).resume();
+        cluster.world.run_for(SECOND / 1000);
+        cluster.world.adjust(|world| world.network_latency = Conditions::default().network_latency);
+        cluster.world.slow_down("g1", "g0", 60 * SECOND);
+        drop((owners, client));
+        cluster.world.run_for(evicted_after);
+
+        let volumes = vec![cluster.volumes()[0].info.id];
+        let evict = |tokens| {
+            let left =
+                cluster.ask(&EvictClients { volumes: volumes.clone(), whom: Whom::Connections(tokens) });
+            Vec::from_iter(left.clients.iter().filter_map(|(_, client)| client.fencing_token))
+        };
+        assert_eq!(evict(evict(Vec::new())), []);
+        cluster.world.run_for(5 * delay);
+        let read = cluster.wait("a read", plain_client(&cluster, 0, "disk").read(0, 1)).unwrap();
+        assert_eq!(read[0], 0, "the write has landed after {delay:?}");
     }
 }
 

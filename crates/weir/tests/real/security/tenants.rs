@@ -267,6 +267,23 @@ fn a_tenants_clients_that_wait_for_one_cell_hold_up_none_in_another() {
     });
 }
 
+#[test]
+fn nor_do_those_that_wait_for_the_directory_to_deny_a_name() {
+    let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[128; 8]));
+    cluster.run("volume create known well --size 4MiB --tenant blue");
+    let (blue, gateway) = (cluster.issue("tenant", "blue"), cluster.at("g0", "nbd"));
+    on_host(async |host| {
+        let blue = holding(host, &blue);
+        weir_nbd::Client::connect(&blue, &gateway, "known").await.unwrap();
+        cluster.kill(&["d0"]);
+        let mut waiting = pin!(join_all((0..24).map(|_| weir_nbd::Client::connect(&blue, &gateway, "gone"))));
+        assert!(host.timeout(Duration::from_secs(5), &mut waiting).await.is_err());
+        let opened =
+            host.timeout(Duration::from_secs(40), weir_nbd::Client::connect(&blue, &gateway, "well"));
+        assert!(matches!(opened.await, Ok(Ok(_))), "the client of a volume that exists waits");
+    });
+}
+
 /// In one of the two rounds the gateway starts in the cell that is down, which cannot tell it the cluster's version.
 #[test]
 fn a_gateway_that_starts_while_a_cell_is_down_denies_a_name_to_all_but_its_tenant_who_waits() {
