@@ -38,3 +38,15 @@ A loss lowers the free room, and may leave the headroom whole with only the GC r
 So they are refused. A cell that was filled before this release has kept no room either, and nor has a volume that is rolled back to more than it shared.
 
 A trim of a part of a shared block needs a whole new block. Room for all of those would be a second copy of all that is shared.
+
+## Their floor lay where new data may stop
+
+**How it showed.** Random seed 82260164 with `--full` found it. With no fault, a trim of a whole block that a snapshot held got ENOSPC.
+
+**The cause.** These trims had just been made to stop at the floor for overwrites. But new data is admitted a whole extent at a time, and against garbage, so in a small cell it can go down to about that floor itself.
+
+**The fix.** They now stop halfway between that floor and the GC reserve, at which overwrites begin to wait.
+
+**The test.** `shared_trims_have_room_though_new_blocks_have_gone_down_to_the_floor_for_overwrites`.
+
+**The cost.** Trims for which no room was kept can leave overwrites half as much as before. This is a margin and no proof, since nothing bounds exactly how far new data goes below its own floor.

@@ -182,11 +182,12 @@ At 5349066 each of the 28 patches was caught, by seeds that pass without it. All
 | `late-sharer` | 33 | An abandoned write landed late |
 | `no-rivals` | 29 | An abandoned write landed late |
 
-Over 6,000 seeds were run on the way, of which 3,800 had only a part of the faults, or only full cells. None gave a wrong answer or lost data. Seven failed:
+Over 8,000 seeds were run on the way, of which 3,800 had only a part of the faults, or only full cells. None gave a wrong answer or lost data. Eight failed:
 
 | Seeds | What happened | Cause |
 |---|---|---|
 | 31 with `--snapshots` | An overwrite on a full cell was refused | [An idle extent kept the last reserve](bug-idle-reserve.md) |
 | 82240138 with `--checked` | A trim was refused while nodes came and went | [Short outages added up](bug-early-refusal.md) |
+| 82260164 with `--full` | A trim of a shared block was refused with no fault | [Its floor was too high](bug-trims-of-shared-blocks.md#their-floor-lay-where-new-data-may-stop) |
 | Two with only faults of disks and nodes | A blank disk was never taken, and a takeover waited for one | The end of a drain made the controller forget the node's mounts. [It no longer does](bug-late-disks.md), as `the_end_of_a_drain_does_not_keep_such_a_node_from_taking_the_blank_disk` shows |
 | 82000504, 82100257, and 82140172 with `--checked` | The trial write to a shared volume got no turn | [The trial was wrong](replaced-tests.md) |

@@ -194,10 +194,15 @@ impl Level {
         (self.growth_bytes + self.conversion_bytes).saturating_add(self.shared_trim_bytes)
     }
 
-    /// Returns the free bytes that conversions, snapshots, clones and their trims must leave to overwrites. New data
+    /// Returns the free bytes that conversions, snapshots and clones must leave to overwrites. New data
     /// may have gone somewhat below its own floor, since it is admitted a whole extent at a time, so this lies lower.
     pub(super) fn overwrite_floor_bytes(&self) -> u64 {
         self.gc_bytes.midpoint(self.growth_bytes)
+    }
+
+    /// Returns the free bytes that trims of shared blocks must leave. They need room below where new data may have stopped.
+    fn shared_trim_floor_bytes(&self) -> u64 {
+        self.gc_bytes.midpoint(self.overwrite_floor_bytes())
     }
 
     pub(super) fn tight_bytes(&self) -> u64 {
@@ -535,7 +540,7 @@ impl SpaceAccounts {
         level.is_scarce = if !has_headroom || level.has_lost_its_reserve(now) {
             level.bare_room_bytes.is_some_and(|bytes| bytes + under_way_bytes < level.extent_bytes)
         } else {
-            level.free_bytes + under_way_bytes <= level.overwrite_floor_bytes()
+            level.free_bytes + under_way_bytes <= level.shared_trim_floor_bytes()
         };
         // Until a restore is finished, any garbage may lie in pieces that are kept.
         let kept_bytes = if self.kept_below > PieceId(0) { volumes.garbage_bytes() } else { 0 };

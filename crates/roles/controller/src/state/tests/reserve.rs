@@ -165,6 +165,20 @@ fn the_wait_for_a_place_begins_again_if_nodes_come_and_go_while_nobody_asks() {
 }
 
 #[test]
+fn shared_trims_have_room_though_new_blocks_have_gone_down_to_the_floor_for_overwrites() {
+    let mut rig = Rig::new(&[256; 4]);
+    let owned = another_volume(&mut rig, "disk", copies(2));
+    rig.fill(owned);
+    let level = *rig.cell.space.level(2);
+    while rig.cell.space.level(2).free_bytes > level.gc_bytes.midpoint(level.growth_bytes) {
+        let (extent, _) = rig.open(owned, Purpose::Writes).unwrap();
+        rig.seal(owned, extent.number, slots(&extent)).unwrap();
+    }
+    rig.run(1.0);
+    assert_eq!(rig.cell.space.summary().refuses_shared_trims.get(), Some(&false));
+}
+
+#[test]
 fn trims_use_the_last_reserve_rather_than_wait_for_stripes_that_have_no_place() {
     let (rig, ..) = with_no_place_for_a_stripe();
     let level = rig.cell.space.level(3);
