@@ -4,10 +4,12 @@
 
 **The cause.** With no failure domain to spare, no stripe is written. The cleaner went on cleaning stripes that were three quarters live, and wrote them as copies: it freed 1.5 and took 2.25.
 
-**The fix.** The controller tells gateways the widest stripe that it still writes. For a volume with a wider one, the garbage in a stripe is what cleaning would gain after paying for the copies.
+**The fix.** The controller tells gateways the policies whose stripes it no longer writes. For a volume with such a policy, the garbage in a stripe is what cleaning would gain after paying for the copies.
 A stripe that would gain nothing is neither cleaned nor merged, and the controller is not told of garbage that cannot come back, so it admits no writes against it.
 
 **The test.** `trims_of_stripes_do_not_fill_a_cell_that_has_no_domain_to_spare_for_them`.
 
 **The cost.** Until a node is added, trims give nothing back from a 4+2 stripe of which less than half is dead. `Space` has a new field, so this begins at `weir upgrade finish`.
-One width stands for the whole cell, so where unequal nodes make one policy's stripes useless, any that are as wide are cleaned as sparingly.
+
+**What failed.** At first the controller sent one width for the whole cell. On two large nodes and six small ones, 4+1 is useless and 4+2 is not. An independent tester found on real processes that an empty volume with 4+1 then
+stopped the cleaning of 4+2 stripes, so that a full cell refused every overwrite. The test is `a_policy_whose_stripes_are_useless_does_not_stop_the_cleaning_of_another_s`.

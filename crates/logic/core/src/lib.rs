@@ -24,7 +24,7 @@ pub use ids::*;
 pub use labels::{Distance, Labels};
 pub use layout::{Layout, LayoutError, Piece};
 pub use lineage::{ExtentSpan, Lineage, LineageError};
-pub use policy::{Policy, PolicyError, Scheme};
+pub use policy::{Policy, PolicyError, Scheme, StripedPolicies};
 pub use stripe::{Codec, Geometry, PieceRun, Row, Stripe};
 pub use urgency::Urgency;
 

@@ -93,6 +93,29 @@ impl fmt::Display for Policy {
     }
 }
 
+/// A set of policies that have stripes. It has a word for each number of copies, with a bit for each shape of stripe.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct StripedPolicies([u64; 2]);
+
+impl StripedPolicies {
+    pub fn contains(self, policy: Policy) -> bool {
+        self.0[policy.rank()] & Self::bit_of(policy) != 0
+    }
+
+    fn bit_of(policy: Policy) -> u64 {
+        let place = |it: Stripe| (it.data() - 1) * usize::from(Stripe::MAX_PARITY) + it.parity() - 1;
+        policy.stripe.map_or(0, |stripe| 1 << place(stripe))
+    }
+}
+
+impl FromIterator<Policy> for StripedPolicies {
+    fn from_iter<I: IntoIterator<Item = Policy>>(policies: I) -> Self {
+        let mut set = Self::default();
+        policies.into_iter().for_each(|policy| set.0[policy.rank()] |= Self::bit_of(policy));
+        set
+    }
+}
+
 /// The form that one extent has now.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub enum Scheme {
@@ -158,6 +181,17 @@ mod tests {
             let both = one.strengthened_by(other);
             assert_eq!(Policy::new(both.copies(), both.stripe()), Ok(both));
             assert_eq!(strength(both), [0, 1].map(|nth| strength(one)[nth].max(strength(other)[nth])));
+        }
+    }
+
+    #[test]
+    fn a_set_of_policies_tells_each_from_all_the_others() {
+        let stripes = (0..32).flat_map(|data| (0..32).flat_map(move |parity| Stripe::new(data, parity)));
+        let policies = stripes.flat_map(|it| Policy::COPIES.map(|copies| Policy::new(copies, Some(it))));
+        let all = Vec::from_iter(policies.flatten());
+        for &one in &all {
+            let set = StripedPolicies::from_iter([one]);
+            assert!(all.iter().all(|&other| set.contains(other) == (other == one)), "{one}");
         }
     }
 

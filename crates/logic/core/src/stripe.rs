@@ -29,7 +29,7 @@ pub struct Stripe {
 
 impl Stripe {
     const MAX_DATA: u8 = 16;
-    const MAX_PARITY: u8 = 4;
+    pub(crate) const MAX_PARITY: u8 = 4;
     pub const MAX_WIDTH: usize = (Self::MAX_DATA + Self::MAX_PARITY) as usize;
 
     pub fn new(data: u8, parity: u8) -> Result<Self, PolicyError> {

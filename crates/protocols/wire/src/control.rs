@@ -11,7 +11,8 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{
     CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, FencingToken, Incarnation, Labels, Layout,
-    Lineage, MetadataVersion, NodeId, PieceId, Policy, Restoration, SessionId, Term, VolumeId,
+    Lineage, MetadataVersion, NodeId, PieceId, Policy, Restoration, SessionId, StripedPolicies, Term,
+    VolumeId,
 };
 
 use crate::disk::Disks;
@@ -348,8 +349,8 @@ pub struct Space {
     pub refuses_shared_trims: Added<9, bool>,
     /// Not all lost pieces can be rebuilt, so cleaning an extent that lacks some may take more room than it frees.
     pub is_overfilled: Added<9, bool>,
-    /// Wider stripes than this are not written, so cleaning one turns what is live in it into copies.
-    pub widest_stripe: Added<9, u8>,
+    /// The stripes of these policies are not written, so cleaning one turns what is live in it into copies.
+    pub useless_stripes: Added<9, StripedPolicies>,
 }
 
 impl Space {

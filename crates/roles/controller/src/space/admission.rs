@@ -394,8 +394,6 @@ impl SpaceAccounts {
 
         let version = self.settings.cluster_version;
         let is_overfilled = self.deficit_bytes > 0 && self.is_overfilled();
-        let useless = self.useless_stripes.keys().filter_map(|policy| policy.stripe());
-        let widest_stripe = useless.map(|stripe| stripe.width() - 1).min().unwrap_or(Stripe::MAX_WIDTH);
         let summary = Space {
             write_admission: self.levels.map(|level| level.write_admission),
             garbage_allowance,
@@ -403,7 +401,7 @@ impl SpaceAccounts {
             under_pressure,
             refuses_shared_trims: Added::if_switched_on(version, is_scarce),
             is_overfilled: Added::if_switched_on(version, is_overfilled),
-            widest_stripe: Added::if_switched_on(version, widest_stripe as u8),
+            useless_stripes: Added::if_switched_on(version, self.useless_stripes.keys().copied().collect()),
         };
         cx.wake_if(summary.urgent_part() != self.summary.urgent_part());
         self.summary = summary;

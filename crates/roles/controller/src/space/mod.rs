@@ -101,7 +101,7 @@ impl SpaceAccounts {
                 under_pressure: false,
                 refuses_shared_trims: Default::default(),
                 is_overfilled: Default::default(),
-                widest_stripe: Default::default(),
+                useless_stripes: Default::default(),
             },
             settings: Settings {
                 cluster_version: ClusterVersion::default(),

@@ -66,7 +66,7 @@ impl CellClient {
             under_pressure: false,
             refuses_shared_trims: Default::default(),
             is_overfilled: Default::default(),
-            widest_stripe: Default::default(),
+            useless_stripes: Default::default(),
         };
         Self {
             latency: LatencyRecorder::new(host),

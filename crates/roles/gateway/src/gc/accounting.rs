@@ -106,9 +106,8 @@ impl Accounting {
     fn candidate(&self, entry: &Entry, live_bytes: u64, now: Instant) -> Candidate {
         let is_replicated = matches!(entry.scheme, Scheme::Copies(_));
         let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
-        let widths = policy.stripe().zip(space.widest_stripe.get());
         let becomes_copies =
-            !is_replicated && widths.is_some_and(|(stripe, &widest)| stripe.width() > widest.into());
+            !is_replicated && space.useless_stripes.get().is_some_and(|it| it.contains(policy));
         Candidate {
             number: entry.number,
             slots: entry.record_slots(),

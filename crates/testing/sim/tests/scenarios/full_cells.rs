@@ -219,6 +219,20 @@ fn trims_of_stripes_do_not_fill_a_cell_that_has_no_domain_to_spare_for_them() {
     guest.verify(0..blocks);
 }
 
+/// On these nodes 4+2 holds more than 3 copies do, but 4+1 holds no more than 2 copies.
+#[test]
+fn a_policy_whose_stripes_are_useless_does_not_stop_the_cleaning_of_another_s() {
+    let cluster = Cluster::new(1, Shape { encode_after: SECOND, ..shape(&[53, 53, 8, 8, 8, 8, 8, 8], 64) });
+    let create = |name, copies| {
+        cluster.create_volume(name, PLENTY_OF_BLOCKS, Policy::with_usual_stripe(copies).unwrap(), false)
+    };
+    let guest = cluster.attach(&create("disk", 3), 0);
+    create("empty", 2);
+    let blocks = guest.fill(PLENTY_OF_BLOCKS);
+    cluster.world.run_for(20 * SECOND);
+    assert!(!an_overwrite_fails(&cluster, &[(guest, blocks)], blocks / 3));
+}
+
 #[test]
 fn no_bound_is_stated_that_two_losses_leave_a_full_cell_no_room_to_keep() {
     let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
