@@ -246,3 +246,17 @@ If that disk is mounted while the node runs, the file that it hides is drained.
 **The test.** `starts_on_blank_files_leave_spare_flash_as_it_is_however_much_there_is`.
 
 **The cost.** If the other disks are really gone, the node joins without that flash until it is erased, as status says.
+
+## A stray flash file outvoted the spindle
+
+**How it showed.** Another independent tester found it on real processes. Nodes with one spindle and one flash file had each started once without both mounts. After a blackout only the flash was late.
+Each node took the identity of the file beneath that mount and kept it until it was restarted. Nothing was served, and status advised erasing the real spindles.
+
+**The cause.** The fix above gave a tie to flash. And a node chose its identity only at its start, when the labels cannot tell which of two is the real one.
+
+**The fix.** A tie goes to the spindles. A node that has turned a disk away votes again when one of its paths comes to lead elsewhere, and changes over if that disk's identity wins.
+The words about such a disk no longer advise erasing it outright.
+
+**The tests.** `a_stray_flash_file_does_not_outvote_the_node_s_spindle` and the one after it.
+
+**The cost.** Real flash beside a stray spindle is now the one that is turned away until the mount comes. A node that started on none of its own disks still needs a restart, as status says.

@@ -10,6 +10,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
+use futures::future::join_all;
 use weir_core::checksum;
 use weir_core::compat::{Added, Gate};
 use weir_device::Device;
@@ -19,7 +20,7 @@ use weir_wire::disk::{Mount, Mounts};
 
 use super::Store;
 use super::disk::{Condition, Disk};
-use super::recover::{DiskError, Identity, check_fit, identify};
+use super::recover::{DiskError, Identity, check_fit, elect, identify};
 use crate::format::Member;
 
 #[derive(Clone, Copy)]
@@ -71,6 +72,33 @@ impl Store {
             }));
         }
         Ok(())
+    }
+
+    /// Whether the store has turned a disk away, and so may have been opened under the wrong identity.
+    pub fn has_unusable_disk(&self) -> bool {
+        self.disks.borrow().iter().any(|disk| matches!(*disk.condition.borrow(), Condition::Unusable(_)))
+    }
+
+    /// Stops the store if the `devices` that its paths lead to now elect the identity of a disk that it has turned away,
+    /// and of one that hides its own. It was then opened on files that an earlier start had left beneath late mounts.
+    /// Returns whether it has stopped.
+    pub async fn give_way_to(&self, devices: &[Device]) -> bool {
+        let identities = join_all(devices.iter().map(identify)).await;
+        let Some(elected) = elect(&identities).filter(|&node| node != self.disk) else { return false };
+        let is_elected = |identity: &Identity| identity.label().is_some_and(|label| label.node == elected);
+        let was_in_use =
+            |device: &Device| self.disks_with_path(&device.config().path).iter().any(|disk| disk.is_loaded());
+        let (hiding, turned_away): (Vec<_>, Vec<_>) = devices
+            .iter()
+            .zip(&identities)
+            .filter(|(_, it)| is_elected(it))
+            .partition(|(it, _)| was_in_use(it));
+        let gives_way = !hiding.is_empty() && !turned_away.is_empty() && self.check_ready().is_ok();
+        if gives_way {
+            tracing::warn!(disk = %elected, "the disks that are mounted now have another identity, and are opened");
+            self.stop();
+        }
+        gives_way
     }
 
     pub(super) fn stand_in_of(&self, disk: &Disk) -> Option<StandIn> {

@@ -119,6 +119,48 @@ fn starts_on_blank_files_leave_spare_flash_as_it_is_however_much_there_is() {
     assert!(spares.iter().all(|path| state_of(&rig, path) == DiskState::Active));
 }
 
+/// Returns a node with one spindle and one flash device, which has once started on the files beneath their mounts.
+fn with_stray_files() -> Rig {
+    let disks = LocalDisks { capacity_bytes: 16 << 20, spindles: 1, flash_bytes: 2 << 20 };
+    let mut rig = Rig::new(1, config_of(disks, false));
+    append_three_and_lose_power(&rig);
+    rig.drives("").iter().for_each(Drive::lift);
+    rig.restart();
+    rig.world.run_for(10 * SECOND);
+    rig.process.lose_power();
+    rig.drives("").iter().for_each(Drive::revive);
+    rig.restart();
+    rig
+}
+
+#[test]
+fn a_stray_flash_file_does_not_outvote_the_node_s_spindle() {
+    let mut rig = with_stray_files();
+    let identity = rig.next_heartbeat().disk;
+    rig.process.lose_power();
+    rig.flash().lift();
+    rig.restart();
+    assert_eq!(rig.next_heartbeat().disk, identity);
+}
+
+#[test]
+fn a_node_that_started_between_its_own_disks_and_stray_files_takes_its_own_once_they_are_mounted() {
+    for (late, format_foreign) in [("slow", false), ("slow", true), (FLASH, false), (FLASH, true)] {
+        let mut rig = with_stray_files();
+        let (identity, drives) = (rig.next_heartbeat().disk, rig.drives(late));
+        rig.process.lose_power();
+        drives.iter().for_each(Drive::lift);
+        rig.config.format_foreign = format_foreign;
+        rig.restart();
+        rig.world.run_for(20 * SECOND);
+
+        drives.iter().for_each(Drive::revive);
+        rig.world.run_for(20 * SECOND);
+        assert_eq!((rig.next_heartbeat().disk, whole_pieces(&rig)), (identity, vec![0, 1, 2]), "{late}");
+        rig.append(3, 20, 0..10).unwrap();
+    }
+}
+
 #[test]
 fn flash_that_once_had_the_journal_and_appears_first_does_not_get_it_back() {
     let mut rig = with_two_flash_devices();

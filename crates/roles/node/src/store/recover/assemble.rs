@@ -128,6 +128,17 @@ fn same_disk(device: &Device, other: &Device) -> DiskError {
     DiskError::SameDisk { path: device.config().path.clone(), other: other.config().path.clone() }
 }
 
+/// Returns the node identity that most devices have.
+pub fn elect(identities: &[Identity]) -> Option<DiskId> {
+    let labels = || identities.iter().filter_map(Identity::label);
+    let votes = |node| {
+        let count = |tier| labels().filter(|label| label.node == node && label.tier == tier).count();
+        // Only one flash device has the journal, so all have one vote. A tie goes to the spindles, which have the data.
+        (count(Tier::Slow) + count(Tier::Flash).min(1), count(Tier::Slow), count(Tier::Flash))
+    };
+    labels().map(|label| label.node).min_by_key(|&node| Reverse(votes(node)))
+}
+
 /// Returns the node identity that most devices have, or None if the node is new. One of its devices that no
 /// longer fits its label is probably a mistake in the configuration, and stops the start. With
 /// `format_foreign` it is only left out.
@@ -136,13 +147,7 @@ fn choose_node(
     identities: &[Identity],
     format_foreign: bool,
 ) -> Result<Option<DiskId>, DiskError> {
-    let labels = || identities.iter().filter_map(Identity::label);
-    let votes = |node| {
-        let count = |tier| labels().filter(|label| label.node == node && label.tier == tier).count();
-        // Only one flash device has the journal, so the others only break a tie.
-        (count(Tier::Slow) + count(Tier::Flash).min(1), count(Tier::Flash))
-    };
-    let node = labels().map(|label| label.node).min_by_key(|&node| Reverse(votes(node)));
+    let node = elect(identities);
     for (device, identity) in devices.iter().zip(identities) {
         match identity {
             Identity::Labelled(label) if Some(label.node) == node && !format_foreign => {

@@ -28,7 +28,10 @@ pub enum DiskError {
     LaterRelease { path: String, why: UnknownFormat },
     #[error("{path} holds something else: erase it, or allow it to be formatted")]
     Foreign { path: String },
-    #[error("{path} belongs to another node: erase it, or allow it to be formatted")]
+    #[error(
+        "{path} belongs to another node, or to this one if its other disks are not mounted: mount them, and erase it \
+         only if no node needs what it holds"
+    )]
     OtherNode { path: String },
     #[error("{path} is, or once was, a disk of this node: erase it, or allow it to be formatted")]
     FormerMember { path: String },
