@@ -50,6 +50,18 @@ every job waits for its witness, and none starts without one while a node of the
 
 **Test.** `a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it`. The halving has none.
 
+## Two false pieces were found only if they were neighbours
+
+**How it showed.** Another independent tester had two nodes forge slots in one row of a 4+2 stripe, on real processes. No scrub had them rebuilt, and a drain of an honest node did not end.
+
+**Cause.** An examination made the row only from runs of neighbouring pieces, which are 6 of the 15 choices.
+
+**Fix.** It goes on to try every choice, as a read does.
+
+**Test.** `a_scrub_has_two_false_pieces_of_a_stripe_rebuilt_wherever_they_lie`.
+
+**Cost.** A row of a 16+4 stripe with several false pieces may be decoded some thousand times. The next row begins with the choice that served.
+
 ## What is left
 
 - Only the leader remembers that a job has met a disagreement. After a failover the next job is like a first one: if the honest node is suspect just then, and no other piece is at hand, it copies the liar's. That takes one failure more than the policy survives.

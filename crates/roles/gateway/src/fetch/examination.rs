@@ -30,7 +30,7 @@ pub async fn examine(host: &Host, nodes: &Nodes, extent: Extent) -> Findings {
     let Some(signer) = Signer::of(&extent) else { return findings };
     let (pieces, deadline) = (extent.layout.pieces().to_vec(), host.now() + EXAMINED_WITHIN);
     let rows = rows_of(extent.layout.scheme(), slots);
-    let mut judge = Judge { extent, slots, signer, numbers: Vec::new() };
+    let mut judge = Judge { extent, slots, signer, numbers: Vec::new(), last_choice: None };
     let mut asked = Vec::from_iter(0..pieces.len());
     findings.is_complete = true;
     for row in rows {
@@ -87,18 +87,27 @@ struct Judge {
     signer: Signer,
     /// The original numbers of the slots that follow the bitmap, once that of a squeezed extent has been found true.
     numbers: Vec<u32>,
+    /// The set of units from which a row was last made, with a bit for each.
+    last_choice: Option<u32>,
 }
 
 impl Judge {
     /// Returns the places of the false units of a row, unless its true slots cannot be made from them.
     fn false_among(&mut self, units: &Units, places: Range<u32>) -> Option<Vec<usize>> {
         let scheme = self.extent.layout.scheme();
-        let needed = scheme.data_pieces();
-        // Each choice leaves out other units, so a single false one is left out of some choice.
-        let firsts = (0..units.len()).filter(|_| units.len() >= needed);
-        let mut choices = firsts.map(|first| units.iter().cycle().skip(first).take(needed).cloned());
-        let row = choices.find_map(|chosen| {
+        let (needed, count) = (scheme.data_pieces(), units.len());
+        // A wide stripe has thousands of choices. So the one that served last comes first, and then the runs of
+        // neighbours, of which one leaves out any single false unit.
+        let run_from =
+            |first: usize| (first..first + needed).fold(0u32, |set, nth| set | 1u32 << (nth % count));
+        let likely = self.last_choice.into_iter().chain((0..count).map(run_from));
+        let mut choices = likely
+            .chain(0..1u32 << count)
+            .filter(|set| set >> count == 0 && set.count_ones() as usize == needed);
+        let row = choices.find_map(|set| {
+            let chosen = (0..count).filter(|nth| set >> nth & 1 == 1).map(|nth| units[nth].clone());
             let row = joined(scheme, &chosen.collect())?.slice(..places.len() * SLOT_BYTES);
+            self.last_choice = Some(set);
             self.is_true(places.start, &row).then_some(row)
         })?;
         let right = match scheme {

@@ -207,6 +207,22 @@ fn a_scrub_has_the_false_piece_of_a_stripe_rebuilt_and_no_other() {
 }
 
 #[test]
+fn a_scrub_has_two_false_pieces_of_a_stripe_rebuilt_wherever_they_lie() {
+    for places in [[0, 2], [0, 4], [2, 5]] {
+        let cluster = with_stripes(3, Shape::roomy(9));
+        let nodes = cluster.first_extent_nodes();
+        places.iter().for_each(|&place| forge_stripes(&cluster, nodes[place]));
+        cluster.scrub();
+        cluster.world.run_for(60 * SECOND);
+        assert!(!warns_of_parity(&cluster), "{places:?}");
+        cluster.settle();
+        // All that is left is now needed.
+        [1, 3].into_iter().for_each(|place| cluster.destroy(nodes[place]));
+        verify(&cluster, 0);
+    }
+}
+
+#[test]
 fn a_stripe_that_disagrees_is_kept_as_it_is_until_a_gateway_runs() {
     let cluster = with_stripes(2, Shape::roomy(8));
     let nodes = cluster.first_extent_nodes();

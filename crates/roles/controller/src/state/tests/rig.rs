@@ -270,7 +270,8 @@ impl Rig {
         }
     }
 
-    /// Answers for a gateway that has been asked to examine an extent, if one has. It cannot tell two wrong pieces.
+    /// Answers for a gateway that has been asked to examine an extent, if one has. It gives up on two wrong pieces,
+    /// as a gateway does on more than the stripe survives.
     fn examine(&mut self) -> bool {
         let Some((session, id)) = self.cell.scrubbing.examinations.under_way() else { return false };
         let Some(extent) = self.cell.extents.get(&id) else { return false };
