@@ -18,3 +18,15 @@ and acted only after 3 s, in which trims ran freely. The tester also pointed out
 
 **The cost.** The room of a deleted clone comes back only with its purge. A nearly full cell may refuse snapshots of very many small volumes. A trim of shared blocks may wait for some seconds.
 Where no room was kept it is refused sooner than before, and just before that point the scarcity comes and goes, so it may wait for up to a minute.
+
+## A drain took that room
+
+**How it showed.** Another independent tester drained a node of a nearly full cell with 300 clones, on real processes. With no fault, their trims then waited for a minute and got ENOSPC.
+
+**The cause.** A drain was checked only for the headroom.
+
+**The fix.** The drain of a node or of a disk is refused if its dry run leaves less than the room for these trims.
+
+**The test.** `no_drain_is_accepted_that_would_take_the_room_for_those_trims`.
+
+**The cost.** A nearly full cell with snapshots refuses some drains that it used to accept. `weir plan` does not know of that room, and so does not foretell the refusal.

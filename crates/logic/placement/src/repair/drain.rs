@@ -24,10 +24,7 @@ impl SpaceMap {
         if Headroom::new(self, WhatIf { without: &[node], ..WhatIf::default() }).deficit_bytes() == 0 {
             return Ok(());
         }
-        let mut dry_run = self.clone();
-        staying.into_iter().for_each(|member| dry_run.set_availability(member, Availability::Accepting));
-        dry_run.set_availability(node, Availability::Gone);
-        let stranded_bytes = dry_run.rebuild_everything();
+        let (dry_run, stranded_bytes) = self.after_drain(node);
         let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_DRY_RUN);
         let afterwards =
             Headroom::new(&dry_run, WhatIf { piece_bytes, transient: true, ..WhatIf::default() });
@@ -37,10 +34,25 @@ impl SpaceMap {
         }
     }
 
-    /// Whether the cluster would keep its headroom if `node` had `bytes` less. Whatever no longer fits on the node is
-    /// taken to be shared among the other members, in proportion to their free space.
-    pub fn can_shrink(&self, node: NodeId, bytes: u64) -> Result<(), Refusal> {
-        let Some(account) = self.account(node).filter(|account| account.is_member()) else { return Ok(()) };
+    pub fn capacity_bytes_of(&self, node: NodeId) -> u64 {
+        self.account(node).map_or(0, |account| account.capacity_bytes)
+    }
+
+    /// Returns a copy on which `node` has been drained, and the bytes that found no target.
+    pub fn after_drain(&self, node: NodeId) -> (Self, u64) {
+        let mut dry_run = self.clone();
+        self.members().for_each(|(member, _)| dry_run.set_availability(member, Availability::Accepting));
+        dry_run.set_availability(node, Availability::Gone);
+        let stranded_bytes = dry_run.rebuild_everything();
+        (dry_run, stranded_bytes)
+    }
+
+    /// Returns a copy on which `node` has `bytes` less, if the cluster would keep its headroom. Whatever no longer fits
+    /// on the node is taken to be shared among the other members, in proportion to their free space.
+    pub fn after_shrinking(&self, node: NodeId, bytes: u64) -> Result<Self, Refusal> {
+        let Some(account) = self.account(node).filter(|account| account.is_member()) else {
+            return Ok(self.clone());
+        };
         let excess_bytes = bytes.min(account.capacity_bytes).saturating_sub(account.free_bytes());
         let others = || self.members().filter(|&(member, _)| member != node);
         let free_bytes: u64 = others().map(|(_, other)| other.free_bytes()).sum();
@@ -53,8 +65,9 @@ impl SpaceMap {
             let share = u128::from(excess_bytes) * u128::from(other.free_bytes()) / u128::from(free_bytes);
             dry_run.add_transient(member, share as u64);
         }
-        match Headroom::now(&dry_run).deficit_bytes() {
-            0 => Ok(()),
+        let deficit_bytes = Headroom::now(&dry_run).deficit_bytes();
+        match deficit_bytes {
+            0 => Ok(dry_run),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
         }
     }

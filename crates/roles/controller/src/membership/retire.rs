@@ -46,7 +46,7 @@ impl Membership {
                 copies + 1
             ));
         }
-        space.map().can_drain(id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
+        space.check_can_drain(volumes, id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
         self.node_mut(id).record.draining = true;
         self.save_node(cx, id);
         Ok(Some(id))

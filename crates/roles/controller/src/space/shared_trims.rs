@@ -1,14 +1,13 @@
 //! The room for trims of blocks that snapshots hold.
 //!
 //! Such a trim frees nothing, and makes its volume store its own copy of a leaf of the map. So room for all those leaves
-//! is kept from new blocks, and a snapshot or a clone is made only if there is room for its own. A loss can take that
-//! room away, and none is kept for what a rollback shares anew. Admission then stops these trims before they take the
-//! room of overwrites.
+//! is kept from new blocks, and a snapshot or a clone is made only if there is room for its own. No drain may take that
+//! room away. A loss can, and none is kept for what a rollback shares anew. Admission then stops these trims before
+//! they take the room of overwrites.
 
-use weir_core::Policy;
-use weir_core::VolumeId;
 use weir_core::size::Size;
-use weir_placement::{OWN_MAP_BYTES, shared_trim_bytes};
+use weir_core::{NodeId, Policy, Scheme, VolumeId};
+use weir_placement::{OWN_MAP_BYTES, SpaceMap, shared_trim_bytes};
 
 use super::SpaceAccounts;
 use crate::extents::Extents;
@@ -79,6 +78,48 @@ impl SpaceAccounts {
             ));
         }
         Ok(())
+    }
+
+    pub fn check_can_drain(&self, volumes: &Volumes, node: NodeId) -> Result<(), String> {
+        self.map.can_drain(node).map_err(|why| why.to_string())?;
+        // A dry run is slow. The node's pieces cost at most their own size, and as much again in headroom.
+        let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
+        let is_ample = |copies| {
+            self.room_for_trims(copies)
+                .is_none_or(|bytes| self.level(copies).free_bytes >= bytes.saturating_add(most_lost_bytes))
+        };
+        match volumes.copies_in_use().all(is_ample) {
+            true => Ok(()),
+            false => self.check_leaves_room_for_trims(volumes, &self.map.after_drain(node).0),
+        }
+    }
+
+    pub fn check_can_shrink(&self, volumes: &Volumes, node: NodeId, bytes: u64) -> Result<(), String> {
+        let afterwards = self.map.after_shrinking(node, bytes).map_err(|why| why.to_string())?;
+        self.check_leaves_room_for_trims(volumes, &afterwards)
+    }
+
+    fn check_leaves_room_for_trims(&self, volumes: &Volumes, afterwards: &SpaceMap) -> Result<(), String> {
+        let short_bytes = |copies: u8| {
+            let free_bytes = afterwards.free_bytes(Scheme::Copies(copies))
+                + self.returning_bytes(volumes) / u64::from(copies);
+            self.room_for_trims(copies)?.checked_sub(free_bytes)
+        };
+        match volumes.copies_in_use().filter_map(short_bytes).max() {
+            None | Some(0) => Ok(()),
+            Some(bytes) => Err(format!(
+                "the cell would lack {} of the room for the block maps of volumes that share blocks with snapshots: \
+                 delete something, or add a node",
+                Size(bytes)
+            )),
+        }
+    }
+
+    /// Returns the free bytes that it takes for all trims of shared blocks to be admitted, if there are such blocks.
+    fn room_for_trims(&self, copies: u8) -> Option<u64> {
+        let level = self.level(copies);
+        (level.shared_trim_bytes > 0)
+            .then(|| level.overwrite_floor_bytes().saturating_add(level.shared_trim_bytes))
     }
 
     /// Whether overwrites would have their room if `raw_bytes` more were kept, once what is under way has come back.

@@ -469,6 +469,22 @@ fn trims_of_shared_blocks_for_which_no_room_was_kept_leave_a_full_cell_its_overw
 }
 
 #[test]
+fn no_drain_is_accepted_that_would_take_the_room_for_those_trims() {
+    const STEP: u32 = 128;
+    let cluster = Cluster::new(1, shape(&[32; 6], 32));
+    let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
+    let filler = cluster.attach(&create(&cluster, "filler", PLENTY_OF_BLOCKS), 1);
+    let mut blocks = filler.fill(PLENTY_OF_BLOCKS);
+    while !cluster.drain(5) {
+        cluster.wait("a trim", filler.begin_trim(blocks - STEP..blocks));
+        blocks -= STEP;
+        cluster.world.run_for(10 * SECOND);
+    }
+    cluster.wait_until_empty(5);
+    check_takes_trims(&cluster, &clones, 97);
+}
+
+#[test]
 fn no_more_snapshots_are_taken_than_can_be_trimmed() {
     let cluster = Cluster::new(1, shape(&[32; 5], 32));
     let volumes = Vec::from_iter((0..64).map(|nth| create(&cluster, &format!("v{nth}"), 32)));
