@@ -62,7 +62,17 @@ every job waits for its witness, and none starts without one while a node of the
 
 **Cost.** A row of a 16+4 stripe with several false pieces may be decoded some thousand times. The next row begins with the choice that served.
 
+## A failover forgot a disagreement
+
+**How it showed.** The author of the last fixes had noted it, and a test proved it. After a failover, a move met the honest node suspect, copied the liar's piece and deleted the true one.
+
+**Fix.** An extent whose pieces a job has found to disagree is on record until the false piece is known, or the extent is rebuilt or deleted.
+
+**Test.** `nor_does_it_after_a_failover`.
+
+**Cost.** A new key, `d/`, from version 9. Before that no slot is signed, and a liar is believed anyway.
+
 ## What is left
 
-- Only the leader remembers that a job has met a disagreement. After a failover the next job is like a first one: if the honest node is suspect just then, and no other piece is at hand, it copies the liar's. That takes one failure more than the policy survives.
-- In an unsigned stripe that has lost a piece, nothing can tell which of the others is wrong. Its repair waits, and status says why.
+In an unsigned stripe that has lost a piece, nothing can tell which of the others is wrong: one piece to spare shows a disagreement, and it takes two to place it. A guess could make the true data unreadable, so the repair waits, and status says why.
+`a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree` is expected to fail.

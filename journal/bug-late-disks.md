@@ -207,9 +207,50 @@ If that disk is mounted while the node runs, the file that it hides is drained.
 
 **The tests.** `former_stand_ins_that_come_again_acknowledge_nothing_that_their_mounts_will_hide` and the one after it. The simulator's `lift` gives a file that lasts.
 
-**The cost.** A node's trust has a new field. A disk that comes back after it was given up by command needs trust too, since nothing tells it from a former stand-in. Until version 9 is on no mounts are known, so a file that `weir disk add` once took is used again unasked.
+**The cost.** A node's trust has a new field. A disk that comes back after it was given up by command needs trust too, since nothing tells it from a former stand-in.
 
 **What was rejected.** The node could leave such a file closed, as it does a blank one. But it may be the real disk, with last copies on it.
+
+## Trust ended while a stand-in was still in use
+
+**How it showed.** An independent tester of these fixes found it on real processes. A node got stand-ins for two disks in turn, and the first disk came back. The next node was then trusted, and the mounts hid acknowledged writes.
+
+**The cause.** Only the first disks that a node gave up were recorded.
+
+**The fix.** Trust records the first disk that is given up at each path, and lasts until all of those are back. If a node on trust then leaves all its disks, that is recorded too.
+
+**The test.** `trust_lasts_until_the_last_stand_in_of_a_node_has_gone`.
+
+**The cost.** A node's trust names paths.
+
+## A full set of former stand-ins needed no trust
+
+**How it showed.** The same tester started three nodes on files that had each been a stand-in before. All three took data, which the mounts then hid.
+
+**The cause.** Those files know only of each other, so no disk was missing, and only a missing disk made the controller look.
+
+**The fix.** A node's record has the disk that was last in service at each path. Another disk there after a start needs trust if it lies on another file system.
+
+**The test.** `nor_do_full_sets_of_former_stand_ins`.
+
+**The cost.** Two fields in a node's record, which is saved once more at each start.
+
+**What was rejected.** To go by the file system alone would doubt every node whose files have been copied, or whose file systems get new identifiers at a start.
+
+## Former stand-ins before an upgrade is finished
+
+**How it showed.** The author of the fix for former stand-ins had noted it, and a test then lost data. At version 8, three nodes used files again that `weir disk add` had once taken.
+
+**The cause.** No mounts are known until version 9 is on, so no such file needed trust.
+
+**The fix.** Where no mounts are on record, any disk in service at the path of a missing one needs trust. The store cannot record that, so the missing disk is not given up unasked, and each term sees it again.
+
+**The tests.** `nor_do_former_stand_ins_acknowledge_that_before_an_upgrade_is_finished` and the one after it.
+
+**The cost.** Until the finish, such a missing disk needs `weir disk remove` or `weir node resume --former-disks-gone`, and a second node with one is in doubt. That holds too when it is the real disk that has come back.
+
+**What is left.** If an operator has added stand-ins for all disks of several nodes, a full set of those is used again unasked until version 9 is on. No disk is missing then, and version 8 has no place in the store for a node's disks.
+A leader could remember them, but the blackout that makes mounts late takes the leader too. `nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished` is expected to fail.
 
 ## Nodes in doubt stopped the cell after a blackout
 
@@ -221,9 +262,22 @@ If that disk is mounted while the node runs, the file that it hides is drained.
 
 **The tests.** `nodes_in_doubt_that_come_back_on_their_own_disks_in_a_blackout_hold_nothing_up` and `no_command_is_confirmed_by_nodes_in_doubt_alone_while_another_answers`.
 
-**The cost.** While too few other nodes are at hand, a command may rest on nodes in doubt. Their mounts are then disks that go back, which matters only if the store goes back too, as in [M3](bug-late-witnesses.md#what-cannot-be-fixed).
+**The cost.** It first let a command rest on nodes in doubt, as below.
 
 **What was rejected.** To excuse nodes in doubt, as drained ones are, fails when most are in doubt, since a quorum must stay.
+
+## A command that only nodes in doubt had saved was lost
+
+**How it showed.** The author of the last fix had noted it, and a test proved it. A volume was created while three of four nodes were in doubt and the fourth was away. The mounts came and the store went back, and the volume was gone unnoticed.
+
+**The fix.** A command is confirmed only by a quorum of nodes that are not in doubt, and status says when there is none. Commands that only change a node's state are excepted, since they are how an operator ends the doubt.
+What a node has saved no longer counts once it is on other disks.
+
+**The test.** `a_volume_whose_creation_only_nodes_in_doubt_have_saved_is_not_lost_unnoticed`.
+
+**The cost.** For all other commands, nodes in doubt are as good as away.
+
+**What this does not cover.** Writes go on with nodes in doubt among their witnesses, if too few others are at hand. Their copies lie on other nodes, and show a rollback themselves.
 
 ## A restore that had lost nothing gave errors
 
@@ -235,7 +289,8 @@ If that disk is mounted while the node runs, the file that it hides is drained.
 
 **The test.** `a_term_that_has_been_validated_is_not_reported_again_after_a_start`.
 
-**The cost.** Flash that once had the journal is recognised by the node's list of intact incarnations. Once that has been cleared or has run over, such a restore may again need `accept-loss`.
+**The cost.** Flash that once had the journal is recognised by the node's list of intact incarnations. Once that has been cleared or has run over, such a restore may again need `accept-loss`, as `nor_is_it_after_many_starts` shows, which is expected to fail.
+To leave out all flash without the journal is not safe: a journal that was given up while it was late may have the only copy of a version, and an error is better than a rollback that goes unnoticed.
 
 ## Spare flash was formatted
 

@@ -10,3 +10,8 @@ later creation, rename, undeletion and clone in the same call, each time that it
 **Test.** `a_creation_that_its_cell_refuses_holds_up_no_other_change` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs).
 
 **Cost.** None.
+
+## It also stopped the time of deleted volumes
+
+The directory took such a cell for one that fails, and so told every cell that it could not undelete. The author of that rule suspected it, and `nor_does_it_stop_the_time_of_deleted_volumes` proved it.
+A cell that refuses nothing but creations now counts as working, and the test undeletes a volume there.

@@ -31,9 +31,11 @@ Status has no bound while such nodes are suspect, though they may come back. `Sp
 
 The tests are `trims_go_on_when_two_nodes_are_lost_a_moment_apart` and `trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance`. The cost is that on a full cell, the last pieces of a lost node
 may stay degraded for as long as another node is away. Those moves begin only when repair has ended and the node has left maintenance, and a trim can be refused in between.
+`they_go_on_too_while_that_node_is_back_and_not_yet_resumed` shows that, and is expected to fail. A node in maintenance has been told that it may stop, so good pieces must not be moved to it.
 
 **What is not promised.** Progress is argued and not proved. Cleaning can stop if its victims give their room back on other nodes than those that have run out, and then only extents that die whole make room.
 Each volume that trims keeps up to 24 slots, so very many of them in a small cell can still use up the room, and are then refused.
 
 **What cannot be done.** With fewer failure domains than copies, or with disks that take no writes, a trim's record cannot be made durable. It is refused, as the audit's `small-3` and `outage` show.
 To acknowledge it on fewer copies would let the trimmed bytes come back after a loss that the policy survives.
+`a_trim_is_taken_with_fewer_failure_domains_than_copies` and the test after it are expected to fail.

@@ -15,6 +15,6 @@ so clients could silently use the retired volume.
 
 ## A name that a restore brought back was denied at first
 
-The same tester suspected this, and a test proved it. The directory asked each cell only once a second whether it needed a list, and denied names by the old one meanwhile. Now, before it denies a name, it asks the cells
-that were silent or wanted a list when last asked. That delays a denial by up to 200 ms while a cell hangs. The test is `a_name_that_a_restored_cell_lists_is_not_denied`.
-A cell that is restored and back between two of those calls is still noticed only at the second, and one of version 8 only at its next list.
+The same tester suspected this, and a test proved it. The directory asked each cell only once a second whether it needed a list, and denied names by the old one meanwhile. Now, before it denies a name, it asks every cell.
+That costs a call to each, and delays a denial by up to 200 ms while a cell hangs. The test is `a_name_that_a_restored_cell_lists_is_not_denied`.
+A first version asked only cells that had been silent, and missed one that was back between two calls, as the test after it shows. A cell of version 8 is noticed only at its next list.

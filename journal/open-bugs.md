@@ -6,19 +6,25 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
+| L3 | What is left of it: version 8 keeps no record of a node's disks. See [the rest](bug-late-disks.md#former-stand-ins-before-an-upgrade-is-finished). | [`nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 1 more there |
+| P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/restores.rs) |
+| P49 | Flash that the journal has left [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_after_many_starts`](../crates/roles/node/tests/node/late_disks.rs) |
 | P25 | What is left of it: stand-ins are taken in time only from version 9. See [why](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
 | P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. In such an extent one node can also cut off the last append. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/false_slots.rs), [`nor_of_an_extent_from_before_version_9`](../crates/protocols/wire/src/log_end.rs) |
+| S2 | With one piece to spare, [nothing tells](bug-false-piece-believed.md#what-is-left) which piece of an unsigned stripe is wrong. | [`a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree`](../crates/testing/sim/tests/scenarios/false_slots.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, so a new owner does not know what the last one did. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 3 more there |
 | R3 | What is left of it: only the leader's own calls show whether a node can be called. See [the rest](bug-uncallable-node.md#what-is-left). | [`a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt`](../crates/testing/sim/tests/scenarios/dead_links.rs) |
 | P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | To trim a part of a shared block takes a new block, and frees none. Taking all such trims [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| P20 | No good piece is moved to a node in maintenance, although only it [has room](bug-repair-takes-all-room.md). | [`they_go_on_too_while_that_node_is_back_and_not_yet_resumed`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 1 more there |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/directory_witnesses.rs) |

@@ -40,7 +40,7 @@ crate::service! {
         620: IdentifyCell by Controller => Outcome<CellIdentity>,
         680: WitnessDirectory by Controller => Outcome<Option<MetadataVersion>>,
         678: ChangeTenant by Controller => Outcome<Marking>,
-        731: GrowAdmitted by Controller => Outcome<()>,
+        731: GrowAdmitted by Controller => Outcome<Marking>,
     }
 }
 
@@ -176,7 +176,8 @@ pub struct Unsettled {
     pub cells_compared: u16,
 }
 
-/// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], and for any [`ChangeTenant`] before that, until the next volume list.
+/// A token that is good for one [`ChangeVolumes`] or [`MarkForDeletion`], and for any [`ChangeTenant`] or
+/// [`GrowAdmitted`] before that, until the next volume list.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Permit(pub u32);
 
@@ -268,6 +269,8 @@ pub struct ChangeTenant {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct GrowAdmitted {
     pub gate: Gate<9>,
+    /// This lets the directory void a call that it has given up on. A volume without a tenant needs none.
+    pub permit: Option<Permit>,
     pub call: GrowVolume,
     pub checked: Checked,
 }

@@ -1,6 +1,7 @@
 //! Makes one cell match the directory's records. Each cell has its own reconciler, so one that is down delays no other.
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::time::Duration;
 
 use futures::lock::{Mutex, MutexGuard};
@@ -16,7 +17,7 @@ use weir_wire::directory::{
     WitnessDirectory,
 };
 use weir_wire::rpc::Call;
-use weir_wire::tenants::{ListAllocations, SetTenant};
+use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
 
 use crate::leader::Leader;
 use crate::volume_index::{CellStore, VolumeIndex};
@@ -44,8 +45,10 @@ pub struct Reconciler {
     anybody: Controllers,
     /// Whether the cell has failed to answer the last [`WatchCell`].
     is_silent: Cell<bool>,
-    /// Whether it has answered that by asking to be listed.
-    wants_list: Cell<bool>,
+    /// Whether a growth or a change of tenant has failed, and its permit may still be good.
+    may_change_late: Cell<bool>,
+    /// Whether the last attempt has failed only in that the cell refused to create volumes.
+    refuses_creation: Cell<bool>,
     /// Whether the last search for the cell has found another cluster's.
     has_met_stranger: Cell<bool>,
     /// Each volume list comes with a permit for one change, and voids the permit before it. So this lock is held from
@@ -75,7 +78,8 @@ impl Reconciler {
             controllers,
             anybody: Controllers::new(host, addresses),
             is_silent: Cell::default(),
-            wants_list: Cell::default(),
+            may_change_late: Cell::default(),
+            refuses_creation: Cell::default(),
             has_met_stranger: Cell::default(),
             permit_in_use: Mutex::default(),
             gate: Cell::default(),
@@ -95,6 +99,11 @@ impl Reconciler {
 
     pub fn is_failing(&self) -> bool {
         self.is_silent.get() || self.last_error.borrow().is_some()
+    }
+
+    /// Whether the cell would carry out an undeletion, for which it need not be able to create volumes.
+    pub fn takes_changes(&self) -> bool {
+        !self.is_failing() || !self.is_silent.get() && self.refuses_creation.get()
     }
 
     pub fn describe_error(&self) -> String {
@@ -177,19 +186,66 @@ impl Reconciler {
         if self.gate.get().is_none() { Some(self.changing.lock().await) } else { None }
     }
 
+    /// Has the cell grow a volume, and keeps trying until the `timeout`.
     pub async fn grow(
         &self,
-        host: &Host,
+        leader: &Leader,
         call: &GrowVolume,
         checked: Checked,
         timeout: Duration,
     ) -> Result<(), String> {
-        match self.gate.get() {
-            Some(gate) => {
-                self.call(host, &GrowAdmitted { gate, call: call.clone(), checked }, timeout).await?
-            }
-            None => self.call(host, call, timeout).await?,
+        let Some(gate) = self.gate.get() else { return self.call(&leader.host, call, timeout).await? };
+        let mut growth = GrowAdmitted { gate, permit: None, call: call.clone(), checked };
+        if growth.checked.tenant.is_none() {
+            return self.call(&leader.host, &growth, timeout).await?.map(drop);
         }
+        let mut try_once = async || {
+            let _permit_in_use = self.permit_in_use.lock().await;
+            growth.permit = Some(self.list(leader).await.ok()?.permit);
+            leader.read(|_| ()).await.ok()?;
+            self.controllers.try_each(&growth, CALL_TIMEOUT).await.ok()
+        };
+        let grow = async {
+            while try_once().await.transpose()? != Some(Marking::Done) {
+                leader.host.sleep(RETRY_PAUSE).await;
+            }
+            Ok(())
+        };
+        self.finish_within(leader, timeout, grow).await
+    }
+
+    /// Waits for a change that gives a tenant more. If it fails, a try may still be on its way to the cell.
+    async fn finish_within(
+        &self,
+        leader: &Leader,
+        timeout: Duration,
+        change: impl Future<Output = Result<(), String>>,
+    ) -> Result<(), String> {
+        let outcome = leader.host.timeout(timeout, change).await;
+        let outcome = outcome.unwrap_or_else(|_| Err(format!("cell {} does not answer", self.cell)));
+        outcome.inspect_err(|_| self.may_change_late.set(true))
+    }
+
+    /// Returns what each tenant has in the cell. No change that has been given up on can add to that later.
+    pub async fn allocations(
+        &self,
+        leader: &Leader,
+        timeout: Duration,
+    ) -> Result<BTreeMap<String, Allocation>, String> {
+        let void_late_changes = async {
+            // An earlier leader may have given up on one too.
+            while self.may_change_late.get() || !leader.look(|index| index.has_listed(self.cell)) {
+                let permit_in_use = self.permit_in_use.lock().await;
+                if self.list(leader).await.is_ok() {
+                    return self.may_change_late.set(false);
+                }
+                drop(permit_in_use);
+                leader.host.sleep(RETRY_PAUSE).await;
+            }
+        };
+        let voided = leader.host.timeout(timeout, void_late_changes).await;
+        voided.map_err(|_| format!("cell {} does not answer", self.cell))?;
+        self.call(&leader.host, &ListAllocations, timeout).await
     }
 
     /// Has the cell give a volume to another tenant, and keeps trying until the `timeout`.
@@ -213,10 +269,10 @@ impl Reconciler {
                 leader.host.sleep(RETRY_PAUSE).await;
             }
         };
-        let outcome = leader.host.timeout(timeout, change).await;
+        let outcome = self.finish_within(leader, timeout, change).await;
         // The next list shows that the former tenant has lost the volume.
         self.wake();
-        outcome.map_err(|_| format!("cell {} does not answer", self.cell))?
+        outcome
     }
 
     /// Returns None for a cell of version 8.
@@ -239,7 +295,9 @@ impl Reconciler {
     pub async fn serve(&self, leader: &Leader) {
         loop {
             self.has_work.set(false);
-            let last_error = self.reconcile(leader).await.err();
+            let mut refuses_creation = false;
+            let last_error = self.reconcile(leader, &mut refuses_creation).await.err();
+            self.refuses_creation.set(refuses_creation);
             if self.last_error.replace(last_error.clone()) != last_error && last_error.is_some() {
                 tracing::warn!("{}", self.describe_error());
             }
@@ -272,7 +330,6 @@ impl Reconciler {
             let answer = self.controllers.try_each(&call, WATCH_EVERY).await;
             self.is_silent.set(answer.is_err());
             let is_wanted = matches!(answer, Ok(true));
-            self.wants_list.set(is_wanted);
             // Another cell's list may have shown that this one shares a name, no longer does, or has old quotas.
             let is_behind = |index: &VolumeIndex| {
                 index.unsettled_due(self.cell, leader.cells()).is_some()
@@ -286,9 +343,8 @@ impl Reconciler {
 
     /// Whether the cell is up and may have names that no list has shown, as when it has just come back from a restore.
     pub async fn has_unlisted_names(&self, leader: &Leader) -> bool {
-        let is_in_doubt = self.is_silent.get() || self.wants_list.get();
         let is_explained = leader.look(|index| index.is_known_to_be_unchecked(self.cell));
-        let Some(gate) = self.gate.get().filter(|_| is_in_doubt && !is_explained) else { return false };
+        let Some(gate) = self.gate.get().filter(|_| !is_explained) else { return false };
         let call = WatchCell { gate, store: leader.metadata_version().store, can_undelete: false };
         let answer =
             leader.host.timeout(ASKED_BEFORE_DENIAL, self.controllers.try_each(&call, WATCH_EVERY)).await;
@@ -414,7 +470,7 @@ impl Reconciler {
         list.map(|list| list.names).map_err(|why| format!("cell {} may have the name: {why}", self.cell))
     }
 
-    async fn reconcile(&self, leader: &Leader) -> Result<(), String> {
+    async fn reconcile(&self, leader: &Leader, refuses_creation: &mut bool) -> Result<(), String> {
         let must_compare = || leader.look(|volume_index| volume_index.must_compare_names_for(self.cell));
         loop {
             let comparing = if must_compare() { Some(leader.comparing.lock().await) } else { None };
@@ -456,7 +512,10 @@ impl Reconciler {
                     change_volumes = ChangeVolumes { delete, unmark, ..ChangeVolumes::empty(permit) };
                 }
             }
-            let declined = self.ask(&change_volumes, CALL_TIMEOUT).await?;
+            let answer = self.controllers.try_each(&change_volumes, CALL_TIMEOUT).await;
+            let declined = answer.map_err(|unreachable| unreachable.to_string())?.inspect_err(|_| {
+                *refuses_creation = ChangeVolumes { create: Vec::new(), ..change_volumes }.is_empty();
+            })?;
             if declined != Declined::default() {
                 leader
                     .change(|volume_index| volume_index.withdraw(&declined))

@@ -8,6 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{ExtentId, NodeId, Piece, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
@@ -19,8 +20,10 @@ use super::progress::Progress;
 use super::rechecks::Rechecks;
 use super::rescue::Rescues;
 use super::{Job, Resources};
+use crate::context::Context;
 use crate::extents::{is_open, slots};
 use crate::membership::Membership;
+use crate::records::{Dispute, Key};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Move {
@@ -51,9 +54,6 @@ pub struct PendingRepair {
     pub avoided: Nodes,
     /// Whether its one move is only for rebalancing, and so is given up at the first trouble.
     pub(super) is_optional: bool,
-    /// Whether a job has found its pieces to disagree. Sooner or later a retry would then find the true one slow or
-    /// away, so none goes on without a witness that may yet answer.
-    pub(super) is_disputed: bool,
     /// How many changes of nodes there had been when it was last looked at.
     pub(super) checked_after: u64,
 }
@@ -98,6 +98,9 @@ pub struct Repairs {
     by_target: BTreeMap<NodeId, BTreeSet<ExtentId>>,
     pub(super) pending: FxHashMap<ExtentId, PendingRepair>,
     pub(super) degraded_bytes: u64,
+    /// The extents whose pieces a job has found to disagree. Sooner or later a retry would then find the true one slow or
+    /// away, so none goes on without a witness that may yet answer. They are on record from version 9.
+    pub(super) disputed: BTreeSet<ExtentId>,
     pub(super) degraded_count: usize,
     pub(super) repaired_bytes: u64,
     /// The extents that are still open, and since when.
@@ -175,8 +178,24 @@ impl Repairs {
         if self.pending.is_empty() { 0 } else { self.repaired_bytes }
     }
 
-    pub fn set_disputed(&mut self, id: ExtentId, is_disputed: bool) {
-        self.pending.entry(id).and_modify(|repair| repair.is_disputed = is_disputed);
+    pub fn with_disputes(disputed: BTreeSet<ExtentId>) -> Self {
+        Self { disputed, ..Self::default() }
+    }
+
+    pub fn note_dispute(&mut self, cx: &mut Context, version: ClusterVersion, id: ExtentId) {
+        if self.pending.contains_key(&id)
+            && self.disputed.insert(id)
+            && let Ok(gate) = Gate::open(version)
+        {
+            cx.put(Key::Dispute(id), &Dispute { gate });
+        }
+    }
+
+    /// Call this when the false piece is known, or the extent gets another layout or is deleted.
+    pub fn end_dispute(&mut self, cx: &mut Context, id: ExtentId) {
+        if self.disputed.remove(&id) {
+            cx.delete(Key::Dispute(id));
+        }
     }
 
     pub fn note_repaired(&mut self, bytes: u64) {

@@ -143,7 +143,7 @@ impl Repairs {
                     selection: None,
                     charge,
                     open_slots: None,
-                    is_disputed: self.pending[&id].is_disputed,
+                    is_disputed: self.disputed.contains(&id),
                 });
             }
         }
@@ -220,7 +220,8 @@ impl Repairs {
         let obstacle = if readable < layout.scheme().data_pieces() {
             Some("because too few of its pieces are in reach".into())
         } else {
-            let lacks_witness = repair.is_disputed && !has_good_piece_to_spare(env.nodes, &env.extents[&id]);
+            let lacks_witness =
+                self.disputed.contains(&id) && !has_good_piece_to_spare(env.nodes, &env.extents[&id]);
             let may_return = |piece: &&Piece| {
                 let node = &env.nodes[piece.node];
                 node.state == NodeState::Suspect

@@ -286,7 +286,7 @@ impl Repairs {
         if env.jobs.running_on(worker, kind) < self.concurrency(now, env.nodes, worker, kind) {
             let charge = Some(self.charge_repair(env.cx, env.nodes, env.extents, id, &layout));
             let open_slots = Some(slots);
-            let is_disputed = self.pending[&id].is_disputed;
+            let is_disputed = self.disputed.contains(&id);
             env.start_job(NewJob {
                 kind,
                 extent: id,

@@ -99,7 +99,7 @@ impl Membership {
         if node.is_off_its_mounts() || node.trust.is_asked_for() {
             node.record.mounts = Added::default();
         }
-        (node.trust, node.record.trust) = Default::default();
+        node.end_trust();
         node.forget_swap();
         node.forget_blank_return();
         self.save_node(cx, id);
@@ -148,7 +148,14 @@ impl Membership {
             |path: &String| disks.each.iter().any(|disk| disk.path == *path && disk.state.is_lost());
         by_path.retain(|path, _| is_absent(path));
         by_path.extend(mounts.of_members.clone());
-        let known = Added::if_switched_on(version, KnownMounts { disks: node.record.disk, by_path });
+        let mut identities =
+            node.record.mounts.get().map(|known| known.identities.clone()).unwrap_or_default();
+        let in_service = disks.each.iter().filter(|disk| !disk.state.is_lost());
+        identities.extend(in_service.map(|disk| (disk.path.clone(), disk.identity)));
+        identities.retain(|path, _| by_path.contains_key(path));
+        let NodeRecord { disk, incarnation, .. } = node.record;
+        let known =
+            Added::if_switched_on(version, KnownMounts { disks: disk, by_path, identities, incarnation });
         if node.record.mounts != known {
             node.record.mounts = known;
             self.save_node(cx, id);

@@ -5,6 +5,8 @@
 //! does so **on trust**. Mounts can hide all that nodes on trust hold at any moment, so those must lie in one failure
 //! domain. Any other node waits, until an operator has given up its former disks or theirs, or those are back.
 
+use std::collections::BTreeMap;
+
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{DiskId, NodeId};
@@ -13,7 +15,7 @@ use weir_wire::disk::{DiskReport, DiskState, Disks};
 
 use super::{Membership, Node};
 use crate::context::Context;
-use crate::records::NodeRecord;
+use crate::records::{KnownMounts, NodeRecord};
 
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Trust {
@@ -21,8 +23,8 @@ pub struct Trust {
     asked_since: Option<DiskId>,
     /// It has left these on trust.
     left: Option<DiskId>,
-    /// The identities of the single disks that it has given up on trust.
-    given_up: Vec<u64>,
+    /// The identities of the single disks that it has given up on trust, by their paths.
+    given_up: BTreeMap<String, u64>,
     /// It has put a file to use in the place of a missing one, and takes no data yet.
     is_asked_for_a_file: bool,
 }
@@ -30,6 +32,13 @@ pub struct Trust {
 impl Trust {
     pub fn is_given(&self) -> bool {
         self.left.is_some() || !self.given_up.is_empty()
+    }
+
+    /// The first disk that is given up at a path is the node's own. If it has left all of those, they cover every path.
+    fn give_up(&mut self, disks: &BTreeMap<String, u64>) {
+        for (path, &identity) in disks.iter().filter(|_| self.left.is_none()) {
+            self.given_up.entry(path.clone()).or_insert(identity);
+        }
     }
 
     /// Whether these are the disks that the node has left, and that it was not known to have lost.
@@ -79,29 +88,61 @@ impl Node {
     }
 
     /// Returns the missing disks whose paths lead to blank files on other file systems.
-    fn replaceable_on_trust(&self, disks: &Disks) -> Vec<u64> {
-        let Some(mounts) = disks.mounts.get() else { return Vec::new() };
+    fn replaceable_on_trust(&self, disks: &Disks) -> BTreeMap<String, u64> {
+        let Some(mounts) = disks.mounts.get() else { return BTreeMap::new() };
         let is_elsewhere = |path: &String| {
             let recorded = self.record.mounts.get().and_then(|known| known.by_path.get(path));
             let former = [recorded, mounts.of_members.get(path)];
             mounts.of_blank_files.get(path).is_some_and(|found| !former.contains(&Some(found)))
         };
-        let missing = disks.each.iter().filter(|disk| disk.state == DiskState::Missing);
-        missing.filter(|disk| is_elsewhere(&disk.path)).map(|disk| disk.identity).collect()
+        by_path(missing(&disks.each).filter(|disk| is_elsewhere(&disk.path)))
     }
 
     /// Returns the missing disks whose paths lead to files on other file systems that are in service already. A node takes
-    /// back any disk that it has once had, and cannot tell its own from a former stand-in.
-    fn replaced_unasked(&self, disks: &Disks) -> Vec<u64> {
-        let Some((known, mounts)) = self.record.mounts.get().zip(disks.mounts.get()) else {
-            return Vec::new();
+    /// back any disk that it has once had, and cannot tell its own from a former stand-in. Where no mounts are on record,
+    /// as until version 9 is on, any disk may be such a file.
+    fn replaced_unasked(&self, disks: &Disks) -> BTreeMap<String, u64> {
+        let is_elsewhere = |disk: &&DiskReport| match self.record.mounts.get() {
+            Some(known) => {
+                let mount = disks.mounts.get().and_then(|mounts| mounts.of_members.get(&disk.path));
+                known.by_path.get(&disk.path).zip(mount).is_some_and(|(was, is)| was != is)
+            }
+            None => !self.disks.said_to_be_gone.contains(&disk.identity),
         };
-        let is_elsewhere = |path: &String| {
-            disks.each.iter().any(|disk| disk.path == *path && !disk.state.is_lost())
-                && known.by_path.get(path).zip(mounts.of_members.get(path)).is_some_and(|(was, is)| was != is)
+        let is_replaced =
+            |disk: &&DiskReport| disks.each.iter().any(|it| it.path == disk.path && !it.state.is_lost());
+        by_path(missing(&disks.each).filter(is_replaced).filter(is_elsewhere))
+    }
+
+    /// Returns the disks whose paths lead to others on other file systems since the node has started. If those are all
+    /// former stand-ins, they know only of each other, and none is missing.
+    fn replaced_at_start(&self, disks: &Disks) -> BTreeMap<String, u64> {
+        let has_started = |known: &&KnownMounts| {
+            known.disks == self.record.disk && known.incarnation != self.record.incarnation
         };
-        let missing = disks.each.iter().filter(|disk| disk.state == DiskState::Missing);
-        missing.filter(|disk| is_elsewhere(&disk.path)).map(|disk| disk.identity).collect()
+        let Some((known, mounts)) = self.record.mounts.get().filter(has_started).zip(disks.mounts.get())
+        else {
+            return BTreeMap::new();
+        };
+        let replaced_by = |disk: &DiskReport| {
+            let former = *known.identities.get(&disk.path)?;
+            let is_own =
+                disk.identity == former || self.trust.given_up.get(&disk.path) == Some(&disk.identity);
+            let is_elsewhere = known.by_path.get(&disk.path)? != mounts.of_members.get(&disk.path)?;
+            (is_elsewhere && !is_own).then(|| (disk.path.clone(), former))
+        };
+        disks.each.iter().filter(|disk| !disk.state.is_lost()).filter_map(replaced_by).collect()
+    }
+
+    /// An operator has said that no mount will hide its present disks.
+    pub(super) fn end_trust(&mut self) {
+        (self.trust, self.record.trust) = Default::default();
+        self.disks.said_to_be_gone = missing(&self.disks.reports).map(|disk| disk.identity).collect();
+    }
+
+    /// Whether it uses a disk on trust that the store cannot record. The missing disk is then the only record.
+    pub fn keeps_replaced_disks(&self) -> bool {
+        !self.trust.given_up.is_empty() && self.record.trust.get().is_none()
     }
 
     /// Whether its new files lie on the file systems of the former ones. This is None if trust would be of no use yet,
@@ -120,6 +161,14 @@ impl Node {
     }
 }
 
+fn missing(disks: &[DiskReport]) -> impl Iterator<Item = &DiskReport> {
+    disks.iter().filter(|disk| disk.state == DiskState::Missing)
+}
+
+fn by_path<'a>(disks: impl Iterator<Item = &'a DiskReport>) -> BTreeMap<String, u64> {
+    disks.map(|disk| (disk.path.clone(), disk.identity)).collect()
+}
+
 impl Membership {
     /// Call this before the mounts of a heartbeat are recorded. Returns whether the doubts must be reviewed.
     pub fn review_trust(
@@ -132,8 +181,10 @@ impl Membership {
         let node = &self[id];
         let mut trust = node.trust.clone();
         match trust.asked_since.and_then(|_| node.is_on_its_file_systems(disks)) {
-            Some(is_proven) if is_proven || trust.is_given() => trust.asked_since = None,
-            Some(_) if self.may_trust(version, id) => trust.left = trust.asked_since.take(),
+            Some(true) => trust.asked_since = None,
+            Some(false) if trust.is_given() || self.may_trust(version, id) => {
+                trust.left = trust.left.or(trust.asked_since.take());
+            }
             _ => {}
         }
         trust.is_asked_for_a_file = false;
@@ -147,11 +198,19 @@ impl Membership {
                     .any(|disk| disk.identity == identity && !disk.state.is_lost() && is_alone(disk))
             };
             trust.left.take_if(|left| *left == node.record.disk);
-            trust.given_up.retain(|identity| !is_back(identity));
-            let replaced = node.replaced_unasked(disks);
-            if !replaced.is_empty() && !trust.is_given() {
-                match self.may_trust(version, id) {
-                    true => trust.given_up = replaced,
+            // Otherwise its own disks would seem to replace the stand-ins once it says where they lie.
+            if disks.mounts.get().is_some() || node.record.mounts.get().is_none() {
+                trust.given_up.retain(|_, identity| !is_back(identity));
+            }
+            let mut replaced = node.replaced_unasked(disks);
+            replaced.extend(node.replaced_at_start(disks));
+            if node.keeps_replaced_disks() {
+                // Only an operator can have removed one of those.
+                trust.given_up.retain(|_, identity| disks.each.iter().any(|disk| disk.identity == *identity));
+            }
+            if !replaced.is_empty() {
+                match trust.is_given() || self.may_trust(version, id) {
+                    true => trust.give_up(&replaced),
                     false => trust.is_asked_for_a_file = true,
                 }
             }
@@ -163,13 +222,13 @@ impl Membership {
     /// Returns whether the node may give up its missing disks, and records it if that is on trust.
     pub(super) fn trust_stand_ins(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) -> bool {
         let (mut trust, replaceable) = (self[id].trust.clone(), &self[id].disks.replaceable_on_trust);
-        if trust.is_asked_for_a_file || !replaceable.is_empty() && !self.may_trust(version, id) {
+        if trust.is_asked_for_a_file
+            || self[id].keeps_replaced_disks()
+            || !replaceable.is_empty() && !self.may_trust(version, id)
+        {
             return false;
         }
-        // The first that are given up are the node's own.
-        if !trust.is_given() {
-            trust.given_up.clone_from(replaceable);
-        }
+        trust.give_up(replaceable);
         self.set_trust(cx, version, id, trust);
         true
     }

@@ -85,6 +85,11 @@ impl Seat {
         Self::new(record.standing.get().copied().unwrap_or(unrecorded))
     }
 
+    /// What the node has saved is on disks that it has left.
+    pub(super) fn forget_saves(&mut self) {
+        (self.saved, self.asked) = Default::default();
+    }
+
     pub fn new(standing: Standing) -> Self {
         let none = SaveTicket(0);
         Self { standing, changes_with: None, absent_with: None, saved: none, asked: none, owes_since: None }
@@ -173,6 +178,24 @@ impl Membership {
     /// Whether a store that lacked what the ticket stands for would be exposed, even after a blackout.
     pub fn is_saved(&self, ticket: SaveTicket) -> bool {
         ticket <= self.saved_by_quorum
+    }
+
+    /// Whether that holds even if mounts then hide the disks of all nodes in doubt.
+    pub fn is_saved_beyond_doubt(&self, ticket: SaveTicket) -> bool {
+        let savers = self.sound_witnesses().filter(|node| node.seat.saved >= ticket);
+        self.is_saved(ticket)
+            && (self.witnesses().all(|node| !node.trust.is_asked_for())
+                || count_domains(savers) >= self.witness_quorum())
+    }
+
+    fn sound_witnesses(&self) -> impl Iterator<Item = &Node> {
+        self.witnesses().filter(|node| !node.trust.is_asked_for())
+    }
+
+    /// Whether a quorum is at hand only with nodes in doubt.
+    pub fn does_quorum_rest_on_doubt(&self, now: Instant) -> bool {
+        self.has_witnesses_at_hand(now)
+            && count_domains(self.sound_witnesses().filter(|node| node.answers(now))) < self.witness_quorum()
     }
 
     /// Has witnesses save a metadata version from after all that has been decided so far.
@@ -314,9 +337,8 @@ impl Membership {
     /// Mounts may hide what nodes in doubt have saved, so those only make up for others that are not at hand.
     fn count_saves(&mut self, cx: &mut Context) {
         let now = cx.now;
-        let sound = || self.witnesses().filter(|node| node.trust.asked_since().is_none());
-        let (best, best_sound) = (self.saved_by(self.witnesses()), self.saved_by(sound()));
-        let sound_at_hand = count_domains(sound().filter(|node| node.is_at_hand(now)));
+        let (best, best_sound) = (self.saved_by(self.witnesses()), self.saved_by(self.sound_witnesses()));
+        let sound_at_hand = count_domains(self.sound_witnesses().filter(|node| node.is_at_hand(now)));
         let mut raise = |saved: &mut SaveTicket, domains: usize| {
             let now_saved =
                 best.get(domains).copied().unwrap_or_default().min(best_sound[domains.min(sound_at_hand)]);

@@ -33,6 +33,8 @@ pub enum Key {
     Inconsistent(ExtentId),
     /// A parity piece that disagrees with its stripe's data, and has not been replaced yet.
     WrongParity(PieceId),
+    /// An extent whose pieces a repair or a move has found to disagree.
+    Dispute(ExtentId),
 }
 
 impl Key {
@@ -68,6 +70,7 @@ impl Key {
             ("t", id) => Key::Version(volume(id)?),
             ("x", id) => Key::Extent(extent(id)?),
             ("i", id) => Key::Inconsistent(extent(id)?),
+            ("d", id) => Key::Dispute(extent(id)?),
             ("w", id) => Key::WrongParity(PieceId(id.parse().ok()?)),
             _ => return None,
         })
@@ -91,6 +94,7 @@ impl fmt::Display for Key {
             Key::Version(id) => write!(f, "t/{id}"),
             Key::Extent(id) => write!(f, "x/{id}"),
             Key::Inconsistent(id) => write!(f, "i/{id}"),
+            Key::Dispute(id) => write!(f, "d/{id}"),
             Key::WrongParity(id) => write!(f, "w/{id}"),
         }
     }

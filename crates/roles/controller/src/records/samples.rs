@@ -38,6 +38,7 @@ fn formats_match_their_samples() {
             extents,
             inconsistent: _,
             wrong_parity,
+            disputes,
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
@@ -46,6 +47,7 @@ fn formats_match_their_samples() {
         one(samples, "trash", Some(trash_clock));
         one(samples, "i/1.2.3", Some(()));
         table(samples, "w/1", wrong_parity);
+        table(samples, "d/1.2.3", disputes);
         table(samples, "p/1", issued);
         table(samples, "n/1", nodes);
         table(samples, "s/1", sessions);

@@ -139,7 +139,7 @@ impl ControllerState {
         for piece in wrong {
             // A job that has begun since the check may be decoding from it.
             self.abandon_job_on(extent);
-            self.repairs.set_disputed(extent, false);
+            self.repairs.end_dispute(&mut self.cx, extent);
             self.scrubbing.record_wrong_parity(&mut self.cx, self.cell.cluster_version(), piece.id);
             self.mark_faulty(piece.node, piece.id, PieceFault::Wrong);
         }
@@ -197,7 +197,7 @@ impl ControllerState {
         tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
         let cause = job.cause_of(error.as_ref());
         if job.has_met_disagreement(error.as_ref()) {
-            self.repairs.set_disputed(job.extent, true);
+            self.repairs.note_dispute(&mut self.cx, self.cell.cluster_version(), job.extent);
             self.scrubbing.examinations.want(job.extent);
         } else if let Some(JobError::Unreadable { at }) = error {
             self.repairs.note_unreadable(job.extent, at);
@@ -216,6 +216,7 @@ impl ControllerState {
         let is_rebalancing = self.repairs.is_optional(id);
         let keeper = self.versions.keeper_of(id);
         let raw_bytes_before = self.volumes[keeper].kept.raw_bytes;
+        self.repairs.end_dispute(&mut self.cx, id);
         let old = self.take_extent(id);
         let (new, replaced) = job.switched(&old);
         for &piece in &replaced {

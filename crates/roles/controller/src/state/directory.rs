@@ -7,8 +7,8 @@ use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
 use weir_wire::admin::GrowVolume;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::{
-    CellIdentity, ChangeVolumes, Checked, Declined, GetRoom, GetVolumeList, Marking, Permit, QuotaCopy, Room,
-    VolumeList, WatchCell, WitnessDirectory,
+    CellIdentity, ChangeVolumes, Checked, Declined, GetRoom, GetVolumeList, GrowAdmitted, Marking, Permit,
+    QuotaCopy, Room, VolumeList, WatchCell, WitnessDirectory,
 };
 use weir_wire::tenants::SetTenant;
 
@@ -170,6 +170,17 @@ impl ControllerState {
             true => Ok(()),
             false => Err(changed_meanwhile(&call.name)),
         }
+    }
+
+    pub fn grow_admitted(
+        &mut self,
+        GrowAdmitted { permit, call, checked, .. }: GrowAdmitted,
+    ) -> Result<Marking, String> {
+        if checked.tenant.is_some() && permit != Some(self.cell.permit()) {
+            return Ok(Marking::TryAgain);
+        }
+        self.check_admitted_growth(&call, Some(&checked))?;
+        self.grow_volume(call).map(|()| Marking::Done)
     }
 
     /// Fails if the growth would give a tenant more than the directory has `checked` against its quota.

@@ -91,6 +91,7 @@ impl ControllerState {
         let extent = self.take_extent(id);
         self.cx.delete(Key::Extent(id));
         self.scrubbing.forget_inconsistency(&mut self.cx, id);
+        self.repairs.end_dispute(&mut self.cx, id);
         for &piece in extent.layout.pieces() {
             self.let_go_of(piece, piece_bytes(&extent));
             self.space.allow_delete(piece);

@@ -136,7 +136,7 @@ impl ControllerState {
             found_stripes: FoundStripes::default(),
             space,
             jobs: Jobs::default(),
-            repairs: Repairs::default(),
+            repairs: Repairs::with_disputes(records.disputes.into_keys().collect()),
             rewrites: Rewrites::default(),
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent, records.wrong_parity.into_keys().collect()),

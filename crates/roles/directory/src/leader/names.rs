@@ -63,7 +63,8 @@ impl Leader {
     pub async fn can_undelete(&self) -> bool {
         let is_in_touch =
             matches!(self.host.timeout(WATCH_EVERY / 2, self.leadership.durable()).await, Ok(Ok(())));
-        let works = |cell: &Reconciler| self.look(|index| index.has_listed(cell.cell)) && !cell.is_failing();
+        let works =
+            |cell: &Reconciler| self.look(|index| index.has_listed(cell.cell)) && cell.takes_changes();
         is_in_touch && self.reconcilers.iter().all(works)
     }
 

@@ -7,7 +7,7 @@ use futures::lock::MutexGuard;
 use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::directory::Checked;
-use weir_wire::tenants::{Allocation, ListAllocations, Quotas, SetQuota, SetTenant};
+use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant};
 
 use super::{CELL_TIMEOUT, Leader};
 use crate::reconciler::Reconciler;
@@ -66,10 +66,7 @@ impl Leader {
         let guard = self.admitting.lock().await;
         // This comes first, so a volume that its cell makes meanwhile is counted twice rather than not at all.
         let coming = self.volume_index.borrow().pending_allocation(tenant);
-        let answers = self
-            .reconcilers
-            .iter()
-            .map(|reconciler| reconciler.call(&self.host, &ListAllocations, CELL_TIMEOUT));
+        let answers = self.reconcilers.iter().map(|reconciler| reconciler.allocations(self, CELL_TIMEOUT));
         let answers = try_join_all(answers).await;
         let cells = answers.map_err(|why| format!("cannot check the quota of tenant '{tenant}': {why}"))?;
         let held = cells.iter().filter_map(|cell| cell.get(tenant)).copied().fold(coming, Allocation::plus);
@@ -80,8 +77,7 @@ impl Leader {
         let wanted =
             |info: VolumeInfo| (info.tenant, Allocation::of_growth(info.size_bytes, call.size_bytes));
         self.confirmed(()).await?;
-        let pass_on =
-            async |cell: &Reconciler, checked| cell.grow(&self.host, call, checked, CHANGE_TIMEOUT).await;
+        let pass_on = async |cell: &Reconciler, checked| cell.grow(self, call, checked, CHANGE_TIMEOUT).await;
         Ok(self.pass_on_if_admitted(&call.name, wanted, pass_on).await)
     }
 

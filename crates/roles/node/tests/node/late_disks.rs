@@ -316,27 +316,38 @@ fn a_version_that_was_saved_while_the_journal_was_late_is_still_reported() {
 #[test]
 fn a_term_that_has_been_validated_is_not_reported_again_after_a_start() {
     for has_journal_moved in [false, true] {
-        let mut rig = with_two_flash_devices();
-        rig.world.run_for(10 * SECOND);
-        rig.restart();
-        if has_journal_moved {
-            command(&rig, FLASH, DiskAction::Drain).unwrap();
-        }
-        rig.world.run_for(10 * SECOND);
-        rig.controller.failovers.set(1);
-        rig.controller.changes.set(10);
-        rig.world.run_for(10 * SECOND);
-        for _ in 0..2 {
-            rig.process.lose_power();
-            rig.controller.last_heartbeat.take();
-            rig.start();
-            rig.world.try_block_on(SECOND, async {
-                while rig.controller.last_heartbeat.borrow().is_none() {
-                    rig.world.host().sleep(SECOND / 10_000).await;
-                }
-            });
-            assert_eq!(rig.controller.last_heartbeat.take().unwrap().relayed, []);
-        }
+        check_reports_no_old_term(has_journal_moved, 2);
+    }
+}
+
+// P49: flash that the journal has left is known by the list of intact incarnations, which runs over or is cleared.
+#[test]
+#[should_panic(expected = "an old term is reported")]
+fn nor_is_it_after_many_starts() {
+    check_reports_no_old_term(true, 130);
+}
+
+fn check_reports_no_old_term(has_journal_moved: bool, starts: usize) {
+    let mut rig = with_two_flash_devices();
+    rig.world.run_for(10 * SECOND);
+    rig.restart();
+    if has_journal_moved {
+        command(&rig, FLASH, DiskAction::Drain).unwrap();
+    }
+    rig.world.run_for(10 * SECOND);
+    rig.controller.failovers.set(1);
+    rig.controller.changes.set(10);
+    rig.world.run_for(10 * SECOND);
+    for _ in 0..starts {
+        rig.process.lose_power();
+        rig.controller.last_heartbeat.take();
+        rig.start();
+        rig.world.try_block_on(SECOND, async {
+            while rig.controller.last_heartbeat.borrow().is_none() {
+                rig.world.host().sleep(SECOND / 10_000).await;
+            }
+        });
+        assert_eq!(rig.controller.last_heartbeat.take().unwrap().relayed, [], "an old term is reported");
     }
 }
 

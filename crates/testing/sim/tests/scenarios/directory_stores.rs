@@ -15,7 +15,7 @@ use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, DismissObjection, GetStatus, GrowVolume, ListVolumes};
 use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
-use weir_wire::names::RenameVolume;
+use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::seen::FindBearers;
 use weir_wire::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
 use weir_wire::upgrade::SwitchOn;
@@ -321,6 +321,27 @@ fn a_name_that_a_restored_cell_lists_is_not_denied() {
     }
 }
 
+/// The cell is back before the directory has called it again.
+#[test]
+fn nor_is_it_denied_if_the_directory_has_not_noticed_the_restore() {
+    for delay in 0..8 {
+        let cluster = two_cells();
+        assert!(create(&cluster, "db", 0));
+        cluster.stop_gateway(0);
+        let backup = cluster.stores[0].image();
+        let rename =
+            RenameVolume { request: 1, from: "db".into(), to: "new".into(), seen: Default::default() };
+        cluster.ask_front(&rename).unwrap();
+        cluster.world.run_for(3 * SECOND + delay * SECOND / 8);
+        cluster.process(Controller(0)).crash();
+        cluster.stores[0].replace(backup);
+        cluster.restore_store_from_itself();
+        cluster.heal();
+        assert_eq!(cluster.ask_cell(0, &ListVolumes)[0].info.name, "db");
+        assert_eq!(cluster.ask_front(&FindCell { name: "db".into() }), Some(CellId(0)));
+    }
+}
+
 fn warns_of(cluster: &Cluster, cell: usize, words: &str) -> bool {
     cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|warning| warning.contains(words))
 }
@@ -488,6 +509,39 @@ fn a_creation_that_its_cell_refuses_holds_up_no_other_change() {
     assert_eq!(cluster.ask(&ListNames), ["b", "narrow"]);
 }
 
+#[test]
+fn nor_does_it_stop_the_time_of_deleted_volumes() {
+    let cluster = Cluster::new(1, Shape { cells: 2, keep_deleted: 60 * SECOND, ..Shape::roomy(8) });
+    assert!(create(&cluster, "old", 1) && create(&cluster, "kept", 0));
+    let wide = CreateVolumes { policy: copies(3), ..creation(&cluster, "wide", 0) };
+    let directory = client_of(&cluster, Directory(0));
+    cluster.world.host().spawn(async move { drop(directory.try_once(&wide, SECOND).await) });
+    let has_name = |bytes: &[u8]| bytes.windows(4).any(|it| it == b"wide");
+    cluster.wait("the creation to be recorded", async {
+        while !cluster.stores[DIRECTORY]
+            .image()
+            .iter()
+            .any(|(key, it)| has_name(key.as_ref()) || has_name(it))
+        {
+            cluster.world.host().sleep(Duration::from_micros(20)).await;
+        }
+    });
+    cluster.process(Directory(0)).crash();
+    cluster.destroy(0);
+    cluster.forget(0);
+    cluster.ensure_running(Directory(0));
+    cluster.world.run_for(20 * SECOND);
+    let kept = cluster.ask_cell(0, &ListVolumes)[0].info.id;
+    begin_deletion(&cluster, &["old", "kept"], false);
+    cluster.world.run_for(20 * SECOND);
+    assert_eq!(cluster.ask_cell(1, &ListDeleted).len(), 1);
+    let undelete = UndeleteVolume { request: 1, volume: kept, name: "kept".into() };
+    cluster.ask_front(&undelete).unwrap();
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.ask_cell(0, &ListNames), ["kept"]);
+    assert_eq!(cluster.ask_cell(1, &ListDeleted).len(), 0, "volumes that have outlived their time");
+}
+
 pub fn quota_of(volumes: u64) -> SetQuota {
     SetQuota { tenant: "blue".into(), quota: TenantQuota { volumes: Some(volumes), size_bytes: None } }
 }
@@ -534,6 +588,31 @@ fn a_volume_that_grows_while_it_is_given_to_a_tenant_keeps_to_the_quota() {
             let (grown, given) = cluster.wait("both", futures::future::join(grown, directory.call(&give)));
             assert_ne!(grown.is_ok(), given.is_ok(), "just one must succeed: {grown:?}, {given:?}");
         }
+    }
+}
+
+/// The network holds the call back until another volume has been given the room.
+#[test]
+fn a_growth_that_the_directory_has_given_up_on_exceeds_no_quota() {
+    for nth in 0..40 {
+        let cluster = two_cells();
+        cluster.world.adjust(|conditions| conditions.retransmissions_back_off = true);
+        let quota = TenantQuota { volumes: None, size_bytes: Some(3 << 20) };
+        cluster.ask_front(&SetQuota { tenant: "blue".into(), quota }).unwrap();
+        assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
+        let grow =
+            |name: &str| GrowVolume { name: name.into(), size_bytes: 2 << 20, seen: Default::default() };
+        let (directory, late) = (client_of(&cluster, Directory(0)), grow("a"));
+        cluster.world.host().spawn(async move { drop(directory.try_once(&late, 15 * SECOND).await) });
+        cluster.world.run_for(Duration::from_micros(150 * nth));
+        cluster.partition(Directory(0), Controller(0));
+        cluster.world.run_for(15 * SECOND);
+        let (directory, next) = (client_of(&cluster, Directory(0)), grow("b"));
+        cluster.world.host().spawn(async move { drop(directory.try_once(&next, 15 * SECOND).await) });
+        cluster.world.heal();
+        cluster.world.run_for(30 * SECOND);
+        let held: u64 = cluster.volumes().iter().map(|volume| volume.info.size_bytes).sum();
+        assert!(held <= 3 << 20, "the quota has been exceeded");
     }
 }
 

@@ -76,12 +76,16 @@ fn verify(cluster: &Cluster, gateway: usize) {
 }
 
 fn written_at_version_8() -> Cluster {
-    let cluster = Cluster::new(1, Shape { checks_jobs: true, ..Shape::roomy(4) });
+    written_at_version_8_with(Shape { checks_jobs: true, ..Shape::roomy(4) }, copies(2))
+}
+
+fn written_at_version_8_with(shape: Shape, policy: Policy) -> Cluster {
+    let cluster = Cluster::new(1, shape);
     cluster.status();
     cluster.process(Controller(0)).crash();
     set_back_to_version_8(&cluster, 0);
     cluster.ensure_running(Controller(0));
-    let cluster = with_data(cluster, copies(2));
+    let cluster = with_data(cluster, policy);
     cluster.ask(&SwitchOn { version: 9, cell: None }).unwrap();
     cluster
 }
@@ -283,6 +287,45 @@ fn a_move_does_not_put_a_false_copy_in_the_place_of_a_true_one_that_is_slow_or_a
         cluster.wait_until_empty(honest);
         verify(&cluster, 0);
     }
+}
+
+#[test]
+fn nor_does_it_after_a_failover() {
+    let cluster = cluster_with_data(Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) }, copies(2));
+    (0..2).for_each(|gateway| cluster.stop_gateway(gateway));
+    cluster.world.run_for(20 * SECOND);
+    let [honest, liar] = cluster.first_extent_nodes()[..] else { panic!("it has two copies") };
+    forge(&cluster, liar);
+    assert!(cluster.drain(honest));
+    cluster.world.run_for(10 * SECOND);
+    cluster.process(Node(honest)).pause();
+    cluster.restart(Controller(0));
+    cluster.world.run_for(60 * SECOND);
+    cluster.process(Node(honest)).resume();
+    cluster.heal();
+    verify(&cluster, 0);
+    cluster.wait_until_empty(honest);
+    verify(&cluster, 0);
+}
+
+// S2: with one piece to spare, nothing tells which piece of an unsigned stripe is wrong.
+#[test]
+#[should_panic(expected = "the stripe stays degraded")]
+fn a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree() {
+    let shape = Shape { checks_jobs: true, encode_after: SECOND, ..Shape::roomy(9) };
+    let cluster = written_at_version_8_with(shape, Policy::with_usual_stripe(3).unwrap());
+    cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 6);
+    cluster.world.run_for(10 * SECOND);
+    let nodes = cluster.first_extent_nodes();
+    forge_stripes(&cluster, nodes[4]);
+    cluster.destroy(nodes[0]);
+    cluster.world.run_for(300 * SECOND);
+    let status = cluster.status();
+    assert_eq!(
+        status.no_bound_reason.is_some_and(|why| why.contains("do not agree")),
+        status.degraded_bytes > 0
+    );
+    assert_eq!(status.degraded_bytes, 0, "the stripe stays degraded");
 }
 
 #[test]

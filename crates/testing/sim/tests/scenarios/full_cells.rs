@@ -192,6 +192,49 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
     }
 }
 
+// P20: pieces are moved to make room for trims only once the node has left maintenance.
+#[test]
+#[should_panic(expected = "a Trim failed: no space")]
+fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, shape(&[8, 8, 4, 4, 4, 4], 32));
+        let guests = fill(&cluster, 3, 3);
+        cluster.world.run_for(15 * SECOND);
+        cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
+        cluster.process(Node(1)).crash();
+        cluster.destroy(0);
+        cluster.world.run_for(60 * SECOND);
+        cluster.ensure_running(Node(1));
+        cluster.world.run_for(30 * SECOND);
+        check_takes_every_other_trim(&cluster, &guests);
+    }
+}
+
+fn trim_after(fault: impl Fn(&Cluster)) {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let guest = cluster.attach(&cluster.create_volume("disk", 64, copies(3), false), 0);
+    guest.write(0..64);
+    fault(&cluster);
+    cluster.world.run_for(120 * SECOND);
+    assert_eq!(cluster.wait("a trim", guest.begin_trim(0..64)), Outcome::Done);
+}
+
+// P20: the record of a trim needs all its copies, like any write.
+#[test]
+#[should_panic(expected = "a Trim failed: no space")]
+fn a_trim_is_taken_with_fewer_failure_domains_than_copies() {
+    trim_after(|cluster| (0..2).for_each(|node| cluster.process(Node(node)).crash()));
+}
+
+// P20: the same.
+#[test]
+#[should_panic(expected = "a Trim failed: no space")]
+fn a_trim_is_taken_while_no_disk_takes_writes() {
+    trim_after(|cluster| {
+        (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|it| it.refuse_writes_to(0..u64::MAX))
+    });
+}
+
 /// No more stripes are written, and copies of what is left in one take more room until half of it is dead.
 #[test]
 fn trims_of_stripes_do_not_fill_a_cell_that_has_no_domain_to_spare_for_them() {

@@ -453,6 +453,23 @@ fn nor_do_two_restores_in_a_row() {
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
 
+fn is_whole_after_a_restore(idle_before_backup: Duration) -> bool {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    cluster.create_volume("disk", 256, Policy::new(3, None).unwrap(), false);
+    (0..256).for_each(|block| write(&cluster, block..block + 1, NEW));
+    cluster.world.run_for(idle_before_backup);
+    restore_after(&cluster, 60 * SECOND, true);
+    (0..256).all(|block| read(&cluster, block).inspect(|&byte| assert_eq!(byte, NEW)).is_some())
+}
+
+// P49: the cleaner merges the extents of a volume that has fallen idle, and deletes those that the backup names.
+#[test]
+#[should_panic(expected = "no client has changed it since the backup")]
+fn a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore() {
+    assert!(is_whole_after_a_restore(120 * SECOND));
+    assert!(is_whole_after_a_restore(Duration::ZERO), "no client has changed it since the backup");
+}
+
 /// Each write has a higher byte than the last.
 #[test]
 fn whatever_happens_after_the_backup_no_block_reads_as_older_bytes() {

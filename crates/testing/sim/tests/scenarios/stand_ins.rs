@@ -4,7 +4,8 @@ use std::rc::Rc;
 
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::disk::{DiskAction, DiskState};
+use weir_wire::disk::{DiskAction, DiskState, Tier};
+use weir_wire::upgrade::SwitchOn;
 use weir_world::Drive;
 
 use crate::{SECOND, replicated, set_back_to_version_8};
@@ -222,6 +223,35 @@ fn stand_ins_that_come_one_after_another_acknowledge_nothing_that_their_mounts_w
     assert_eq!(were_taken, [true, false, false]);
 }
 
+/// One node gets stand-ins for its two spindles in turn, and the first spindle comes back. The second stand-in is a
+/// blank file, or one that the node has used before.
+#[test]
+fn trust_lasts_until_the_last_stand_in_of_a_node_has_gone() {
+    for was_used in [false, true] {
+        let (cluster, volume, _) = black_out_with_data(1, 5, 2);
+        cluster.heal();
+        let restart_with = |node, part, change: Change| {
+            cluster.process(Node(node)).lose_power();
+            power_on_with(&cluster, &[node], part, change);
+            cluster.world.run_for(120 * SECOND);
+        };
+        if was_used {
+            restart_with(0, "slow/spindle-1", Drive::lift);
+            restart_with(0, "slow/spindle-1", Drive::revive);
+        }
+        restart_with(0, "slow/spindle-0", Drive::lift);
+        restart_with(0, "slow/spindle-1", Drive::lift);
+        restart_with(0, "slow/spindle-0", Drive::revive);
+        assert!(is_whole(&cluster, 0));
+        restart_with(1, "slow", Drive::lift);
+        assert!(!is_whole(&cluster, 1), "two nodes use stand-ins");
+
+        restart_with(0, "slow/spindle-1", Drive::revive);
+        assert!(is_whole(&cluster, 1));
+        cluster.read_back(&volume, 1);
+    }
+}
+
 /// Each of three nodes has once used the files beneath its spindles' mounts, and has got its own disks back.
 fn cluster_with_former_stand_ins() -> (Cluster, Rc<Volume>) {
     let (cluster, volume, _) = black_out_with_data(1, 5, 2);
@@ -264,6 +294,67 @@ fn former_stand_ins_that_come_again_acknowledge_nothing_that_their_mounts_will_h
     }
 }
 
+/// Three nodes in turn get stand-ins for all their disks, and their own disks back. When they next start without their
+/// mounts, the old files know only of each other, so that no disk is missing.
+fn write_to_full_sets_of_former_stand_ins(
+    cluster: &Cluster,
+    volume: &Rc<Volume>,
+    operate: impl Fn(usize, &str),
+) {
+    let restart_with = |node, part, change: Change| {
+        cluster.process(Node(node)).lose_power();
+        power_on_with(cluster, &[node], part, change);
+    };
+    for node in 0..3 {
+        for part in ["flash", "slow"] {
+            restart_with(node, part, Drive::lift);
+            operate(node, part);
+            cluster.world.run_for(120 * SECOND);
+        }
+        restart_with(node, "", Drive::revive);
+        operate(node, "");
+        cluster.world.run_for(120 * SECOND);
+    }
+    assert_eq!(cluster.status().warnings.iter().find(|it| it.contains("disk")), None);
+    for node in 0..3 {
+        restart_with(node, "", Drive::lift);
+        cluster.restart(cluster.active_controller());
+        cluster.world.run_for(120 * SECOND);
+    }
+    cluster.attach(volume, 0).try_write(0..BLOCKS);
+    cluster.black_out();
+    cluster.heal();
+    cluster.world.run_for(120 * SECOND);
+    let warnings = cluster.status().warnings;
+    assert!(!warnings.iter().any(|it| it.contains("too few good pieces")), "the mounts have hidden data");
+    cluster.read_back(volume, 1);
+    assert_eq!(warnings.iter().find(|it| it.contains("disk")), None);
+}
+
+#[test]
+fn nor_do_full_sets_of_former_stand_ins() {
+    let (cluster, volume, _) = black_out_with_data(1, 5, 2);
+    cluster.heal();
+    write_to_full_sets_of_former_stand_ins(&cluster, &volume, |_, _| {});
+}
+
+// L3: version 8 has no record of a node's disks, and no disk is missing.
+#[test]
+#[should_panic(expected = "the mounts have hidden data")]
+fn nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished() {
+    let (cluster, volume) = cluster_at_version_8();
+    write_to_full_sets_of_former_stand_ins(&cluster, &volume, |node, part| {
+        let (path, tier) = match part {
+            "slow" => ("slow/spindle-0", Tier::Slow),
+            "flash" => ("flash/journal", Tier::Flash),
+            _ => return cluster.give_up_former_disks(node),
+        };
+        cluster
+            .command_disk(node, path, DiskAction::Add { tier, file_bytes: None, overwrite: false })
+            .unwrap();
+    });
+}
+
 #[test]
 fn a_former_stand_in_is_used_once_the_disk_that_it_stands_in_for_is_given_up() {
     let (cluster, _) = cluster_with_former_stand_ins();
@@ -272,6 +363,73 @@ fn a_former_stand_in_is_used_once_the_disk_that_it_stands_in_for_is_given_up() {
     cluster.give_up_former_disks(1);
     cluster.world.run_for(120 * SECOND);
     assert_eq!(cluster.status().warnings, [""; 0]);
+}
+
+fn cluster_at_version_8() -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(1, Shape { spindles: 1, rebuild_after: 20 * SECOND, ..Shape::roomy(5) });
+    cluster.black_out();
+    set_back_to_version_8(&cluster, 0);
+    cluster.heal();
+    cluster.world.run_for(15 * SECOND);
+    let volume = replicated(&cluster, 2, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    (cluster, volume)
+}
+
+/// An operator has once added the files beneath the mounts of three nodes, and has later removed them.
+fn cluster_with_former_stand_ins_at_version_8() -> (Cluster, Rc<Volume>) {
+    let (cluster, volume) = cluster_at_version_8();
+    for node in 0..3 {
+        restart_with_spindles(&cluster, node, Drive::lift);
+        let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false };
+        cluster.command_disk(node, "slow/spindle-0", add).unwrap();
+        restart_with_spindles(&cluster, node, Drive::revive);
+        if lacks_a_disk(&cluster, node) {
+            cluster.command_disk(node, "slow/spindle-0", DiskAction::Remove).unwrap();
+        }
+        cluster.world.run_for(60 * SECOND);
+    }
+    assert_eq!(cluster.status().warnings.iter().find(|it| it.contains("disk")), None);
+    (cluster, volume)
+}
+
+fn lacks_a_disk(cluster: &Cluster, node: usize) -> bool {
+    cluster.disks_of(node).iter().any(|disk| disk.state == DiskState::Missing)
+}
+
+#[test]
+fn nor_do_former_stand_ins_acknowledge_that_before_an_upgrade_is_finished() {
+    for (fails_over, finishes) in [(false, false), (true, false), (false, true)] {
+        let (cluster, volume) = cluster_with_former_stand_ins_at_version_8();
+        for node in 0..3 {
+            restart_with_spindles(&cluster, node, Drive::lift);
+            if fails_over {
+                cluster.restart(cluster.active_controller());
+                cluster.world.run_for(30 * SECOND);
+            }
+        }
+        if finishes {
+            cluster.ask(&SwitchOn { version: 9, cell: None }).unwrap();
+            cluster.world.run_for(60 * SECOND);
+        }
+        cluster.attach(&volume, 0).try_write(0..BLOCKS);
+        cluster.world.run_for(120 * SECOND);
+        cluster.black_out();
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn former_stand_ins_are_used_on_an_operator_s_word_before_an_upgrade_is_finished() {
+    let (cluster, volume) = cluster_with_former_stand_ins_at_version_8();
+    (0..2).for_each(|node| restart_with_spindles(&cluster, node, Drive::lift));
+    assert!(cluster.status().warnings.iter().any(|it| it.contains("n1 came back on other disks")));
+    (0..2).for_each(|node| cluster.give_up_former_disks(node));
+    cluster.world.run_for(120 * SECOND);
+    assert!(!lacks_a_disk(&cluster, 0) && !lacks_a_disk(&cluster, 1));
+    assert_eq!(cluster.status().warnings.iter().find(|it| it.contains("disk")), None);
+    cluster.read_back(&volume, 1);
 }
 
 /// Of three nodes, too few are left to take writes without the late disks.

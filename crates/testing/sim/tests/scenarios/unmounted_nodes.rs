@@ -6,10 +6,10 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{MaintainNode, ResumeNode};
+use weir_wire::admin::{CreateVolumes, ListVolumes, MaintainNode, ResumeNode};
 use weir_world::{Drive, DrivesImage};
 
-use crate::{SECOND, is_read_within, replicated, set_back_to_version_8};
+use crate::{SECOND, copies, is_read_within, replicated, set_back_to_version_8};
 
 const BLOCKS: u32 = 4096;
 const ALL: [usize; 4] = [0, 1, 2, 3];
@@ -171,6 +171,34 @@ fn no_command_is_confirmed_by_nodes_in_doubt_alone_while_another_answers() {
     assert_eq!(cluster.try_ask(&resume), None);
     cluster.heal_disks(3);
     cluster.ask(&resume).unwrap();
+}
+
+/// The only other node is away. The mounts come in a blackout, after which the store has gone back.
+#[test]
+fn a_volume_whose_creation_only_nodes_in_doubt_have_saved_is_not_lost_unnoticed() {
+    let (cluster, _) = cluster_with_data(1, 2, 256);
+    cluster.process(Node(3)).lose_power();
+    cluster.world.run_for(10 * SECOND);
+    let earlier = cluster.stores[0].image();
+    restart_with(&cluster, &[0, 1, 2], Drive::unmount);
+    let create = CreateVolumes {
+        request: 1,
+        names: vec!["new".into()],
+        size_bytes: 4096,
+        policy: copies(2),
+        shared: false,
+        tenant: None,
+        cell: None,
+    };
+    let is_confirmed = cluster.try_ask(&create) == Some(Ok(()));
+    let warnings = cluster.status().warnings;
+    cluster.black_out();
+    cluster.stores[0].replace(earlier);
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    let is_denied = cluster.try_ask(&ListVolumes).is_some_and(|volumes| volumes.len() == 1);
+    assert!(!(is_confirmed && is_denied), "a volume that was confirmed is gone");
+    assert!(warnings.iter().any(|it| it.contains("only commands about nodes")), "{warnings:?}");
 }
 
 /// Each resume comes twice, as it does after a lost reply.

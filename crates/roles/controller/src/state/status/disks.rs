@@ -60,6 +60,10 @@ fn warning(owner: &Node, disk: &DiskReport) -> Option<String> {
         DiskState::Failed(why) => {
             Some(format!("Disk {path} of {node} has failed: {why}. {effect}. {remedy}."))
         }
+        DiskState::Missing if disk.has_stand_in() && owner.keeps_replaced_disks() => Some(format!(
+            "Disk {path} of {node} is missing, and could still be mounted over the one that is in use at its path. \
+             {effect}. If it is gone for good, give it up with `weir disk remove {node} {path}`."
+        )),
         DiskState::Missing if disk.has_stand_in() => Some(format!(
             "Disk {path} of {node} is missing, and is used again once it is plugged in or mounted. {effect}. The disk \
              that is at its path replaces it after `rebuild_after`, if nothing depends on it and few nodes are \

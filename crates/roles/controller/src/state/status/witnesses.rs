@@ -23,6 +23,11 @@ impl ControllerState {
                  Bring back some of {missing}, or forget those that are gone for good."
             ));
         }
+        if self.nodes.does_quorum_rest_on_doubt(self.cx.now) && self.is_validated() {
+            warnings.push(
+                "Too few nodes are on disks that no mount can hide, so only commands about nodes are confirmed.".into(),
+            );
+        }
         let lacking = list(self.nodes.witnesses_that_writes_lack(self.cx.now).map(Node::name));
         if missing.is_empty() && !lacking.is_empty() && self.is_validated() {
             warnings.push(format!(
