@@ -73,7 +73,6 @@ An independent tester read the changes that these fixes made to earlier tests.
 
 Since [no piece goes before a restore is finished](bug-trying-a-backup.md), the audit's trials `new-store`, `killed-store` and `restored-cell` now finish theirs. That is **weaker**,
 as it would hide a piece that leaked before the restore. And `nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone` finishes the restore before it deletes the volume.
-The tester did not see these changes.
 
 ## The fixes for signed slots, forged frames, revocation and tenants' names
 
@@ -86,3 +85,20 @@ An independent tester read these changes, and did not run them.
 | `a_node_cannot_use_up_the_room_of_another` lost its mark | The same, but loose. It now also wants the exact refusal |
 | The tests of the table of extents, and the benchmarks of true size, follow the new key | As strict. Sizes are still measured only without keys |
 | Three tests of forged frames were moved, and those of an older revocation list and of another tenant's volume lost their marks | As strict |
+
+## The fixes that followed the testers' finds
+
+Four further testers read these changes, none of which they had written. They did not run them.
+
+| Change | Verdict |
+|---|---|
+| Five tests of blank disks give `--former-disks-gone` | As strict |
+| The harsher seeds | Stricter |
+| The test of blocks that were read once, and the seeds' trial write, both above | Fair, but slightly narrower |
+| `a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_owner` has an attachment that accepts late writes | As strict on its own subject. The old test was right, and met P15, which `nor_does_it_cost_a_usual_attachment_its_connection` now shows |
+| Two scenarios of an owner's death have attachments that accept late writes | **Weaker**, for the same reason |
+| The audit's `apart` had such attachments for a while | It was **weaker**. It has usual ones again, and reports P15 |
+| `an_attachment_that_a_migration_s_first_write_has_ended_never_writes_again` connects its target first again, and the writers' unit tests say that they refuse late writes | As strict |
+| `a_repair_waits_while_its_sources_disagree…` stops both gateways | As strict, but nothing has taken the place of its old setting, in which a gateway now finds the liar |
+| `nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone`, and the three trials of the audit that finish their restores | **Weaker**, as said above |
+| The node's crash histories, and the audit's `backup` | Stricter. The latter would not notice pieces that go early |
