@@ -78,7 +78,8 @@ impl Ownership {
             };
             let session = controllers.call(&join).await.unwrap();
             let volume = controllers.call(&Lookup::of("v")).await.unwrap().info.id;
-            let claim = Claim { session, volume, held: None, writer: None, seen: None, claimant: Default::default() };
+            let claim =
+                Claim { session, volume, held: None, writer: None, seen: None, claimant: Default::default() };
             let Ok(Claimed::Granted(attachment)) = controllers.call(&claim).await else {
                 panic!("not granted")
             };

@@ -86,6 +86,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Inventory { metadata_version: METADATA_VERSION }),
         model(&Scrub { after: None, budget_bytes: 100 }),
         model(&Build {
+            witness: Default::default(),
             source: source(Scheme::Copies(2)),
             selection: None,
             scheme: stripe,
