@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_core::size::{MIB, Size};
 use weir_host::Host;
-use weir_wire::admin::DrainNode;
+use weir_wire::admin::{CommandDisk, DrainNode};
 use weir_wire::disk::DiskAction;
 
 use super::job::{self, Job, Summary};
@@ -195,6 +195,8 @@ async fn replace(client: &Client, manifest: &Manifest, member: Member, new: Node
     let capacity = Size(new.capacity.0);
     let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
     launch::start(host, &manifest, &mut processes, &[member]).await?.until_back(cell, &drained).await?;
+    // Its former disks have just been erased. A controller of the last release has no doubts, and refuses this.
+    let _refused = cell.ask(&CommandDisk::give_up_former_disks(name.clone())).await?;
     Ok(Summary {
         json: json!({ "name": name, "capacity_bytes": capacity.0 }),
         text: format!("{name} is back in service, with {capacity} of empty disk."),

@@ -57,11 +57,12 @@ impl Trust {
 }
 
 impl Node {
-    /// Call this before the record names the new disks. An operator who has emptied a node expects it to get others.
+    /// Call this before the record names the new disks. An operator who has forgotten a node has given up its disks. A
+    /// drain says nothing about them, since it also comes before a mere reboot.
     pub(super) fn ask_for_trust(&mut self, new_disks: DiskId) {
         let former = self.trust.asked_since.unwrap_or(self.record.disk);
         self.trust.asked_since = (former != new_disks).then_some(former);
-        if self.record.forgotten || self.record.draining && self.pieces.is_empty() {
+        if self.record.forgotten {
             self.trust = Trust::default();
         }
     }
@@ -69,7 +70,7 @@ impl Node {
     /// Version 8 has no field for trust. So the store goes on naming the former disks, as if the return had not been
     /// saved yet, and the next term asks the question again.
     pub(super) fn record_naming_former_disks(&self) -> Option<NodeRecord> {
-        let is_due = self.record.trust.get().is_none() && !self.record.draining && !self.record.forgotten;
+        let is_due = self.record.trust.get().is_none() && !self.record.forgotten;
         let disk = self.trust.left.or(self.trust.asked_since).filter(|_| is_due)?;
         Some(NodeRecord { disk, ..self.record.clone() })
     }

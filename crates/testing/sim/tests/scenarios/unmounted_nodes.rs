@@ -218,6 +218,53 @@ fn a_rolling_restart_onto_blank_files_moves_nothing_beneath_their_mounts() {
     }
 }
 
+/// Returns whether the drain was accepted.
+fn drain_and_restart_with(cluster: &Cluster, node: usize, change: fn(&Drive)) -> bool {
+    let is_accepted = cluster.drain(node);
+    if is_accepted {
+        cluster.wait_until_empty(node);
+        cluster.world.run_for(10 * SECOND);
+        restart_with(cluster, &[node], change);
+        cluster.ask(&ResumeNode { name: Node(node).to_string() }).unwrap();
+        cluster.world.run_for(30 * SECOND);
+    }
+    is_accepted
+}
+
+#[test]
+fn nor_does_one_that_drains_each_node_first() {
+    for (cluster, volume) in [cluster_with_data(1, 2, 0), cluster_at_version_8()] {
+        cluster.attach(&volume, 0).write(0..256);
+        ALL.into_iter().for_each(|node| _ = drain_and_restart_with(&cluster, node, Drive::displace));
+        write_and_mount(&cluster, &volume, &ALL);
+    }
+}
+
+#[test]
+fn drained_nodes_that_come_back_on_their_own_disks_together_are_in_no_doubt() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    cluster.attach(&replicated(&cluster, 2, BLOCKS), 0).write(0..256);
+    [0, 1].into_iter().for_each(|node| assert!(drain_and_restart_with(&cluster, node, Drive::unmount)));
+    restart_with(&cluster, &[0, 1], Drive::revive);
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.status().warnings, [""; 0]);
+}
+
+#[test]
+fn the_disks_of_all_nodes_are_replaced_in_turn_and_only_new_file_systems_need_a_word() {
+    for (replace, is_new) in [(Drive::wipe as fn(&Drive), false), (Drive::displace, true)] {
+        let (cluster, volume) = cluster_with_data(1, 2, 256);
+        for node in ALL {
+            assert!(drain_and_restart_with(&cluster, node, replace));
+            if is_new {
+                cluster.give_up_former_disks(node);
+            }
+            assert_eq!(cluster.status().warnings, [""; 0]);
+        }
+        cluster.read_back(&volume, 1);
+    }
+}
+
 #[test]
 fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed() {
     let (cluster, volume) = cluster_with_data(1, 2, BLOCKS);
@@ -338,6 +385,18 @@ fn one_emptied_node_takes_data_unasked_through_failovers_and_blackouts_before_an
         assert!(cluster.extents().iter().rev().take(16).any(|extent| extent.nodes.contains(&"n0".into())));
         cluster.read_back(&volume, 1);
     }
+}
+
+#[test]
+fn a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished() {
+    let (cluster, _) = cluster_at_version_8();
+    [0, 1].into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::unmount));
+    assert!(cluster.drain(1));
+    cluster.restart(cluster.active_controller());
+    cluster.world.run_for(30 * SECOND);
+    cluster.ask(&ResumeNode { name: "n1".into() }).unwrap();
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().any(|it| it.contains("n1 came back on other disks")), "{warnings:?}");
 }
 
 #[test]
