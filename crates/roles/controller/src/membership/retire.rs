@@ -38,18 +38,35 @@ impl Membership {
         }
         self.check_knows_of_drains(cx.now, None)
             .map_err(|why| format!("{name} cannot be drained yet: {why}"))?;
-        let staying = self.iter().filter(|&(other, node)| other != id && !node.is_leaving());
+        let refusal = |why: String| format!("{name} cannot be drained: {}", self.with_doubts(id, why));
+        let staying =
+            self.iter().filter(|&(other, node)| other != id && !node.is_leaving() && !node.swap.is_in_doubt);
         let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
         if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
-            return Err(format!(
-                "{name} cannot be drained: {copies} copies need {} failure domains, and {domains} would be left",
-                copies + 1
-            ));
+            let needed = copies + 1;
+            return Err(refusal(format!(
+                "{copies} copies need {needed} failure domains, and {domains} would be left"
+            )));
         }
-        space.check_can_drain(volumes, id).map_err(|why| format!("{name} cannot be drained: {why}"))?;
+        space.check_can_drain(volumes, id, &self.others_in_doubt(id)).map_err(refusal)?;
         self.node_mut(id).record.draining = true;
         self.save_node(cx, id);
         Ok(Some(id))
+    }
+
+    /// Nodes in doubt take no data until an operator acts, so a drain must do without them.
+    pub(super) fn others_in_doubt(&self, id: NodeId) -> Vec<NodeId> {
+        let in_doubt = self.iter().filter(|(_, node)| node.swap.is_in_doubt && !node.is_leaving());
+        in_doubt.map(|(other, _)| other).filter(|&other| other != id).collect()
+    }
+
+    /// Adds to the reason for a refusal which nodes were not counted.
+    pub(super) fn with_doubts(&self, id: NodeId, why: String) -> String {
+        match Vec::from_iter(self.others_in_doubt(id).into_iter().map(|other| self[other].name())).join(", ")
+        {
+            names if names.is_empty() => why,
+            names => format!("{why}. That is without {names}, whose disks are in doubt: see `weir status`"),
+        }
     }
 
     /// Ends its drain and its maintenance, but no doubt of its disks. What has moved off it stays where it is. A node that

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{CreateVolumes, ListVolumes, MaintainNode, ResumeNode};
+use weir_wire::admin::{CreateVolumes, DrainNode, ListVolumes, MaintainNode, ResumeNode};
 use weir_world::{Drive, DrivesImage};
 
 use crate::{SECOND, copies, is_read_within, replicated, set_back_to_version_8};
@@ -407,4 +407,23 @@ fn former_disks_can_be_given_up_before_an_upgrade_is_finished() {
     cluster.restart(cluster.active_controller());
     cluster.world.run_for(30 * SECOND);
     cluster.attach(&volume, 0).write(0..16);
+}
+
+#[test]
+fn a_drain_is_refused_if_only_nodes_in_doubt_would_make_up_the_failure_domains_or_the_room() {
+    for (mebibytes, blocks) in [(&[256; 4][..], 256), (&[256, 256, 256, 16, 16, 16], 2 * BLOCKS)] {
+        let cluster = Cluster::new(1, Shape::of_mebibytes(mebibytes));
+        let volume = replicated(&cluster, 2, 2 * BLOCKS);
+        cluster.attach(&volume, 0).write(0..blocks);
+        for node in [0, 1] {
+            restart_with(&cluster, &[node], Drive::unmount);
+            cluster.world.run_for(60 * SECOND);
+        }
+        let refusal = cluster.ask(&DrainNode { name: "n2".into() }).expect_err("the drain is accepted");
+        assert!(["n0", "n1", "in doubt"].iter().all(|it| refusal.contains(it)), "{refusal}");
+        [0, 1].into_iter().for_each(|node| cluster.give_up_former_disks(node));
+        cluster.world.run_for(60 * SECOND);
+        assert!(cluster.drain(2));
+        cluster.wait_until_empty(2);
+    }
 }
