@@ -218,10 +218,10 @@ impl Device {
         target.is_superseded_at(&self.config().path).await.unwrap_or(false)
     }
 
-    /// See [`BlockDevice::has_blank_end_beyond_size`].
-    pub async fn has_blank_end_beyond_size(&self, bytes: usize) -> io::Result<bool> {
+    /// See [`BlockDevice::has_blank_true_end`].
+    pub async fn has_blank_true_end(&self, bytes: usize) -> io::Result<bool> {
         let target = self.0.dispatcher.target().ok_or_else(|| io::Error::other("it has been closed"))?;
-        target.has_blank_end_beyond_size(bytes).await
+        target.has_blank_true_end(bytes).await
     }
 
     pub fn is_closed(&self) -> bool {

@@ -43,8 +43,8 @@ pub trait BlockDevice {
         Box::pin(std::future::ready(Ok(false)))
     }
 
-    /// Whether the last `bytes` of the whole device or file are zeros, if it was opened with a smaller size than it has.
-    fn has_blank_end_beyond_size(&self, _bytes: usize) -> Completion<bool> {
+    /// Whether the last `bytes` of the whole device or file are zeros, if it was opened with another size than it has.
+    fn has_blank_true_end(&self, _bytes: usize) -> Completion<bool> {
         Box::pin(std::future::ready(Ok(true)))
     }
 

@@ -51,6 +51,18 @@ fn a_disk_with_something_at_its_end_is_not_formatted_although_a_smaller_size_is_
 }
 
 #[test]
+fn nor_is_a_file_with_something_at_its_end_although_a_larger_size_is_given() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let add = |name: &str, end: &[u8]| {
+        let file = fs::File::create(cluster.path(name)).unwrap();
+        file.write_all_at(end, (16 << 20) - end.len() as u64).unwrap();
+        cluster.command(&format!("disk add n0 {} --size 32MiB", cluster.path(name).display()))
+    };
+    assert!(refuse(&mut add("used", b"a signature")).contains("holds something else"));
+    succeed(&mut add("blank", &[0]));
+}
+
+#[test]
 fn a_blank_file_replaces_a_missing_one_only_on_the_mount_that_that_was_on() {
     let cluster = Cluster::start(&spec("rebuild_after = \"2s\"", &[64; 4]));
     let (point, own_disk) = (cluster.directory("n0").join("slow"), cluster.path("disk"));

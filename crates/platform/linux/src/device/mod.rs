@@ -151,9 +151,9 @@ impl BlockDevice for RealDevice {
         Box::pin(in_pool(move || device.is_superseded_at(path.as_ref())))
     }
 
-    fn has_blank_end_beyond_size(&self, bytes: usize) -> Completion<bool> {
+    fn has_blank_true_end(&self, bytes: usize) -> Completion<bool> {
         let device = self.device.clone();
-        Box::pin(in_pool(move || device.has_blank_end_beyond_size(bytes)))
+        Box::pin(in_pool(move || device.has_blank_true_end(bytes)))
     }
 
     fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {

@@ -131,7 +131,7 @@ pub async fn identify(device: &Device) -> Identity {
                 return Ok(Identity::Foreign(DiskError::Foreign { path }));
             }
         }
-        let is_blank = device.has_blank_end_beyond_size(SIGNATURE_BYTES as usize).await?;
+        let is_blank = device.has_blank_true_end(SIGNATURE_BYTES as usize).await?;
         Ok(if is_blank { Identity::Blank } else { Identity::Foreign(DiskError::Foreign { path }) })
     };
     identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
