@@ -8,4 +8,16 @@
 
 **The test.** `a_disk_that_is_being_checked_after_one_error_is_not_removed_with_its_pieces`.
 
-**What it cost.** A disk on a full file system must be drained before it is removed. One that status shows as failed or missing is still given up at the operator's word, whatever it holds.
+**What it cost.** A disk on a full file system must be drained before it is removed. One that is missing or cannot be read is still given up at the operator's word, whatever it holds.
+
+## A spindle that can be read but not written
+
+**How it showed.** Another tester found on real processes that a spindle on a full file system shows as failed, so the fix did not hold for it.
+
+**The cause.** It counts as a spindle that takes no writes. The pieces of such a spindle are served and moved, but the removal did not wait for that.
+
+**The fix.** No spindle is removed while it can be read and has pieces.
+
+**The test.** `nor_is_a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full`.
+
+**What it cost.** If the pieces cannot be moved, the spindle must be unplugged, or failed with `weir node throttle --fail-disk`, before it is removed.

@@ -275,6 +275,28 @@ fn a_disk_that_is_being_checked_after_one_error_is_not_removed_with_its_pieces()
 }
 
 #[test]
+fn nor_is_a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full() {
+    let full = DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() };
+    let read_only = DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() };
+    for (path, faults) in [(FLASH, full), (SPINDLE, full), (SPINDLE, read_only)] {
+        let rig = with_nine_pieces(Rig::small(1));
+        rig.set_faults(path, faults);
+        let is_refused = |piece| match path {
+            FLASH => rig.append(piece, 20, 0..10).is_err(),
+            _ => rig.put(piece, 10).is_err(),
+        };
+        (9..30).find(|&piece| is_refused(piece)).unwrap();
+        rig.world.run_for(10 * SECOND);
+
+        assert!(command(&rig, path, DiskAction::Remove).is_err(), "{path} has been given up: {faults:?}");
+        assert_eq!(whole_pieces(&rig)[..9], Vec::from_iter(0..9));
+        rig.drives(path)[0].fail();
+        rig.world.run_for(10 * SECOND);
+        command(&rig, path, DiskAction::Remove).unwrap();
+    }
+}
+
+#[test]
 fn a_spindle_with_a_part_that_takes_no_writes_stays_out_of_service_until_that_part_does() {
     let rig = with_nine_pieces(Rig::small(1));
     let spindle = rig.drives(SPINDLE).remove(0);

@@ -56,6 +56,11 @@ pub enum DiskError {
     Unknown { path: String },
     #[error("{path} is in service: drain it first, and wait until it is empty")]
     InService { path: String },
+    #[error(
+        "{path} can still be read, and its pieces are being moved: wait until it is empty. To give them up, unplug it \
+         first, or use `weir node throttle --fail-disk`"
+    )]
+    StillRead { path: String },
     #[error("the node is still starting")]
     NotReady,
     #[error("the change could not be saved on any of the node's disks")]
