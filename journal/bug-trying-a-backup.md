@@ -19,5 +19,9 @@ All of them pass through that one place, so it does not matter what has asked. N
 **What it cost.** Every restore must now be finished. Until then the restored data gives no room back, cleaning and encoding it take more, and a full cell refuses overwrites.
 A cell of version 8 must finish its upgrade first. The record does not say which release made a restore, so all this also holds for a cell that the last release restored long ago.
 
+**A gap in that fix.** An independent tester of it found on real processes that a [stripe which was found](bug-restore-hangs-the-volume.md#finding-the-stripe) could still be deleted.
+If it was made after some other restore, its identifiers lie above the floor, so a trial that overwrote, moved or deleted it destroyed the latest backup.
+Every piece that the store has not issued itself is now kept too, at no further cost. `nor_does_it_delete_a_stripe_that_it_has_found_and_that_was_made_after_another_restore` shows it.
+
 **What is left.** The last release's controller keeps nothing. And a trial is a term like any other, after which nodes may no longer [vouch for an empty extent](bug-restore-serves-old-bytes.md#what-is-left-of-p49).
 The later backup then needs `accept-loss`, which loses nothing.

@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use weir_core::compat::{ClusterVersion, Gate, VERSION};
+use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
@@ -215,6 +216,46 @@ fn delete_the_volume(cluster: &Cluster) {
 #[test]
 fn nor_the_pieces_of_a_volume_that_is_deleted() {
     check_that_a_later_backup_outlasts(settled_volume(1), delete_the_volume);
+}
+
+/// The stripe was made after an earlier restore, so its identifiers are above all that the older backup skips.
+fn tried_with_a_stripe_of_another_restore(trial: impl FnOnce(&Cluster)) -> (Cluster, Backup) {
+    let cluster = settled_volume(1);
+    write(&cluster, 48..104, NEW);
+    restart_gateway(&cluster);
+    let older = back_up(&cluster);
+    for _ in 0..2 {
+        restore(&cluster, back_up(&cluster));
+        run_all_for(&cluster, SECOND);
+    }
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(5 * ENCODE_AFTER);
+    let (stripe, later) = (cluster.extents()[1].nodes.clone(), back_up(&cluster));
+    assert_eq!(stripe.len(), 6);
+
+    restore(&cluster, older);
+    run_all_for(&cluster, 10 * SECOND);
+    assert_eq!(cluster.extents()[1].nodes, stripe);
+    trial(&cluster);
+    (cluster, later)
+}
+
+#[test]
+fn nor_does_it_delete_a_stripe_that_it_has_found_and_that_was_made_after_another_restore() {
+    for trial in [delete_the_volume, |cluster: &Cluster| clean_away(cluster, 0..104)] {
+        let (cluster, later) = tried_with_a_stripe_of_another_restore(trial);
+        restore(&cluster, later);
+        run_all_for(&cluster, 10 * SECOND);
+        assert_eq!([0, 48, 103].map(|block| read(&cluster, block)), [OLD, NEW, NEW].map(Some));
+    }
+}
+
+#[test]
+fn such_a_stripe_goes_with_the_word() {
+    let (cluster, _) = tried_with_a_stripe_of_another_restore(delete_the_volume);
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(10 * SECOND);
+    assert_nothing_is_in_use(&cluster);
 }
 
 /// Without one copy, the takeover writes the last block again elsewhere, and seals the extent without it.
