@@ -28,10 +28,21 @@ An independent tester of the fixes to restores found on real processes that the 
 its fellows were left, or if the stripe waited for `accept-loss`. Nothing moved it, the drain waited for it, and status was silent.
 
 - Status now warns of such pieces. Once nothing else is left, `--wait` fails and says what to do, for a node as for a disk. The node does not look empty, since its piece may be all that is left of an extent.
-- After the restore is finished, a stripe is deleted if it has too few pieces on all disks together. For that, every node that has not been forgotten must have given an inventory since,
+- After `finish-restore --no-more-nodes`, a stripe is deleted if it has too few pieces on all disks together. For that, every node that has not been forgotten must have given an inventory since,
   with no disk missing, in doubt or used on trust.
 
 The tests are `a_node_with_a_piece_of_a_stripe_that_cannot_be_used_says_so_and_is_drained_once_the_restore_is_finished` and the two after it. The fix changes no format.
 
 The tester also suspected a wrong answer if a stripe is taken while two of its nodes are away, since each may be listed for the other's piece. A read names the piece, so such a node only answers that it
 lacks it, and both pieces are rebuilt (`a_stripe_that_is_found_while_two_of_its_nodes_are_away_reads_right_once_they_are_back`). Until then they add no redundancy, and status counts the extent as degraded.
+
+## Nodes that joined after the backup
+
+At first, any `finish-restore` gave such stripes up. An independent tester of that fix found on real processes that it lost data. The search took the restored store's members for all nodes,
+but those that joined after the backup are unknown until they call, and being the emptiest they have many of the new stripes. If they were slower than the operator, the pieces on the old nodes were deleted, and then theirs.
+
+No search can be complete, so every such piece now stays, status says which nodes to start, and a drain's `--wait` fails with that reason. Only `--no-more-nodes` ends the search.
+That word is not stored: a new term keeps whatever is left, and status asks for it again. `nor_one_whose_other_pieces_are_on_nodes_that_were_added_after_the_backup` shows the bug.
+
+**What it cost.** The call has a new field, and a drain may need one more command. The two tests of such drains had expected the plain word to delete the pieces, which was the bug. They now check that it does not, and then give the flag.
+A provenance that lists its stripe's nodes was not tried, since it would take room in the record of every piece.

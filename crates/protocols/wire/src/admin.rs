@@ -373,6 +373,8 @@ pub struct FinishRestore {
     pub cell: CellId,
     /// The term that status showed. Any other refuses the call, so that a late repeat does not finish another restore.
     pub term: Term,
+    /// Says that no node will turn up which the store does not know, so that stripes with too few pieces can go too.
+    pub no_more_nodes: bool,
 }
 
 /// Starts a full scrub at full speed. The reply is the number of the pass, as status will show it.

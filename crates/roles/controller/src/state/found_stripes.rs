@@ -2,7 +2,8 @@
 //!
 //! Each piece of a stripe is told its provenance once the switch to it is durable. So a stripe that names a piece of an
 //! extent has exactly that extent's slots. Its pieces are kept for as long as the extent may need them, which ends
-//! once the restore has been finished and all disks together have too few of them.
+//! once all disks together have too few of them. Only an operator can say which those are, since the nodes that joined
+//! after the backup are unknown until they call.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
@@ -32,7 +33,9 @@ pub struct FoundStripes {
     due: BTreeSet<ExtentId>,
     /// The pieces that each node keeps, whole or not, each with its stripe's first identifier and data pieces.
     kept: BTreeMap<NodeId, BTreeMap<PieceId, (PieceId, usize)>>,
-    /// The nodes whose last inventory came after the restore was finished, and was of all their disks.
+    /// Whether an operator has said in this term that no unknown node will call. A later term keeps every piece again.
+    knows_all_nodes: bool,
+    /// The nodes whose last inventory came after that, and was of all their disks.
     searched: BTreeSet<NodeId>,
 }
 
@@ -99,7 +102,7 @@ impl ControllerState {
             }
         }
         self.found_stripes.kept.insert(node, kept);
-        match self.cell.given_up_below() > PieceId(0) && shows_all_its_disks(&self.nodes[node]) {
+        match self.may_give_up_stripes() && shows_all_its_disks(&self.nodes[node]) {
             true => self.found_stripes.searched.insert(node),
             false => self.found_stripes.searched.remove(&node),
         };
@@ -108,6 +111,15 @@ impl ControllerState {
             pieces.retain(|(piece, _)| piece.node != node || needed.contains(&piece.id));
         }
         needed
+    }
+
+    pub(super) fn expect_no_more_nodes(&mut self) {
+        self.found_stripes.knows_all_nodes = true;
+        self.nodes.retake_inventories();
+    }
+
+    fn may_give_up_stripes(&self) -> bool {
+        self.found_stripes.knows_all_nodes && self.cell.given_up_below() > PieceId(0)
     }
 
     fn members(&self) -> impl Iterator<Item = (NodeId, &Node)> {
@@ -134,8 +146,8 @@ impl ControllerState {
     /// Returns the pieces on a node that no layout names, and that will be neither taken nor deleted unless an operator
     /// acts or a disk returns.
     pub(super) fn waiting_pieces_on(&self, id: NodeId) -> BTreeSet<PieceId> {
-        let can_search = self.cell.given_up_below() > PieceId(0)
-            && self.members().all(|(_, node)| shows_all_its_disks(node));
+        let can_search =
+            self.may_give_up_stripes() && self.members().all(|(_, node)| shows_all_its_disks(node));
         let is_settling = self.awaits_stripes()
             || !self.found_stripes.due.is_empty()
             || can_search && !self.has_searched_everywhere();

@@ -21,7 +21,7 @@ const MAX_SKIPPED: u64 = 16 * SKIPPED_PIECES;
 impl ControllerState {
     pub fn finish_restore(
         &mut self,
-        FinishRestore { gate, cell, term }: FinishRestore,
+        FinishRestore { gate, cell, term, no_more_nodes }: FinishRestore,
     ) -> Result<(), String> {
         self.cell.check_store(self.cx.now)?;
         if cell != self.cell.id() {
@@ -31,6 +31,9 @@ impl ControllerState {
             return Err(
                 "another controller has taken over: see `weir status`, and repeat this command".into()
             );
+        }
+        if no_more_nodes && self.cell.has_been_restored() {
+            self.expect_no_more_nodes();
         }
         let next = self.space.next_piece_id();
         let seen =
@@ -69,28 +72,29 @@ impl ControllerState {
         })
     }
 
-    fn how_to_finish(&self) -> String {
+    fn how_to_finish(&self, flags: &str) -> String {
         let first =
             if Gate::<9>::open(self.cell.cluster_version()).is_ok() { "" } else { "finish the upgrade and " };
         let cell =
             if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
-        format!("{first}run `weir metadata finish-restore{cell}`")
+        format!("{first}run `weir metadata finish-restore{cell}{flags}`")
     }
 
     /// Returns what to do about pieces of which the store has no record.
     pub(super) fn advice_on_foreign_pieces(&self) -> String {
-        format!("A later backup may need it. If none will be restored, {} to delete it", self.how_to_finish())
+        format!(
+            "A later backup may need it. If none will be restored, {} to delete it",
+            self.how_to_finish("")
+        )
     }
 
     /// Returns what to do about pieces of stripes that have been found and not taken.
     pub(super) fn advice_on_found_pieces(&self) -> String {
-        let finish = match self.cell.given_up_below() {
-            PieceId(0) => format!(", and {}", self.how_to_finish()),
-            _ => String::new(),
-        };
         format!(
-            "It may be all that is left of extents of the backup. Accept any loss that status names, \
-             bring back or give up the nodes and disks that are away{finish}"
+            "It may be all that is left of extents of the backup. Start any nodes that were added after the backup, \
+             which status does not list until then. Accept any loss that status names, and bring back or give up the \
+             nodes and disks that are away. To delete what is still of no use after that, {}",
+            self.how_to_finish(" --no-more-nodes")
         )
     }
 

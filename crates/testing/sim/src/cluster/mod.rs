@@ -48,6 +48,11 @@ pub struct Cluster {
 impl Cluster {
     /// Starts a cluster, and returns once every node is up.
     pub fn new(seed: u64, shape: Shape) -> Self {
+        Self::without_nodes(seed, shape, &[])
+    }
+
+    /// The `later` nodes are unknown to their cell until they are started.
+    pub fn without_nodes(seed: u64, shape: Shape, later: &[usize]) -> Self {
         let world = World::new(seed);
         let cluster = Self {
             stores: (0..=shape.cells).map(|_| MemoryStore::default()).collect(),
@@ -65,8 +70,8 @@ impl Cluster {
             shape,
             world,
         };
-        cluster.heal();
-        cluster.wait_for_nodes(&[]);
+        cluster.heal_but_for(later);
+        cluster.wait_for_nodes(later);
         cluster
     }
 
@@ -153,6 +158,12 @@ impl Cluster {
         (0..self.disks.len()).for_each(|node| self.heal_disks(node));
         (0..self.disks.len()).for_each(|node| self.restore_name(node));
         self.shape.machines().into_iter().for_each(|machine| self.ensure_running(machine));
+    }
+
+    /// Works like [`Self::heal`], but these nodes are left down.
+    pub fn heal_but_for(&self, nodes: &[usize]) {
+        self.heal();
+        nodes.iter().for_each(|&node| self.process(Machine::Node(node)).crash());
     }
 
     /// Runs the world until `work` is done.

@@ -40,7 +40,7 @@ fn a_drain_ends_after_a_restore() {
 
 pub fn word(cluster: &Cluster) -> FinishRestore {
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
-    FinishRestore { gate, cell: Default::default(), term: cluster.status().term }
+    FinishRestore { gate, cell: Default::default(), term: cluster.status().term, no_more_nodes: false }
 }
 
 /// This is what the nodes themselves say.

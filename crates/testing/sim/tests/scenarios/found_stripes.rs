@@ -3,10 +3,11 @@
 use std::ops::Range;
 use std::time::Duration;
 
+use weir_core::Policy;
 use weir_core::compat::{ClusterVersion, Gate};
-use weir_sim::Cluster;
 use weir_sim::Machine::Node;
-use weir_wire::admin::DrainNode;
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::{DrainNode, FinishRestore};
 use weir_wire::disk::{DiskAction, stuck_drain, stuck_node_drain};
 use weir_wire::loss::AcceptLoss;
 
@@ -41,6 +42,10 @@ fn assert_all_is_read(cluster: &Cluster) {
         _ => Some(0),
     };
     (0..112).for_each(|block| assert_eq!(read(cluster, block), expected(block), "block {block}"));
+}
+
+fn last_word(cluster: &Cluster) -> FinishRestore {
+    FinishRestore { no_more_nodes: true, ..word(cluster) }
 }
 
 fn try_to_accept_loss(cluster: &Cluster) {
@@ -93,12 +98,48 @@ fn finishing_the_restore_does_not_delete_a_stripe_of_which_too_little_has_been_f
     nodes[..3].iter().for_each(|&node| cluster.ensure_running(Node(node)));
     cluster.world.run_for(20 * SECOND);
     assert_eq!(cluster.extents()[1].nodes.len(), 3);
-    cluster.ask(&word(&cluster)).unwrap();
+    cluster.ask(&last_word(&cluster)).unwrap();
     cluster.world.run_for(60 * SECOND);
     cluster.black_out();
     nodes.iter().for_each(|&node| cluster.heal_disks(node));
     run_all_for(&cluster, 60 * SECOND);
     assert_all_is_read(&cluster);
+}
+
+const ADDED: [usize; 6] = [6, 7, 8, 9, 10, 11];
+
+/// The first extent has 56 old blocks and their leaf. After `last_steps` and the backup, it is encoded on to nodes
+/// that have been added. Those are still down, so too little of its stripe is found.
+fn restored_without_added_nodes(last_steps: impl FnOnce(&Cluster)) -> Cluster {
+    let shape = Shape { encode_after: 3 * ENCODE_AFTER, ..Shape::roomy(12) };
+    let cluster = Cluster::without_nodes(1, shape, &ADDED);
+    cluster.create_volume("disk", 1024, Policy::new(3, Some("4+2".parse().unwrap())).unwrap(), false);
+    // Otherwise the blocks would wait in the summary for their leaf.
+    read(&cluster, 0);
+    write(&cluster, 0..56, OLD);
+    restart_gateway(&cluster);
+    cluster.world.run_for(ENCODE_AFTER);
+    last_steps(&cluster);
+    let backup = back_up(&cluster);
+    cluster.heal();
+    cluster.wait_until("the extent to be encoded", || cluster.extents()[0].nodes.len() == 6);
+    cluster.world.run_for(3 * SECOND);
+    let is_added = |name: &&String| ADDED.contains(&name[1..].parse().unwrap());
+    assert!((3..6).contains(&cluster.extents()[0].nodes.iter().filter(is_added).count()));
+    restore(&cluster, backup);
+    cluster.heal_but_for(&ADDED);
+    cluster.world.run_for(10 * SECOND);
+    cluster
+}
+
+#[test]
+fn nor_one_whose_other_pieces_are_on_nodes_that_were_added_after_the_backup() {
+    let cluster = restored_without_added_nodes(|_| {});
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(120 * SECOND);
+    assert!(warns(&cluster, &["cannot be used yet", "nodes that were added after the backup"]));
+    run_all_for(&cluster, 60 * SECOND);
+    assert_eq!([0, 55].map(|block| read(&cluster, block)), [Some(OLD); 2]);
 }
 
 /// Each of the two may be listed for the other's piece.
@@ -161,6 +202,11 @@ fn a_node_with_a_piece_of_a_stripe_that_cannot_be_used_says_so_and_is_drained_on
     assert!(warns(&cluster, &[&stuck_node_drain(&Node(node).to_string()), "finish-restore"]));
 
     cluster.ask(&word(&cluster)).unwrap();
+    cluster.world.run_for(120 * SECOND);
+    assert!(used_bytes(&cluster, node) > 0);
+    assert!(warns(&cluster, &[&stuck_node_drain(&Node(node).to_string()), "--no-more-nodes"]));
+
+    cluster.ask(&last_word(&cluster)).unwrap();
     cluster.wait_until("the drain to end", || {
         assert!(!warns(&cluster, &[&stuck_node_drain(&Node(node).to_string())]));
         used_bytes(&cluster, node) == 0
@@ -175,6 +221,10 @@ fn so_is_a_disk() {
     cluster.world.run_for(5 * SECOND);
     let path = drain_fullest_spindle(&cluster, node);
     cluster.world.run_for(60 * SECOND);
+    assert!(warns(&cluster, &[&stuck_drain(&Node(node).to_string()), "--no-more-nodes"]));
+
+    cluster.ask(&last_word(&cluster)).unwrap();
+    cluster.world.run_for(60 * SECOND);
     assert_eq!(cluster.command_disk(node, &path, DiskAction::Remove), Ok(()));
 }
 
@@ -187,7 +237,7 @@ fn drains_say_that_a_stripe_waits_for_a_loss_to_be_accepted_and_end_after_that()
     let names = cluster.extents()[1].nodes.clone();
     restore(&cluster, backup);
     run_all_for(&cluster, 10 * SECOND);
-    cluster.ask(&word(&cluster)).unwrap();
+    cluster.ask(&last_word(&cluster)).unwrap();
     let extents = cluster.extents();
     let name = names.iter().find(|name| extents[1..].iter().all(|it| !it.nodes.contains(name))).unwrap();
     let node = name[1..].parse().unwrap();
