@@ -57,4 +57,11 @@ the earlier writes of the tail, so its blocks give errors like that leaf's other
 
 `a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_that_leaf` and the test after it show it. No format has changed.
 
-**What is left.** The blocks of a lost leaf give errors even if a trim has covered them all, since nothing says which extents to count them out of. If the leaf returns after all, that trim is among the writes that were given up.
+**What is left.** The blocks of a lost leaf give errors even if a trim has covered them all, since nothing says which extents to count them out of.
+
+### If the leaf returns
+
+The author of that fix noted that such a trim was forgotten, and the simulator then showed it: once the leaf's stripe had been found on nodes that came late, the trimmed blocks read their old bytes, although the trim's record had never been lost.
+
+The trim now waits in the summary, as writes do, and is entered before them if the leaf is ever read. `a_trim_that_was_replayed_without_its_leaf_holds_when_the_leaf_returns` shows it.
+It cost a new field in the summary at version 9, which only such a volume writes.

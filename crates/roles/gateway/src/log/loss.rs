@@ -20,7 +20,7 @@ pub struct Loss {
     accepted_below: Cell<ExtentNumber>,
     /// Many slices may be waiting at once, and one question does for all.
     next_asking: Cell<Instant>,
-    has_occurred: Cell<bool>,
+    occurred: Cell<Option<Gate<9>>>,
     /// The slots with pages of the map that the recovery has gone on without.
     pub pages: RefCell<BTreeSet<Location>>,
 }
@@ -36,7 +36,7 @@ impl Loss {
             restoration,
             accepted_below: Cell::default(),
             next_asking: Cell::default(),
-            has_occurred: Cell::new(false),
+            occurred: Cell::new(None),
             pages: RefCell::default(),
         }
     }
@@ -55,8 +55,8 @@ impl Loss {
 
     /// Returns whether the recovery may go on without what `extent` has lost. If not, status shows `why` it waits.
     pub async fn is_accepted(&self, ownership: &Ownership, extent: ExtentNumber, why: &str) -> bool {
-        let gate = Gate::open(ownership.cell.settings().cluster_version);
-        if let Ok(gate) = gate
+        let gate = Gate::open(ownership.cell.settings().cluster_version).ok();
+        if let Some(gate) = gate
             && extent >= self.accepted_below.get()
             && ownership.host.now() >= self.next_asking.get()
         {
@@ -71,9 +71,9 @@ impl Loss {
         let (is_accepted, volume) = (extent < self.accepted_below.get(), &ownership.info.name);
         if is_accepted {
             tracing::warn!(volume, %extent, "going on with what is left of the log, as the operator has allowed");
-            self.has_occurred.set(true);
+            self.occurred.set(self.occurred.get().or(gate));
         } else {
-            let first = if gate.is_ok() { "" } else { "finish the upgrade and " };
+            let first = if gate.is_some() { "" } else { "finish the upgrade and " };
             let hope = match self.is_from_backup(extent) {
                 true => "The restored backup names pieces that have gone since. To go on without them",
                 false => "It goes on if the disks that had them return. If they never will",
@@ -86,6 +86,11 @@ impl Loss {
 
     /// Whether the recovery has gone on without a part of the log.
     pub fn has_occurred(&self) -> bool {
-        self.has_occurred.get()
+        self.occurred().is_some()
+    }
+
+    /// A loss can be accepted only from version 9 on, so this returns that gate if one has occurred.
+    pub fn occurred(&self) -> Option<Gate<9>> {
+        self.occurred.get()
     }
 }

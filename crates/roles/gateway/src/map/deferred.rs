@@ -3,8 +3,14 @@
 //!
 //! They are part of the summary, so a checkpoint need not wait for them. No change can overlook one: its leaf is
 //! [`Missing`] until it is installed, and installing merges it.
+//!
+//! A trim is deferred only if a replay has had to go on without its leaf, which may yet return.
 
+use std::collections::BTreeSet;
+use std::mem::take;
 use std::ops::Range;
+
+use weir_core::compat::{Added, Gate};
 
 use super::page::FANOUT;
 use super::{BlockMap, Location, Missing, leaves_of};
@@ -22,19 +28,36 @@ impl BlockMap {
         superseded
     }
 
-    /// Forgets what has been written to those of the blocks whose leaves are missing, so that reading them needs the
-    /// leaf. Returns the other blocks.
-    pub fn forget_without_leaves(&mut self, blocks: &Range<u64>) -> Vec<Range<u64>> {
+    /// Defers the trim of those of the blocks whose leaves are missing. Reading them then needs the leaf. Returns the
+    /// other blocks.
+    pub fn defer_trim(&mut self, gate: Gate<9>, blocks: &Range<u64>) -> Vec<Range<u64>> {
         let part_in = |leaf: u64| blocks.start.max(leaf * FANOUT)..blocks.end.min((leaf + 1) * FANOUT);
         let (with, without): (Vec<_>, Vec<_>) =
             leaves_of(blocks).map(part_in).partition(|part| self.locate(part.start).is_ok());
         for part in without {
+            if self.summary.deferred_trims.get().is_none() {
+                self.summary.deferred_trims = Added::new(gate, BTreeSet::new());
+            }
+            self.change_deferred_trims(|trims| _ = trims.insert((part.start, part.end)));
             self.summary.partial.forget(&part);
             for (_, location) in Vec::from_iter(self.summary.deferred.extract_if(part, |_, _| true)) {
                 self.count_move(Some(location), None);
             }
         }
         with
+    }
+
+    fn change_deferred_trims(&mut self, change: impl FnOnce(&mut BTreeSet<(u64, u64)>)) {
+        self.summary.deferred_trims = take(&mut self.summary.deferred_trims).map(|mut trims| {
+            change(&mut trims);
+            trims
+        });
+    }
+
+    /// The blocks must be those of whole leaves.
+    pub(super) fn deferred_trims_among(&self, blocks: &Range<u64>) -> impl Iterator<Item = (u64, u64)> {
+        let trims = self.summary.deferred_trims.get().into_iter();
+        trims.flat_map(|trims| trims.range((blocks.start, 0)..(blocks.end, 0))).copied()
     }
 
     /// Works like [`Self::locate`], but a deferred block is found without its leaf.
@@ -55,6 +78,12 @@ impl BlockMap {
 
     /// Merges the deferred blocks among `blocks` whose leaf is in memory now, or has turned out not to exist.
     pub(super) fn merge_deferred(&mut self, blocks: Range<u64>) {
+        // A trim has dropped the deferred blocks that came before it, so it goes first.
+        let trims = self.deferred_trims_among(&blocks).filter(|&(first, _)| self.locate(first).is_ok());
+        for (first, end) in Vec::from_iter(trims) {
+            self.change_deferred_trims(|trims| _ = trims.remove(&(first, end)));
+            (first..end).for_each(|block| _ = self.set(block, None));
+        }
         let ready = self.summary.deferred.range(blocks).filter(|(block, _)| self.locate(**block).is_ok());
         for (block, location) in ready.map(|(&block, &location)| (block, location)).collect::<Vec<_>>() {
             self.summary.deferred.remove(&block);
@@ -66,6 +95,6 @@ impl BlockMap {
 
     /// Returns the blocks that have been merged since the last call, each with the place of its old version.
     pub fn take_superseded(&mut self) -> Vec<(u64, Location)> {
-        std::mem::take(&mut self.superseded)
+        take(&mut self.superseded)
     }
 }

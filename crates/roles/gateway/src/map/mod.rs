@@ -6,7 +6,7 @@
 //! Invariants:
 //! - A page that is not in memory is as its parent's entry has it. Changed pages stay until they are stored.
 //! - A leaf in memory has its index page in memory.
-//! - The leaf of a [deferred] block is missing.
+//! - The leaf of a [deferred] block or trim is missing.
 //! - A block's bytes are those at its location, with any [`partial`] writes since laid over them.
 //! - Usage counts exactly what the tree and the deferred blocks refer to, so an extent with none is not needed by it.
 //!   That is [checked](invariants) at every change, and again before every deletion.

@@ -49,6 +49,7 @@ impl BlockMap {
     fn has_unstored_locations(&self, blocks: &Range<u64>) -> bool {
         let leaves = leaves_of(blocks);
         self.summary.deferred.range(blocks.clone()).next().is_some()
+            || self.deferred_trims_among(blocks).next().is_some()
             || self.changed.range(PageKey::Leaf(leaves.start)..PageKey::Leaf(leaves.end)).next().is_some()
     }
 }

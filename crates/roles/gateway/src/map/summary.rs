@@ -1,14 +1,15 @@
 //! The top of a checkpoint: the summary, which is stored in the log, and the root, which the controller keeps.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use serde::ser::SerializeSeq;
 use serde::{Deserialize, Serialize, Serializer};
 use weir_core::ExtentNumber;
-use weir_core::compat;
+use weir_core::compat::{self, Added};
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::versions::{Holding, Keeping};
 
+use super::page::FANOUT;
 use super::{BrokenInvariant, Location, Malformed, PartialBlocks};
 use crate::packed::{Row, Table};
 
@@ -111,6 +112,8 @@ pub struct Summary {
     /// These locations are newer than what their leaves say.
     pub(super) deferred: BTreeMap<u64, Location>,
     pub(super) partial: PartialBlocks,
+    /// The first block and the end of each trim that its leaf does not show yet. Each lies within one leaf.
+    pub(super) deferred_trims: Added<9, BTreeSet<(u64, u64)>>,
 }
 
 /// A [`Summary`] as it is decoded, before it has been checked.
@@ -122,6 +125,7 @@ pub(super) struct StoredSummary<'a> {
     deferred: Vec<(u64, Location)>,
     #[serde(borrow)]
     partial: Vec<(u64, &'a [u8])>,
+    deferred_trims: Added<9, Vec<(u64, u64)>>,
 }
 
 impl Summary {
@@ -130,11 +134,15 @@ impl Summary {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let StoredSummary { directory, usage, stored_blocks, deferred, partial } =
+        let StoredSummary { directory, usage, stored_blocks, deferred, partial, deferred_trims } =
             compat::decode(bytes).map_err(|_| Malformed)?;
         // An entry that is not a location would otherwise read as 256 MiB of zeros.
         let Directory(Numbers(indexes)) = &directory;
         if indexes.rows().any(|row| Location::from_bits(row.get(1)).is_none()) {
+            return Err(Malformed);
+        }
+        let is_in_one_leaf = |&(first, end): &(u64, u64)| first < end && first / FANOUT == (end - 1) / FANOUT;
+        if !deferred_trims.get().into_iter().flatten().all(is_in_one_leaf) {
             return Err(Malformed);
         }
         // A tree that is built in one go takes half the memory of one that grows in order.
@@ -144,6 +152,7 @@ impl Summary {
             stored_blocks,
             deferred: BTreeMap::from_iter(deferred),
             partial: PartialBlocks::restore(partial)?,
+            deferred_trims: deferred_trims.map(BTreeSet::from_iter),
         })
     }
 
@@ -178,7 +187,8 @@ impl Summary {
     pub(super) fn expected_bytes(&self, more: u64) -> u64 {
         const PAIR_BYTES: u64 = 14;
         let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
-        let pairs = (directory.len() + usage.len() + self.deferred.len()) as u64 + more;
+        let trims = self.deferred_trims.get().map_or(0, BTreeSet::len);
+        let pairs = (directory.len() + usage.len() + self.deferred.len() + trims) as u64 + more;
         pairs * PAIR_BYTES + self.partial.memory_bytes()
     }
 

@@ -142,6 +142,32 @@ fn nor_one_whose_other_pieces_are_on_nodes_that_were_added_after_the_backup() {
     assert_eq!([0, 55].map(|block| read(&cluster, block)), [Some(OLD); 2]);
 }
 
+#[test]
+fn a_trim_that_was_replayed_without_its_leaf_holds_when_the_leaf_returns() {
+    for restarts_gateway in [false, true] {
+        let cluster = restored_without_added_nodes(|cluster| {
+            read(cluster, 512);
+            write(cluster, 512..560, OLD);
+            restart_gateway(cluster);
+            cluster.wait("a trim", connect(cluster).trim(4096, 8 * 4096)).unwrap();
+            write(cluster, 2..3, NEW);
+        });
+        assert_eq!(read(&cluster, 512), None);
+        accept_loss(&cluster);
+        cluster.wait_until("the volume to go on", || read(&cluster, 512).is_some());
+        write(&cluster, 3..4, NEW);
+        if restarts_gateway {
+            restart_gateway(&cluster);
+        }
+        run_all_for(&cluster, 60 * SECOND);
+        for _ in 0..2 {
+            let expected = [OLD, 0, NEW, NEW, 0, OLD].map(Some);
+            assert_eq!([0, 1, 2, 3, 8, 9].map(|block| read(&cluster, block)), expected);
+            restart_gateway(&cluster);
+        }
+    }
+}
+
 /// Each of the two may be listed for the other's piece.
 #[test]
 fn a_stripe_that_is_found_while_two_of_its_nodes_are_away_reads_right_once_they_are_back() {
