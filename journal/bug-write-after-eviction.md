@@ -26,4 +26,7 @@ Ending the epoch would have been simpler, but may disconnect the other clients o
 
 **The test.** `nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner`.
 
-**What it cost.** For that half hour, each `evict --all` lists that client again. A gateway that dies forgets this, while its kernel may still deliver the write. The owner drops that only if the close has arrived with it.
+**What it cost.** For that half hour, each `evict --all` lists that client again.
+
+**A gateway that had stopped** forgot all that, while its kernel still delivered the write, as a further tester showed. So at `evict --all` the owner also refuses every connection that is open by then, whoever has it.
+That costs those clients their connections even if the command then fails. It does not cover an attachment that accepts late writes.

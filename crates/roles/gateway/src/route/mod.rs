@@ -240,6 +240,10 @@ impl Route {
     /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the
     /// nodes [lingers](Self::lingering_writers).
     pub fn evict(&self, whom: &Whom) {
+        // That is how an eviction of all begins. A gateway that has stopped since cannot name the clients that it had.
+        if self.info.shared && *whom == Whom::Connections(Vec::new()) {
+            self.last_writers.borrow_mut().refuse_all();
+        }
         let clients = self.clients.borrow();
         for client in clients.iter().filter(|client| whom.includes(&self.describe(client))) {
             tracing::warn!(

@@ -14,7 +14,7 @@ use weir_wire::forward::WriteSequence;
 const MAX_RANGES: usize = 1 << 16;
 /// Two ranges of one connection are taken to be in one region if fewer than this many lie between them.
 const MAX_ENCLOSED: usize = 16;
-/// Nor may they be further apart than this many times the usual distance between two ranges.
+/// Nor may they be further apart than this many times the distance that nine in ten ranges keep from the next.
 const MAX_SPACINGS: u64 = 256;
 
 #[derive(Default)]
@@ -79,6 +79,13 @@ impl LastWriters {
             self.ranges.clear();
         }
         self.latest = first_of(epoch);
+    }
+
+    /// Has every connection that is open by now refused, wherever it writes.
+    pub fn refuse_all(&mut self) {
+        self.latest.writes += 1;
+        self.known_since = self.latest;
+        self.ranges.clear();
     }
 
     pub fn sequence(&self) -> WriteSequence {
@@ -147,7 +154,7 @@ impl LastWriters {
     fn join_neighbours(&mut self, count: usize) {
         let ranges: Vec<(u64, Written)> = std::mem::take(&mut self.ranges).into_iter().collect();
         let mut spacings = Vec::from_iter(ranges.windows(2).map(|pair| pair[1].0 - pair[0].0));
-        let max_distance = MAX_SPACINGS * *spacings.select_nth_unstable(ranges.len() / 2 - 1).1;
+        let max_distance = MAX_SPACINGS * *spacings.select_nth_unstable((ranges.len() - 1) * 9 / 10).1;
         let harm = |border: usize| {
             let ((_, left), (start, right)) = (ranges[border - 1], ranges[border]);
             let age = (left.by != right.by).then(|| {
@@ -247,6 +254,20 @@ mod tests {
                 writers.note(&(start..start + 4096), own, None);
             }
         }
+    }
+
+    #[test]
+    fn nor_if_they_write_sparsely_in_what_one_has_discarded() {
+        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+        writers.note(&(0..128 << 30), OTHER, None);
+        let opened = writers.sequence();
+        let mut write = |job: u64, block: u64| {
+            let (start, own) = ((job << 34) + block * 4096, FencingToken(10 + job));
+            assert!(writers.are_untouched(&(start..start + 4096), own, opened), "job {job}");
+            writers.note(&(start..start + 4096), own, None);
+        };
+        (0..2 * MAX_RANGES).for_each(|_| write(rng.random_range(0..8), rng.random_range(0..1 << 22)));
+        (0..8).for_each(|job| [0, (1 << 22) - 1].into_iter().for_each(|block| write(job, block)));
     }
 
     #[test]

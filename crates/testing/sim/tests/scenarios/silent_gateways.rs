@@ -291,10 +291,13 @@ fn an_eviction_is_not_confirmed_while_the_client_s_write_may_still_land() {
     }
 }
 
-/// The longer delay outlasts the link, so the client's gateway has given the write up by the time that it arrives.
+/// The longer delay outlasts the link, so the client's gateway has given the write up by the time that it arrives, or
+/// has been restarted.
 #[test]
 fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
-    for (delay, evicted_after) in [(2 * SECOND, SECOND / 10), (12 * SECOND, 8 * SECOND)] {
+    for (delay, evicted_after, is_restarted) in
+        [(2 * SECOND, SECOND / 10, false), (12 * SECOND, 8 * SECOND, false), (12 * SECOND, 8 * SECOND, true)]
+    {
         let cluster = Cluster::new(1, Shape::roomy(5));
         cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
         let owners = plain_client(&cluster, 0, "disk");
@@ -310,6 +313,9 @@ fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
         cluster.world.adjust(|world| world.network_latency = Conditions::default().network_latency);
         cluster.world.slow_down("g1", "g0", 60 * SECOND);
         drop((owners, client));
+        if is_restarted {
+            cluster.restart(Gateway(1));
+        }
         cluster.world.run_for(evicted_after);
 
         let volumes = vec![cluster.volumes()[0].info.id];
