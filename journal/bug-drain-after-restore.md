@@ -46,3 +46,9 @@ That word is not stored: a new term keeps whatever is left, and status asks for 
 
 **What it cost.** The call has a new field, and a drain may need one more command. The two tests of such drains had expected the plain word to delete the pieces, which was the bug. They now check that it does not, and then give the flag.
 A provenance that lists its stripe's nodes was not tried, since it would take room in the record of every piece.
+
+## A node that is listed for an extent that has gone
+
+The same tester found that `node drain --wait` still hung if the backup listed the node for an extent that had been cleaned since. Nothing can rebuild such a piece, and it counted as used. So it did for an open extent that waited for `accept-loss`.
+Once nothing else is left, status now says so and `--wait` fails. The node does not look empty, since a disk with the piece may return.
+`the_drain_of_a_node_that_is_listed_for_an_extent_that_has_gone_says_so` and the test after it show it, and the fix costs nothing.

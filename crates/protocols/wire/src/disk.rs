@@ -183,5 +183,5 @@ pub fn stuck_drain(node: &str) -> String {
 
 /// The same, for a whole node that is being drained.
 pub fn stuck_node_drain(node: &str) -> String {
-    format!("The drain of {node} cannot move the pieces of stripes from after the backup")
+    format!("The drain of {node} cannot move what is left")
 }

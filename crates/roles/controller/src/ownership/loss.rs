@@ -39,13 +39,17 @@ impl Volumes {
         }
     }
 
+    pub fn awaits_acceptance(&self, now: Instant, id: VolumeId) -> bool {
+        self[id].loss_reported_at.is_some_and(|reported_at| now - reported_at <= REPORT_COUNTS_FOR)
+    }
+
     pub fn accept_loss(&mut self, cx: &mut Context, call: AcceptLoss) -> Result<(), String> {
         let volume = self.get(call.volume).ok_or("the volume has been deleted")?;
         let record = &volume.record;
         if record.accepted_loss.get().is_some_and(|accepted| accepted.request == call.request) {
             return Ok(());
         }
-        if volume.loss_reported_at.is_none_or(|reported_at| cx.now - reported_at > REPORT_COUNTS_FOR) {
+        if !self.awaits_acceptance(cx.now, call.volume) {
             return Err(format!(
                 "{} is not waiting for a loss to be accepted: read from it, and see what `weir status` says",
                 record.info.title()

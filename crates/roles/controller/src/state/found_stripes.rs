@@ -146,12 +146,22 @@ impl ControllerState {
     /// Returns the pieces on a node that no layout names, and that will be neither taken nor deleted unless an operator
     /// acts or a disk returns.
     pub(super) fn waiting_pieces_on(&self, id: NodeId) -> BTreeSet<PieceId> {
-        let can_search =
-            self.may_give_up_stripes() && self.members().all(|(_, node)| shows_all_its_disks(node));
-        let is_settling = self.awaits_stripes()
+        if self.is_finding_stripes() {
+            BTreeSet::new()
+        } else {
+            self.found_pieces_that_stay(id, self.can_search())
+        }
+    }
+
+    fn can_search(&self) -> bool {
+        self.may_give_up_stripes() && self.members().all(|(_, node)| shows_all_its_disks(node))
+    }
+
+    /// Whether stripes may be about to be taken or given up, with nobody's help.
+    pub(super) fn is_finding_stripes(&self) -> bool {
+        self.awaits_stripes()
             || !self.found_stripes.due.is_empty()
-            || can_search && !self.has_searched_everywhere();
-        if is_settling { BTreeSet::new() } else { self.found_pieces_that_stay(id, can_search) }
+            || self.can_search() && !self.has_searched_everywhere()
     }
 
     fn extent_made_into(&self, provenance: Provenance) -> Option<ExtentId> {

@@ -5,12 +5,14 @@
 //! returns at any time, but not for what this store goes on to write and might forget in turn.
 
 use weir_core::compat::Gate;
-use weir_core::{NodeId, PieceId};
+use weir_core::{ExtentId, NodeId, PieceId};
 use weir_wire::admin::FinishRestore;
 use weir_wire::control::Extent;
 use weir_wire::disk::{stuck_drain, stuck_node_drain};
 
 use super::ControllerState;
+use crate::extents::is_open;
+use crate::membership::PieceFault;
 use crate::records::{MAX_NUMBER, SKIPPED_PIECES};
 
 /// Nodes that are away may have newer pieces than any that has been seen. This covers at least 256 terms of them.
@@ -119,7 +121,29 @@ impl ControllerState {
     /// Such a node must not look empty, since it would then be taken away.
     pub(super) fn stuck_node_drain_warning(&self, id: NodeId) -> Option<String> {
         let node = &self.nodes[id];
-        (node.record.draining && node.pieces.is_empty() && !self.waiting_pieces_on(id).is_empty())
-            .then(|| format!("{}. {}.", stuck_node_drain(node.name()), self.advice_on_found_pieces()))
+        let stays = |(piece, extent): (&PieceId, &ExtentId)| match is_open(&self.extents[extent]) {
+            true => self.volumes.awaits_acceptance(self.cx.now, extent.volume),
+            false => {
+                node.faults.get(piece) == Some(&PieceFault::Missing)
+                    && self.repairs.critical().contains(extent)
+            }
+        };
+        let may_be_stuck =
+            node.record.draining && self.cell.has_been_restored() && !self.is_finding_stripes();
+        if !may_be_stuck || !node.pieces.iter().all(stays) {
+            return None;
+        }
+        let start = stuck_node_drain(node.name());
+        if !self.waiting_pieces_on(id).is_empty() {
+            let advice = self.advice_on_found_pieces();
+            return Some(format!("{start}, which is of stripes from after the backup. {advice}."));
+        }
+        (!node.pieces.is_empty()).then(|| {
+            format!(
+                "{start}. The node is listed for pieces that cannot be rebuilt. Bring back any nodes and disks that \
+                 are away, and accept any loss that status names. Otherwise delete the volumes that have lost data, or \
+                 stop the node and forget it."
+            )
+        })
     }
 }

@@ -255,6 +255,30 @@ fn so_is_a_disk() {
 }
 
 #[test]
+fn the_drain_of_a_node_that_is_listed_for_an_extent_that_has_gone_says_so() {
+    let cluster = restored_after_cleaning(64..120);
+    cluster.ask(&word(&cluster)).unwrap();
+    let name = cluster.extents()[1].nodes[0].clone();
+    cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+    cluster.world.run_for(120 * SECOND);
+    assert!(warns(&cluster, &[&stuck_node_drain(&name), "cannot be rebuilt"]));
+}
+
+#[test]
+fn so_does_that_of_a_node_with_an_open_extent_that_waits_for_a_loss_to_be_accepted() {
+    let cluster = settled_volume(1);
+    write(&cluster, 48..104, NEW);
+    restore_after_doing(&cluster, true, || clean_away(&cluster, 48..104));
+    assert_eq!(read(&cluster, 48), None);
+    let name = cluster.extents()[1].nodes[0].clone();
+    cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+    cluster
+        .wait_until("status to say why", || warns(&cluster, &[&stuck_node_drain(&name), "accept any loss"]));
+    accept_loss(&cluster);
+    cluster.wait_until("the drain to end", || used_bytes(&cluster, name[1..].parse().unwrap()) == 0);
+}
+
+#[test]
 fn drains_say_that_a_stripe_waits_for_a_loss_to_be_accepted_and_end_after_that() {
     let cluster = settled_volume(1);
     write(&cluster, 48..104, NEW);
