@@ -55,7 +55,7 @@ impl SpaceAccounts {
     /// Returns the limits for a volume that has not been granted the last reserve.
     pub(super) fn common_limits(&self, volumes: &Volumes, policy: Policy, purpose: Purpose) -> Limits {
         let is_for_clients = matches!(purpose, Purpose::Writes | Purpose::Growth | Purpose::CopyingOut);
-        if is_for_clients || !self.is_broken(policy) {
+        if is_for_clients || !self.is_broken(policy) || self.may_free_nothing(purpose) {
             Limits::above(Mode::KeepHeadroom, self.floors(volumes, Level::last_bytes))
         } else {
             Limits::in_bare_room(self.level(policy.copies()).extent_bytes)
@@ -73,7 +73,9 @@ impl SpaceAccounts {
         open: &Open,
     ) -> SmallVec<[Limits; 2]> {
         let level = self.level(policy.copies());
-        if self.is_reserve_granted_to_another(now, volumes, open.volume) {
+        if self.is_reserve_granted_to_another(now, volumes, open.volume)
+            || self.may_free_nothing(open.purpose)
+        {
             return SmallVec::new();
         }
         if self.is_broken(policy) {
@@ -100,6 +102,11 @@ impl SpaceAccounts {
         let within = Limits::above(Mode::KeepHeadroom, self.floors(volumes, floor));
         let beyond = Self::last_of_bare_room(level, open.purpose).filter(|_| level.has_lost_its_reserve(now));
         [within].into_iter().chain(beyond).collect()
+    }
+
+    /// While a restore keeps pieces, the cleaner's victims may stay. It then gets neither the last reserve nor the headroom.
+    fn may_free_nothing(&self, purpose: Purpose) -> bool {
+        matches!(purpose, Purpose::Cleaning { .. }) && self.keeps_pieces_for_restore()
     }
 
     /// Returns the room that repair must leave on each node. Where it cannot finish anyway, only trims and cleaning can

@@ -331,3 +331,23 @@ fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_
         guest.verify(0..blocks);
     }
 }
+
+#[test]
+fn cleaning_that_frees_nothing_leaves_the_room_for_a_rebuild() {
+    for seed in 0..4 {
+        let shape = Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[8; 5]) };
+        let cluster = Cluster::new(seed, shape);
+        let volume = replicated(&cluster, 3, 4096);
+        let blocks = cluster.attach(&volume, 0).fill(4096);
+        cluster.stop_gateway(0);
+        restore(&cluster, back_up(&cluster));
+        run_all_for(&cluster, 30 * SECOND);
+        let guest = cluster.attach(&volume, 0);
+        (0..blocks / 16).for_each(|nth| guest.trim(nth * 16..nth * 16 + 4));
+        cluster.world.run_for(60 * SECOND);
+        cluster.destroy(0);
+        cluster.world.run_for(300 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0, "seed {seed}");
+        guest.verify(0..blocks);
+    }
+}
