@@ -5,6 +5,7 @@
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
@@ -48,7 +49,7 @@ pub struct Cleaner {
     /// A round may take minutes, and the log's tail and the changed pages must stay bounded meanwhile.
     pub(super) checkpointer: Rc<Checkpointer>,
     pub(super) scheduler: Rc<Scheduler>,
-    /// These extents could not be read, so the others are cleaned first.
+    /// These extents, or pages that may refer to them, could not be read, so the others are cleaned first.
     failed_reads: RefCell<BTreeSet<ExtentNumber>>,
     /// Whether the garbage was well over its allowance when this round began.
     is_behind: Cell<bool>,
@@ -100,6 +101,10 @@ struct Round<'a> {
     moves: Vec<(Move, bool)>,
     /// The victim that is being read, and the heat of its slots.
     heat: Option<(ExtentNumber, Vec<Heat>)>,
+    /// The slots with pages of the map that have turned out to be lost.
+    lost_pages: RefCell<BTreeSet<Location>>,
+    /// These victims have slots that a missing page may refer to. Such slots stay, and keep their extent if they are live.
+    in_doubt: BTreeSet<ExtentNumber>,
 }
 
 enum Filled {
@@ -187,6 +192,8 @@ impl Cleaner {
             output: None,
             moves: Vec::new(),
             heat: None,
+            lost_pages: RefCell::default(),
+            in_doubt: BTreeSet::new(),
         };
         let copied = round.copy(victims).await;
         if let Some(output) = &round.output {
@@ -201,6 +208,14 @@ impl Cleaner {
                 if let Err(Stop::Closed) = adopted {
                     return Err(IoError::Closed);
                 }
+            }
+        }
+        if !round.in_doubt.is_empty() {
+            let mut failed_reads = self.failed_reads.borrow_mut();
+            failed_reads.retain(|&number| self.extents.all().entry(number).is_some());
+            failed_reads.extend(&round.in_doubt);
+            if copied.is_ok() && round.output.is_none() && self.map.borrow().changed_pages() == 0 {
+                return Ok(Filled::Nothing);
             }
         }
         let is_too_small = |output: Output| {
@@ -237,6 +252,12 @@ impl Cleaner {
     async fn give_up_reading(&self, victim: ExtentNumber) -> Stop {
         self.failed_reads.borrow_mut().insert(victim);
         self.extents.refresh(victim).await.map_or_else(Stop::from, |()| Stop::Failed)
+    }
+
+    /// Leaves out the deferred blocks, which are moved without their leaves, since those may be lost.
+    fn needing_leaves(&self, blocks: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+        let map = self.map.borrow();
+        blocks.filter(|&block| !map.is_deferred(block)).map(|block| block..block + 1).collect()
     }
 
     async fn make_way_after(&self, nth_slot: u32) {
@@ -326,13 +347,19 @@ impl Round<'_> {
         if self.heat.as_ref().is_none_or(|(extent, _)| *extent != victim) {
             self.heat = Some((victim, cleaner.extent_reader.heat_of_extent(victim).await));
         }
-        let _pins = cleaner.map.pin_each(blocks.map(Record::blocks)).await?;
+        let blocks = cleaner.needing_leaves(blocks.map(|record| record.blocks().start));
+        let _pins = cleaner.map.pin_what_is_left(blocks.into_iter(), &self.lost_pages).await?;
         for (nth, (&(from, ref slot), record)) in (0..).zip(slots.iter().zip(records)) {
             match record {
-                Some(Record::Block(block)) if cleaner.map.borrow().locate(block) == Ok(Some(from)) => {
+                Some(Record::Block(block))
+                    if cleaner.map.borrow().locate_for_read(block) == Ok(Some(from)) =>
+                {
                     let heat = self.heat_of(block, from);
                     // The slot is copied, so that a few survivors do not keep whole slices in memory.
                     self.batch.push(Survivor { block, from, slot: Record::copy_for(slot, own), heat });
+                }
+                Some(Record::Block(block)) if cleaner.map.borrow().locate(block).is_err() => {
+                    self.in_doubt.insert(victim);
                 }
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
                 _ => {}
@@ -351,14 +378,17 @@ impl Round<'_> {
     }
 
     /// Map pages are not moved. The next checkpoint stores them again.
-    async fn evacuate_pages(&self, at: Location, block: &[u8]) -> Result<(), IoError> {
+    async fn evacuate_pages(&mut self, at: Location, block: &[u8]) -> Result<(), IoError> {
         for page in page::unpack(block).map_err(|_| IoError::Unreadable)? {
             loop {
                 let Err(missing) = self.cleaner.map.borrow_mut().evacuate(page.key, at) else { break };
                 if missing.key == page.key {
                     self.cleaner.map.borrow_mut().install(&page, at).map_err(|_| IoError::Unreadable)?;
+                } else if self.lost_pages.borrow().contains(&missing.location) {
+                    self.in_doubt.insert(at.extent());
+                    break;
                 } else {
-                    self.cleaner.map.load(missing).await?;
+                    self.cleaner.map.load_unless_lost(missing, &self.lost_pages).await?;
                 }
             }
         }
@@ -424,10 +454,14 @@ impl Round<'_> {
             if nth > 0 {
                 cleaner.checkpointer.checkpoint_if_due().await?;
             }
-            let blocks = moves.iter().map(|(moved, _)| moved.block..moved.block + 1);
-            let _pins = cleaner.unless_cut(cleaner.map.pin_each(blocks)).await??;
+            let blocks = cleaner.needing_leaves(moves.iter().map(|(moved, _)| moved.block));
+            let _pins = cleaner.unless_cut(cleaner.map.pin_each(blocks.into_iter())).await??;
             for &(moved, may_be_on_flash) in moves {
                 let adopted = cleaner.map.borrow_mut().adopt(moved);
+                if adopted && cleaner.map.borrow().is_deferred(moved.block) {
+                    // No page has changed, and yet the last checkpoint is out of date.
+                    cleaner.checkpointer.note_records(1);
+                }
                 if may_be_on_flash {
                     cleaner.extent_reader.invalidate(if adopted { moved.from } else { moved.to }, None);
                 }

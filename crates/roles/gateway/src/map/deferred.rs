@@ -20,6 +20,11 @@ impl BlockMap {
     /// the leaf is read, both places of the block count as in use.
     pub fn set_or_defer(&mut self, block: u64, location: Location) -> Option<Location> {
         self.summary.partial.forget(&(block..block + 1));
+        self.relocate(block, location)
+    }
+
+    /// Works like [`Self::set_or_defer`], but the block keeps its fragments.
+    pub(super) fn relocate(&mut self, block: u64, location: Location) -> Option<Location> {
         if self.locate(block).is_ok() {
             return self.set(block, Some(location));
         }
@@ -64,6 +69,10 @@ impl BlockMap {
     pub fn locate_for_read(&self, block: u64) -> Result<Option<Location>, Missing> {
         self.locate(block)
             .or_else(|missing| self.summary.deferred.get(&block).map(|&at| Some(at)).ok_or(missing))
+    }
+
+    pub fn is_deferred(&self, block: u64) -> bool {
+        self.summary.deferred.contains_key(&block)
     }
 
     pub fn deferred_blocks(&self) -> usize {

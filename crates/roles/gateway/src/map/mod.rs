@@ -181,7 +181,7 @@ impl BlockMap {
 
     /// Whether a block has been granted room that no snapshot shares.
     pub fn has_own_room(&self, block: u64, keeps: impl Fn(ExtentNumber) -> bool) -> Result<bool, Missing> {
-        let is_kept = self.locate(block)?.is_some_and(|at| keeps(at.extent()));
+        let is_kept = self.locate_for_read(block)?.is_some_and(|at| keeps(at.extent()));
         Ok(is_kept || self.partial().first_among(&(block..block + 1)).is_some())
     }
 
@@ -244,9 +244,9 @@ impl BlockMap {
     /// Points the map at the cleaner's copy, unless the guest has rewritten or trimmed the block since.
     pub fn adopt(&mut self, moved: Move) -> bool {
         // The copy holds the bytes that the cleaner read. After a rewrite, it would bring them back.
-        let current = self.locate(moved.block) == Ok(Some(moved.from));
+        let current = self.locate_for_read(moved.block) == Ok(Some(moved.from));
         if current {
-            self.set(moved.block, Some(moved.to));
+            self.relocate(moved.block, moved.to);
         }
         current
     }

@@ -121,24 +121,35 @@ impl PagedMap {
     ) -> Result<Vec<LeafPin>, IoError> {
         let leaves = Vec::from_iter(ranges.map(|blocks| leaves_of(&blocks)));
         let pins = leaves.iter().map(|leaves| self.borrow().pin(leaves.clone())).collect();
-        let load = async |missing: Missing| match self.load(missing).await {
+        loop {
+            let each = leaves.iter().cloned().flatten();
+            let missing = each.filter_map(|leaf| self.borrow().page(PageKey::Leaf(leaf)).err());
+            let untried = missing.filter(|missing| !lost.borrow().contains(&missing.location));
+            let pages = BTreeMap::from_iter(untried.map(|missing| (missing.key, missing)));
+            if pages.is_empty() {
+                return Ok(pins);
+            }
+            let loads = stream::iter(pages.into_values()).map(|missing| self.load_unless_lost(missing, lost));
+            loads.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect::<()>().await?;
+        }
+    }
+
+    /// Works like [`Self::load`], but if no piece has the page, this adds its slot to `lost`.
+    pub async fn load_unless_lost(
+        &self,
+        missing: Missing,
+        lost: &RefCell<BTreeSet<Location>>,
+    ) -> Result<(), IoError> {
+        if lost.borrow().contains(&missing.location) {
+            return Ok(());
+        }
+        match self.load(missing).await {
             Err(IoError::Unreadable) => {
                 lost.borrow_mut().insert(missing.location);
                 self.ownership.note_progress();
                 Ok(())
             }
             outcome => outcome,
-        };
-        loop {
-            let each = leaves.iter().cloned().flatten();
-            let missing = each.filter_map(|leaf| self.borrow().page(PageKey::Leaf(leaf)).err());
-            let untried = missing.filter(|missing| !lost.borrow().contains(&missing.location));
-            let by_slot = BTreeMap::from_iter(untried.map(|missing| (missing.location, missing)));
-            if by_slot.is_empty() {
-                return Ok(pins);
-            }
-            let loads = stream::iter(by_slot.into_values()).map(&load);
-            loads.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect::<()>().await?;
         }
     }
 

@@ -199,7 +199,8 @@ async fn re_replicate(
     let (mut slots, mut pins) = (BytesMut::new(), Vec::new());
     for (at, slot) in tail {
         if let Some(Record::Block(block)) = Record::of(&slot, volume.ownership.info.id) {
-            let blocks = std::iter::once(block..block + 1);
+            // The leaf of a deferred block is not needed, and may be lost.
+            let blocks = (!volume.map.borrow().is_deferred(block)).then_some(block..block + 1).into_iter();
             pins.extend(match loss.has_occurred() {
                 true => volume.map.pin_what_is_left(blocks, &loss.pages).await?,
                 false => volume.map.pin_each(blocks).await?,

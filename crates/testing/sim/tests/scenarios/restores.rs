@@ -238,6 +238,71 @@ fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copi
     }
 }
 
+/// The loss of the first leaf has been accepted, and the acceptance is used up.
+fn going_on_without_a_leaf(seed: u64) -> Cluster {
+    let cluster = restored_without_a_leaf(seed, |cluster| {
+        cluster.wait("a trim", connect(cluster).trim(0, 8 * BLOCK_BYTES as u32)).unwrap();
+    });
+    run_all_for(&cluster, 10 * SECOND);
+    assert_eq!(read(&cluster, 512), None);
+    accept_loss(&cluster);
+    cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
+    restart_gateway(&cluster);
+    cluster
+}
+
+#[test]
+fn nor_do_later_writes_to_it_hang_a_takeover_once_the_acceptance_is_used_up() {
+    for seed in 0..4 {
+        let cluster = going_on_without_a_leaf(seed);
+        for (nth, byte) in [(0, 1), (1, 2), (2, 3)] {
+            write(&cluster, 0..4, byte);
+            let away = cluster.extents().last().unwrap().nodes[nth][1..].parse().unwrap();
+            [Gateway(0), Node(away)].into_iter().for_each(|it| cluster.process(it).crash());
+            cluster.ensure_running(Gateway(0));
+            cluster.world.run_for(SECOND);
+            assert_eq!([512, 0].map(|block| read(&cluster, block)), [Some(OLD), Some(byte)], "seed {seed}");
+            run_all_for(&cluster, 10 * SECOND);
+            assert_eq!(read(&cluster, 4), None, "seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn nor_do_they_keep_their_extents_from_being_cleaned() {
+    for seed in 0..4 {
+        let cluster = going_on_without_a_leaf(seed);
+        let ids = || Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+        let older = ids();
+        // Each of these blocks stays live among garbage.
+        for block in 0..40 {
+            write(&cluster, block..block + 1, block as u8 + 1);
+            write(&cluster, 800..848, NEW);
+        }
+        let written = Vec::from_iter(ids().into_iter().filter(|id| !older.contains(id)));
+        cluster.wait_until("the garbage to go", || {
+            write(&cluster, 800..848, NEW);
+            cluster.world.run_for(SECOND);
+            ids().iter().filter(|id| written.contains(id)).count() < 10
+        });
+        for _ in 0..2 {
+            (0..40).for_each(|block| assert_eq!(read(&cluster, block), Some(block as u8 + 1), "seed {seed}"));
+            assert_eq!([40, 512].map(|block| read(&cluster, block)), [None, Some(OLD)], "seed {seed}");
+            restart_gateway(&cluster);
+        }
+    }
+}
+
+// P13: nothing replaces a lost page, and a trim needs its leaf.
+#[test]
+#[should_panic(expected = "the trim is refused")]
+fn a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them() {
+    let cluster = going_on_without_a_leaf(0);
+    let trimmed = cluster.wait("a trim", connect(&cluster).trim(0, 256 * BLOCK_BYTES as u32));
+    trimmed.expect("the trim is refused");
+    assert_eq!(read(&cluster, 0), Some(0));
+}
+
 /// The longer write makes the log open an extent in advance, which nodes that have stayed up know to be empty.
 #[test]
 fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
