@@ -1,0 +1,35 @@
+# Writes under a lost page of the map stopped takeovers and cleaning
+
+An independent tester of [the fix for a trim whose leaf is gone](bug-restore-hangs-the-volume.md#a-trim-whose-leaf-is-gone) found this on real processes.
+A volume had gone on without a page of its map after `accept-loss`, and its guest then wrote to blocks of that page.
+
+- When the gateway and one node died, the whole volume hung. Status asked for another acceptance, although nothing more was lost, or waited for the dead node.
+- No extent with such a write could be cleaned. The garbage filled the cell, and other volumes got ENOSPC.
+
+## Cause
+
+Such a write is deferred: its location waits in the summary until its leaf is read, which is never. A takeover that writes the log's tail again
+read the leaf of each block in it. The cleaner read the leaf of each block in a victim, and one failure ended its round.
+
+## Fix
+
+Neither reads the leaf of a deferred block any more, since the summary says where the block is. The cleaner moves it there.
+If a slot may be referred to by a page that is missing, the cleaner leaves that slot alone, moves the rest, and tries other victims first from then on.
+That destroys nothing, because an extent is deleted only when the map counts no live bytes in it. A write over a deferred block now counts as an overwrite without its leaf, so it is taken also when room is short.
+
+`nor_do_later_writes_to_it_hang_a_takeover_once_the_acceptance_is_used_up` and `nor_do_they_keep_their_extents_from_being_cleaned` show it.
+
+## Cost
+
+No format has changed. On a sound volume, the old place of a deferred block now becomes garbage only when its leaf is read for a request or in the background. The cleaner no longer hastens that.
+
+## What is left
+
+The same tester found that the range can never be mended. Trims there get errors. So do writes to blocks that are not deferred yet, once 16,384 are or while room is short.
+`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them` shows the first. A replay that has more than 65,536 deferred blocks, after several owners in a row have failed, still reads leaves, and may then ask for another acceptance.
+
+Two fixes were weighed, and neither was built.
+
+- **Deferring without a limit.** Every checkpoint stores the whole summary. That would be nearly 1 MiB more for each lost index page, and one slot can hold hundreds of those.
+- **Replacing the page by one whose entries say "lost".** This is the fix to try. Nothing says which extents the old page's blocks are to be counted out of, so the counts must be rebuilt from the rest of the map, or a snapshot's search for live slots fails.
+  It also gives up a page that may yet return, so it needs the operator's word, which only a recovery can ask for today.
