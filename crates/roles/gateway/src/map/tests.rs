@@ -161,6 +161,21 @@ proptest! {
 }
 
 #[test]
+fn a_deferred_block_is_moved_and_has_its_room_without_its_leaf() {
+    let mut backed = Backed::default();
+    let old = backed.set(0, true).unwrap();
+    backed.map = BlockMap::new(backed.checkpoint_around(|_| {}));
+    let [from, to] = [7, 8].map(|extent| Location::new(ExtentNumber(extent), 0));
+    backed.map.set_or_defer(0, from);
+    assert_eq!(backed.map.has_own_room(0, |_| true), Ok(true));
+    assert!(!backed.map.adopt(Move { block: 0, from: old, to }));
+    assert!(backed.map.adopt(Move { block: 0, from, to }));
+    assert_eq!(backed.locate(0), Some(to));
+    backed.set(0, false);
+    assert_eq!(backed.checkpoint_around(|_| {}), Summary::default(), "usage has leaked");
+}
+
+#[test]
 fn a_root_and_a_summary_are_read_as_they_were_first_written_and_an_older_root_is_refused() {
     let at = Location::new(ExtentNumber(1), 2);
     let root = Root::decode(&[8, 0x80, 0x80, 0x40, 1, 0x82, 0x80, 0x40, 2]);
