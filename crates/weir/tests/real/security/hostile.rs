@@ -151,27 +151,26 @@ fn a_member_that_sends_half_frames_pins_little_and_starves_nobody() {
 
 #[test]
 fn a_tenant_that_has_said_goodbye_behind_long_zeroings_is_disconnected_when_it_is_revoked() {
-    let cluster = secured("");
-    // Each zeroing then takes most of an hour.
-    cluster.run("volume cap red --bandwidth 10KB");
     let mut zeroing = largest_request(WRITE_ZEROES).to_vec();
     zeroing[5] = NO_HOLE;
     let goodbye = [b"\x25\x60\x95\x13\0\0\0\x02", &[0; 20][..]].concat();
-    let clients = || cluster.json("volume clients red")["clients"].as_array().unwrap().len();
-    on_host(async |host| {
-        let red = holding(host, &cluster.issue("tenant", "red"));
-        let mut kept = Vec::new();
-        // The gateway reads the goodbye of the first, and waits for room before that of the second.
-        for zeroings in [1, 200] {
+    // The gateway reads the goodbye of the first, and waits for room before that of the second. Each has a cluster of its
+    // own, since one writer would end the other's connection.
+    for zeroings in [1, 200] {
+        let cluster = secured("");
+        // Each zeroing then takes most of an hour.
+        cluster.run("volume cap red --bandwidth 10KB");
+        let clients = || cluster.json("volume clients red")["clients"].as_array().unwrap().clone();
+        on_host(async |host| {
+            let red = holding(host, &cluster.issue("tenant", "red"));
             let (stream, outbox) = (attach(&red, &cluster.at("g0", "nbd")).await, Outbox::default());
             outbox.push([zeroing.repeat(zeroings), goodbye.clone()].concat().into());
             select(pin!(outbox.pump(&*stream)), pin!(outbox.flushed())).await;
-            kept.push(stream);
-        }
-        eventually("both are served", || clients() == 2);
+            eventually("it is the writer", || clients().iter().any(|client| client["is_writer"] == true));
 
-        succeed(&mut revoke(&cluster, "tenant red --yes"));
-        hand_list_to(&cluster, "g0");
-        eventually("both are disconnected", || clients() == 0);
-    });
+            succeed(&mut revoke(&cluster, "tenant red --yes"));
+            hand_list_to(&cluster, "g0");
+            eventually("it is disconnected", || clients().is_empty());
+        });
+    }
 }
