@@ -48,5 +48,9 @@ The review also read the fix against races of heartbeats with deletions, deletio
 `a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_do_two_restores_in_a_row` are expected to fail. Both give errors and no wrong answer, and accepting loses nothing. No fix has been tried.
 At version 8 a node may neither save its account of deletions nor be asked for it. For two restores, each node would have to keep a verdict on every restore that an open extent has been through, including those that no controller ever ran on.
 
+A busy machine showed a third case, in the real test of a backup of etcd. A gateway gives up an empty extent on a node that is slow, so its nodes have deleted something since the backup
+(`nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since`). An attempt failed: a node did not count the deletion of a piece that it had never got. With one node paused again and again,
+7 runs of 24 still asked for an acceptance, against 5 of 18 before, so it was not kept. Each node would probably have to save which of the pieces that it has deleted were empty.
+
 The check of the promises also got errors from a volume that no client had changed since the backup. The cleaner merges a volume's extents seconds after its last write, and deletes those that the backup names.
 `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.

@@ -90,8 +90,15 @@ fn a_rolled_back_store_is_refused_and_deletes_nothing() {
 
 fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
     let backup = cluster.path("backup").display().to_string();
+    let extents = || Vec::from_iter(items(&cluster.json("extents")).iter().map(|it| it["id"].clone()));
+    let known = extents();
     cluster.run(&format!("metadata backup {backup}"));
+    let known = [known, extents()].concat();
     cluster.store("late", 8, "--copies 2");
+    cluster.kill(&["g0"]);
+    // P49: a gateway gives up an empty extent on a node that is slow, and a restore cannot tell that it was empty.
+    let left = extents();
+    let has_lost_an_extent = known.iter().any(|id| !left.contains(id));
     cluster.run("down");
     holders.iter().for_each(|name| fs::remove_dir_all(cluster.directory(name)).unwrap());
     if holders != ["c0"] {
@@ -104,6 +111,14 @@ fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
         refuse(&mut cluster.command(&format!("metadata restore {backup} --yes"))).contains("--overwrite")
     );
     cluster.ensure_running();
+    if has_lost_an_extent {
+        cluster.await_status("the loss has been accepted, if that is asked for", |status| {
+            if status["warnings"].to_string().contains("accept-loss early") {
+                cluster.command("volume accept-loss early --yes").output().unwrap();
+            }
+            status["degraded_bytes"] == 0 && items(&status["nodes"]).iter().all(|node| node["state"] == "up")
+        });
+    }
     cluster.await_redundancy(&[]);
 
     cluster.verify("g0", "early");

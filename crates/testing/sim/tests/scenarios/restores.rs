@@ -350,6 +350,22 @@ fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
 
+// P49: what is left of it. The gateway gives the empty extent up, and its nodes then cannot vouch for it.
+#[test]
+#[should_panic(expected = "nothing has been written since the backup")]
+fn nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since() {
+    let cluster = settled_volume(1);
+    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
+    let slow = Node(cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap());
+    restore_after_doing(&cluster, true, || {
+        cluster.process(slow).pause();
+        cluster.world.run_for(3 * SECOND);
+        cluster.process(slow).resume();
+        cluster.world.run_for(SECOND);
+    });
+    assert_eq!(read(&cluster, 0), Some(NEW), "nothing has been written since the backup");
+}
+
 #[test]
 fn nor_does_it_if_everything_restarts_again_just_after_the_restore() {
     for seed in 0..4 {
