@@ -297,6 +297,24 @@ fn what_the_restored_store_has_let_go_of_is_warned_of_and_goes_with_the_word() {
     assert_nothing_is_in_use(&cluster);
 }
 
+// P20: the price of keeping every piece that another backup may need.
+#[test]
+#[should_panic(expected = "an overwrite was refused")]
+fn a_full_cell_takes_every_overwrite_before_the_word_is_given() {
+    let cluster =
+        Cluster::new(0, Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[8; 5]) });
+    let volume = replicated(&cluster, 3, 4096);
+    let blocks = cluster.attach(&volume, 0).fill(4096);
+    cluster.stop_gateway(0);
+    restore(&cluster, back_up(&cluster));
+    run_all_for(&cluster, 30 * SECOND);
+    let guest = cluster.attach(&volume, 0);
+    for block in (0..blocks).map(|nth| nth * 37 % blocks) {
+        let outcome = cluster.world.try_block_on(300 * SECOND, guest.begin_write(block..block + 1));
+        assert_eq!(outcome, Some(Outcome::Done), "an overwrite was refused");
+    }
+}
+
 #[test]
 fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_given() {
     for seed in 0..6 {
