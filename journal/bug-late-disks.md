@@ -315,3 +315,21 @@ The words about such a disk no longer advise erasing it outright.
 **The tests.** `a_stray_flash_file_does_not_outvote_the_node_s_spindle` and the one after it.
 
 **The cost.** Real flash beside a stray spindle is now the one that is turned away until the mount comes. A node that started on none of its own disks still needs a restart, as status says.
+
+## A new disk was not used, and a node changed over the wrong way
+
+**How it showed.** An independent tester of the fix above found both on real processes. A node whose spindle had died started on a stray file. A new disk was mounted over that, and `weir disk add` said "in service" but did nothing.
+After the same on a second node and a blackout, acknowledged data lay only beneath the mounts.
+And a node that ran on its own spindles changed to the stray files when one mount went away, and could not change back.
+
+**The cause.** The command took any disk in service at the path for the one that was meant. The second vote did not tell a mount that goes from one that comes, and left the former disks locked.
+
+**The fix.** A device says whether its path still leads to it, and if not, whether its own mount is still there. `weir disk add` puts the disk that is at the path now to use, and drains the hidden file. It refuses other paths until then.
+A disk whose mount has gone keeps its vote, and a change of identity closes the files that it leaves.
+
+**The tests.** `a_disk_that_is_added_over_a_file_in_service_takes_its_place` and `a_node_keeps_its_own_disks_when_their_mount_goes`.
+
+**The cost.** No other disk can be added to a node while the path of an active one leads elsewhere.
+
+**What is left.** Heartbeats do not say that a file is hidden, so status does not either, and `--former-disks-gone` is not refused. An operator who mounts a blank disk and never adds it still has data go beneath the mount.
+That was found too late for a change of the protocol, and no fix has been tried.

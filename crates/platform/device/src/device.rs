@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, Site, covering};
+use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, Reach, Site, covering};
 use weir_host::{Host, Task};
 
 use crate::dispatch::{DirectRequest, Dispatcher};
@@ -216,6 +216,12 @@ impl Device {
     pub async fn is_superseded(&self) -> bool {
         let Some(target) = self.0.dispatcher.target() else { return false };
         target.is_superseded_at(&self.config().path).await.unwrap_or(false)
+    }
+
+    /// See [`BlockDevice::reach_from`].
+    pub async fn reach(&self) -> Reach {
+        let Some(target) = self.0.dispatcher.target() else { return Reach::AtItsPath };
+        target.reach_from(&self.config().path).await.unwrap_or(Reach::AtItsPath)
     }
 
     /// See [`BlockDevice::has_blank_true_end`].

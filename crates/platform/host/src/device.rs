@@ -43,6 +43,11 @@ pub trait BlockDevice {
         Box::pin(std::future::ready(Ok(false)))
     }
 
+    /// What is no file always counts as at its path.
+    fn reach_from(&self, _path: &str) -> Completion<Reach> {
+        Box::pin(std::future::ready(Ok(Reach::AtItsPath)))
+    }
+
     /// Whether the last `bytes` of the whole device or file are zeros, if it was opened with another size than it has.
     fn has_blank_true_end(&self, _bytes: usize) -> Completion<bool> {
         Box::pin(std::future::ready(Ok(true)))
@@ -70,6 +75,16 @@ pub trait BlockDevice {
 
     /// Tells the device that whole pages are no longer needed. A device that cannot discard does nothing.
     fn discard(&self, offset: u64, bytes: u64) -> Completion<()>;
+}
+
+/// Whether the next start would find a file that is open now.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Reach {
+    AtItsPath,
+    /// Its file system is still mounted, but its path leads elsewhere or nowhere.
+    Hidden,
+    /// Its mount has gone, and its path leads elsewhere or nowhere.
+    Unmounted,
 }
 
 /// Where a device lies, which tells a replaced disk from a file beneath a mount that is late.

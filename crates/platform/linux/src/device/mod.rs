@@ -22,7 +22,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use weir_host::device::{
-    BlockDevice, Completion, Devices, Durability, Site, aligned_buffer, covering, is_aligned, trim,
+    BlockDevice, Completion, Devices, Durability, Reach, Site, aligned_buffer, covering, is_aligned, trim,
 };
 use weir_host::{Host, MAX_INLINE_BYTES};
 
@@ -149,6 +149,11 @@ impl BlockDevice for RealDevice {
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
         let (device, path) = (self.device.clone(), path.to_owned());
         Box::pin(in_pool(move || device.is_superseded_at(path.as_ref())))
+    }
+
+    fn reach_from(&self, path: &str) -> Completion<Reach> {
+        let (device, path) = (self.device.clone(), path.to_owned());
+        Box::pin(in_pool(move || device.reach_from(path.as_ref())))
     }
 
     fn has_blank_true_end(&self, bytes: usize) -> Completion<bool> {

@@ -120,7 +120,9 @@ fn a_device_knows_when_its_path_leads_to_another() {
     with_each_engine(async |devices, scratch| {
         let (device, path) = (create(&*devices, scratch).await.unwrap(), scratch.join("made/on/demand"));
         assert!(!device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
+        assert_eq!(device.reach_from(path.to_str().unwrap()).await.unwrap(), Reach::AtItsPath);
         std::fs::remove_file(&path).unwrap();
+        assert_eq!(device.reach_from(path.to_str().unwrap()).await.unwrap(), Reach::Hidden);
         std::fs::write(&path, "").unwrap();
         assert!(device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
     });

@@ -186,10 +186,10 @@ impl Store {
 
     /// The path leads to another of the node's disks now. What is in service there will be out of reach after the next
     /// start, so it is drained while it is still open.
-    async fn drain_hidden_disk(&self, path: &str) -> Result<(), DiskError> {
+    pub(super) async fn drain_hidden_disk(&self, path: &str) -> Result<(), DiskError> {
         for hidden in self.disks_with_path(path).iter().filter(|it| it.is_working() && !it.is_draining.get())
         {
-            tracing::warn!(disk = path, "a disk is back, and its stand-in is drained");
+            tracing::warn!(disk = path, "a disk is drained, since its path leads to another");
             self.set_disk_draining(hidden, true).await?;
         }
         Ok(())

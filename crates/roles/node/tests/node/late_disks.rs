@@ -162,6 +162,54 @@ fn a_node_that_started_between_its_own_disks_and_stray_files_takes_its_own_once_
 }
 
 #[test]
+fn a_node_keeps_its_own_disks_when_their_mount_goes() {
+    let mut rig = with_stray_files();
+    let identity = rig.next_heartbeat().disk;
+    rig.process.lose_power();
+    rig.flash().lift();
+    rig.restart();
+    rig.drives("slow").iter().for_each(Drive::lift);
+    rig.world.run_for(20 * SECOND);
+    assert_eq!(rig.next_heartbeat().disk, identity);
+}
+
+/// Returns a node that has started on a stray file since its spindle was dead, and has had a blank disk mounted over that.
+fn with_hidden_spindle() -> Rig {
+    let mut rig = with_stray_files();
+    let spindle = rig.drives(SPINDLE).remove(0);
+    rig.process.lose_power();
+    spindle.lift();
+    rig.restart();
+    spindle.wipe();
+    spindle.revive();
+    rig.world.run_for(20 * SECOND);
+    rig
+}
+
+#[test]
+fn a_disk_that_is_added_over_a_file_in_service_takes_its_place() {
+    let mut rig = with_hidden_spindle();
+    let add =
+        |path, tier, overwrite| command(&rig, path, DiskAction::Add { tier, file_bytes: None, overwrite });
+    assert!(add(FLASH, Tier::Flash, true).is_err_and(|why| why.contains("no longer leads")));
+    (0..2).for_each(|_| add(SPINDLE, Tier::Slow, false).unwrap());
+    add(FLASH, Tier::Flash, true).unwrap();
+    rig.put(7, 10).unwrap();
+    rig.world.run_for(20 * SECOND);
+    rig.restart();
+    assert_eq!(whole_pieces(&rig), [7]);
+    assert!(rig.next_heartbeat().disks.each.iter().all(|disk| disk.state == DiskState::Active));
+}
+
+// L3: only `weir disk add` looks whether a mount hides a file in service.
+#[test]
+#[should_panic(expected = "a hidden file is reported as active")]
+fn a_file_that_a_blank_mount_hides_is_not_reported_as_active() {
+    let rig = with_hidden_spindle();
+    assert_ne!(state_of(&rig, SPINDLE), DiskState::Active, "a hidden file is reported as active");
+}
+
+#[test]
 fn flash_that_once_had_the_journal_and_appears_first_does_not_get_it_back() {
     let mut rig = with_two_flash_devices();
     command(&rig, FLASH, DiskAction::Drain).unwrap();

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability, Site};
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, Reach, Site};
 
 use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
 use super::{Drive, Drives, Presence, Reads};
@@ -143,6 +143,20 @@ impl BlockDevice for Handle {
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
         let is_other = self.drives.get(path).is_some_and(|drive| !Rc::ptr_eq(&drive.0, &self.drive.0));
         Box::pin(std::future::ready(Ok(is_other)))
+    }
+
+    fn reach_from(&self, path: &str) -> Completion<Reach> {
+        let is_lifted = |drive: &Drive| drive.0.presence.get() == Presence::Lifted;
+        let reach = match self.drives.get(path) {
+            Some(drive) if Rc::ptr_eq(&drive.0, &self.drive.0) && is_lifted(&drive) => Reach::Unmounted,
+            Some(drive)
+                if !Rc::ptr_eq(&drive.0, &self.drive.0) && drive.0.presence.get() == Presence::Working =>
+            {
+                Reach::Hidden
+            }
+            _ => Reach::AtItsPath,
+        };
+        Box::pin(std::future::ready(Ok(reach)))
     }
 
     fn read_into(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {

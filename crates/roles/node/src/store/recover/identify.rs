@@ -54,6 +54,11 @@ pub enum DiskError {
     NoDisks,
     #[error("the node has no disk {path}")]
     Unknown { path: String },
+    #[error(
+        "{path} no longer leads to the file that is in service there: mount that again, or first give `weir disk add` \
+         for that path"
+    )]
+    Astray { path: String },
     #[error("{path} is in service: drain it first, and wait until it is empty")]
     InService { path: String },
     #[error(
