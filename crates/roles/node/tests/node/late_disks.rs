@@ -173,26 +173,27 @@ fn a_node_keeps_its_own_disks_when_their_mount_goes() {
     assert_eq!(rig.next_heartbeat().disk, identity);
 }
 
-/// Returns a node that has started on a stray file since its spindle was dead, and has had a blank disk mounted over that.
-fn with_hidden_spindle() -> Rig {
+/// Returns a node that has started on a stray file for its dead spindle, and the path at which a blank disk now hides that.
+fn with_hidden_spindle() -> (Rig, String) {
     let mut rig = with_stray_files();
-    let spindle = rig.drives(SPINDLE).remove(0);
+    let spindle = rig.drives("slow").remove(0);
     rig.process.lose_power();
     spindle.lift();
     rig.restart();
     spindle.wipe();
     spindle.revive();
     rig.world.run_for(20 * SECOND);
-    rig
+    let path = rig.config.disks.iter().find(|disk| disk.tier == Tier::Slow).unwrap().path.clone();
+    (rig, path)
 }
 
 #[test]
 fn a_disk_that_is_added_over_a_file_in_service_takes_its_place() {
-    let mut rig = with_hidden_spindle();
+    let (mut rig, spindle) = with_hidden_spindle();
     let add =
         |path, tier, overwrite| command(&rig, path, DiskAction::Add { tier, file_bytes: None, overwrite });
     assert!(add(FLASH, Tier::Flash, true).is_err_and(|why| why.contains("no longer leads")));
-    (0..2).for_each(|_| add(SPINDLE, Tier::Slow, false).unwrap());
+    (0..2).for_each(|_| add(&spindle, Tier::Slow, false).unwrap());
     add(FLASH, Tier::Flash, true).unwrap();
     rig.put(7, 10).unwrap();
     rig.world.run_for(20 * SECOND);
@@ -205,8 +206,8 @@ fn a_disk_that_is_added_over_a_file_in_service_takes_its_place() {
 #[test]
 #[should_panic(expected = "a hidden file is reported as active")]
 fn a_file_that_a_blank_mount_hides_is_not_reported_as_active() {
-    let rig = with_hidden_spindle();
-    assert_ne!(state_of(&rig, SPINDLE), DiskState::Active, "a hidden file is reported as active");
+    let (rig, spindle) = with_hidden_spindle();
+    assert_ne!(state_of(&rig, &spindle), DiskState::Active, "a hidden file is reported as active");
 }
 
 #[test]
