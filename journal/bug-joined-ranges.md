@@ -14,3 +14,4 @@ closed that one for "another connection may have written the same bytes", althou
 **What a second tester found.** After a discard of the whole volume, a neighbour that wrote on both sides of a client's region was given that region too, since it was one old range between two of its own.
 Ranges are now taken to be in one region only if they are near each other (`nor_for_what_a_neighbour_writes_on_both_sides_of_their_region`).
 A third tester found that "near" was at first too near for sparse writes, since it went by the median distance (`nor_if_they_write_sparsely_in_what_one_has_discarded`).
+A fourth found that the cure undid the first case for large sparse regions, so the factor was lowered from 256 to 16, and both tests hold it there.

@@ -15,7 +15,7 @@ const MAX_RANGES: usize = 1 << 16;
 /// Two ranges of one connection are taken to be in one region if fewer than this many lie between them.
 const MAX_ENCLOSED: usize = 16;
 /// Nor may they be further apart than this many times the distance that nine in ten ranges keep from the next.
-const MAX_SPACINGS: u64 = 256;
+const MAX_SPACINGS: u64 = 16;
 
 #[derive(Default)]
 pub struct LastWriters {
@@ -272,14 +272,17 @@ mod tests {
 
     #[test]
     fn nor_for_what_a_neighbour_writes_on_both_sides_of_their_region() {
-        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
-        writers.note(&(0..3 << 30), FencingToken(9), None);
-        let opened = writers.sequence();
-        for _ in 0..2 * MAX_RANGES {
-            let start = (rng.random_range(0..2) << 31) + rng.random_range(0..1 << 18) * 4096;
-            writers.note(&(start..start + 4096), ONE, None);
+        for (side, region) in [(1u64 << 30, 1u64 << 30), (500 << 30, 2 << 30)] {
+            let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+            writers.note(&(0..2 * side + region), FencingToken(9), None);
+            let opened = writers.sequence();
+            for _ in 0..2 * MAX_RANGES {
+                let start =
+                    rng.random_range(0..2) * (side + region) + rng.random_range(0..side / 4096) * 4096;
+                writers.note(&(start..start + 4096), ONE, None);
+            }
+            assert!(writers.are_untouched(&(side..side + region), OTHER, opened), "{region} bytes");
         }
-        assert!(writers.are_untouched(&(1 << 30..2 << 30), OTHER, opened));
     }
 
     #[test]
