@@ -135,3 +135,10 @@ ranges! {
     seeds_from_150_keep_every_promise: 150..175,
     seeds_from_175_keep_every_promise: 175..200,
 }
+
+// P20: no room is left for a checkpoint. A change that shifts the run may hide that without mending it.
+#[test]
+#[should_panic(expected = "NoSpace for a block that v1 has")]
+fn a_small_full_cell_always_keeps_room_for_a_checkpoint() {
+    run_full(83500010);
+}
