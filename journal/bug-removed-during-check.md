@@ -21,3 +21,6 @@
 **The test.** `nor_is_a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full`.
 
 **What it cost.** If the pieces cannot be moved, the spindle must be unplugged, or failed with `weir node throttle --fail-disk`, before it is removed.
+
+**`weir disk add` had the same fault,** as a third tester found on real processes. It closed such a spindle before it checked anything, so the moves stopped and reads hung, and with a new disk at the path the pieces were dropped.
+It is now refused for as long as the removal is. The same test shows it.

@@ -289,6 +289,10 @@ fn nor_is_a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full()
         rig.world.run_for(10 * SECOND);
 
         assert!(command(&rig, path, DiskAction::Remove).is_err(), "{path} has been given up: {faults:?}");
+        if path == SPINDLE {
+            let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false };
+            assert!(command(&rig, path, add).is_err(), "{path} has been closed or replaced: {faults:?}");
+        }
         assert_eq!(whole_pieces(&rig)[..9], Vec::from_iter(0..9));
         rig.drives(path)[0].fail();
         rig.world.run_for(10 * SECOND);
