@@ -19,13 +19,22 @@ That destroys nothing, because an extent is deleted only when the map counts no 
 
 `nor_do_later_writes_to_it_hang_a_takeover_once_the_acceptance_is_used_up` and `nor_do_they_keep_their_extents_from_being_cleaned` show it.
 
+**That fix caused a bug,** which the next tester found on real processes. A victim that a lost page keeps alive is never deleted, so the copies of its other blocks took room and freed none, until the headroom was gone.
+Once a round has met a lost page, the cleaner now counts a victim's survivors first, and copies nothing out of it unless they are all that is live there.
+`copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell` shows it.
+
 ## Cost
+
+A volume with a lost page has its victims read twice. Each new owner may copy one extent's worth in vain before it knows.
 
 No format has changed. On a sound volume, the old place of a deferred block now becomes garbage only when its leaf is read for a request or in the background. The cleaner no longer hastens that.
 
 ## What is left
 
-The same tester found that the range can never be mended. Trims there get errors. So do writes to blocks that are not deferred yet, once 16,384 are or while room is short.
+Extents that hold blocks of a lost page keep their garbage. And if a node that the page's extent names is dead, the cleaner waits for the page for ever, since nothing can rebuild that extent.
+`nor_does_a_dead_node_of_that_leaf_stop_the_cleaning` is expected to fail. No fix has been tried. A page that cannot be reached should end the round, as a victim does.
+
+The first tester found that the range can never be mended. Trims there get errors. So do writes to blocks that are not deferred yet, once 16,384 are or while room is short.
 `a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them` shows the first. A replay that has more than 65,536 deferred blocks, after several owners in a row have failed, still reads leaves, and may then ask for another acceptance.
 
 Two fixes were weighed, and neither was built.

@@ -4,7 +4,7 @@
 //! new extent as garbage.
 
 use std::cell::{Cell, RefCell};
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -55,6 +55,8 @@ pub struct Cleaner {
     is_behind: Cell<bool>,
     /// The live slots of a victim for which the last round found no room. The next tries smaller ones.
     too_many_slots: Cell<Option<u32>>,
+    /// Whether a round has met a slot that a lost page may refer to. From then on, victims are read before they are copied.
+    has_met_lost_page: Cell<bool>,
 }
 
 struct Survivor {
@@ -136,6 +138,7 @@ impl Cleaner {
             failed_reads,
             is_behind,
             too_many_slots,
+            has_met_lost_page: Cell::new(false),
         }
     }
 
@@ -211,6 +214,7 @@ impl Cleaner {
             }
         }
         if !round.in_doubt.is_empty() {
+            self.has_met_lost_page.set(true);
             let mut failed_reads = self.failed_reads.borrow_mut();
             failed_reads.retain(|&number| self.extents.all().entry(number).is_some());
             failed_reads.extend(&round.in_doubt);
@@ -286,9 +290,6 @@ impl Round<'_> {
             cleaner.map.borrow().summary().usage.live_bytes(extent).div_ceil(BLOCK_BYTES as u64) as u32
         };
         let holds_anything = |(first, _): &(Location, u32)| live_slots(first.extent()) > 0;
-        let with_live_slots = victims.iter().map(|victim| (victim.number, live_slots(victim.number)));
-        self.victims = with_live_slots.filter(|&(_, slots)| slots > 0).collect();
-        self.slots_to_come = self.victims.iter().map(|&(_, slots)| slots).sum();
         let mut slices = Vec::new();
         for victim in victims {
             match cleaner.unless_cut(cleaner.extent_reader.slices_of(victim.number)).await? {
@@ -302,6 +303,24 @@ impl Round<'_> {
                 cleaner.scheduler.admit(scheduler::Class::CleaningRead, cost, cleaner.urgency()).await;
             (first.extent(), cleaner.extent_reader.fetch_remaining(first, count, options).await)
         };
+        let mut victims = Vec::from_iter(victims.iter().map(|victim| victim.number));
+        if cleaner.has_met_lost_page.get() {
+            // Copies out of a victim that a lost page keeps alive would take room and free none.
+            let mut survivors = BTreeMap::<ExtentNumber, u32>::new();
+            for slice in slices.iter().copied().filter(holds_anything) {
+                let (victim, fetched) = cleaner.unless_cut(read(slice)).await?;
+                let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
+                cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
+                *survivors.entry(victim).or_default() += std::mem::take(&mut self.batch).len() as u32;
+                cleaner.map.check_sound()?;
+                cleaner.checkpointer.checkpoint_if_due().await?;
+            }
+            victims.retain(|it| !self.in_doubt.contains(it) || survivors.get(it) >= Some(&live_slots(*it)));
+            slices.retain(|(first, _)| victims.contains(&first.extent()));
+        }
+        let with_live_slots = victims.into_iter().map(|victim| (victim, live_slots(victim)));
+        self.victims = with_live_slots.filter(|&(_, slots)| slots > 0).collect();
+        self.slots_to_come = self.victims.iter().map(|&(_, slots)| slots).sum();
         let slices = slices.into_iter().filter(holds_anything);
         let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
         while let Some((victim, fetched)) = cleaner.unless_cut(slices.next()).await? {

@@ -293,6 +293,75 @@ fn nor_do_they_keep_their_extents_from_being_cleaned() {
     }
 }
 
+fn sound(nth: u64) -> Range<u64> {
+    512 + nth * 48..560 + nth * 48
+}
+
+/// The extents that have both can never be deleted. This also returns a node that had the lost leaf.
+fn with_lost_blocks_among_sound_ones() -> (Cluster, usize) {
+    let cluster = Cluster::new(0, Shape::roomy(8));
+    cluster.create_volume("disk", 2048, Policy::new(3, None).unwrap(), false);
+    for nth in 0..20 {
+        for blocks in [nth..nth + 1, sound(nth)] {
+            read(&cluster, blocks.start);
+            write(&cluster, blocks, OLD);
+        }
+    }
+    restart_gateway(&cluster);
+    // The leaf is stored again, in an extent that holds nothing else for long.
+    let older = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+    read(&cluster, 100);
+    write(&cluster, 100..108, OLD);
+    restart_gateway(&cluster);
+    let doomed = cluster.extents().into_iter().find(|extent| !older.contains(&extent.id)).unwrap();
+    let holder = doomed.nodes[0][1..].parse().unwrap();
+    read(&cluster, 1792);
+    write(&cluster, 1792..1840, OLD);
+    restart_gateway(&cluster);
+    write(&cluster, 1900..1924, NEW);
+    cluster.wait("a trim", connect(&cluster).trim(100 * BLOCK_BYTES as u64, 8 * BLOCK_BYTES as u32)).unwrap();
+    restore_after_doing(&cluster, true, || {
+        cluster.wait_until("the extent to go", || {
+            read(&cluster, 100);
+            restart_gateway(&cluster);
+            cluster.extents().iter().all(|extent| extent.id != doomed.id)
+        });
+        cluster.world.run_for(3 * SECOND);
+    });
+    cluster.world.run_for(10 * SECOND);
+    assert_eq!(read(&cluster, 512), None);
+    accept_loss(&cluster);
+    cluster.wait_until("the volume to go on", || read(&cluster, 512).is_some());
+    assert_eq!(read(&cluster, 0), None);
+    (cluster, holder)
+}
+
+#[test]
+fn copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell() {
+    let (cluster, _) = with_lost_blocks_among_sound_ones();
+    let older = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+    (0..20).for_each(|nth| write(&cluster, sound(nth).start..sound(nth).start + 32, NEW));
+    cluster.world.run_for(200 * SECOND);
+    let later = cluster.extents().into_iter().filter(|extent| !older.contains(&extent.id));
+    let taken: u64 = later.map(|extent| extent.piece_bytes).sum();
+    assert!(taken < 24 * 32 * BLOCK_BYTES as u64, "{taken} bytes have been taken");
+    (0..20).for_each(|nth| assert_eq!(read(&cluster, sound(nth).end - 1), Some(OLD)));
+}
+
+// P13: the cleaner waits for the leaf, whose extent names the dead node for ever.
+#[test]
+#[should_panic(expected = "the garbage stays")]
+fn nor_does_a_dead_node_of_that_leaf_stop_the_cleaning() {
+    let (cluster, holder) = with_lost_blocks_among_sound_ones();
+    cluster.process(Node(holder)).crash();
+    restart_gateway(&cluster);
+    (0..20).for_each(|nth| write(&cluster, sound(nth).start..sound(nth).end - 1, NEW));
+    cluster.world.run_for(100 * SECOND);
+    (0..100).for_each(|_| write(&cluster, 1792..1840, NEW));
+    cluster.world.run_for(200 * SECOND);
+    assert!(cluster.extents().len() < 60, "the garbage stays");
+}
+
 // P13: nothing replaces a lost page, and a trim needs its leaf.
 #[test]
 #[should_panic(expected = "the trim is refused")]
