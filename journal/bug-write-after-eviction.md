@@ -29,4 +29,8 @@ Ending the epoch would have been simpler, but may disconnect the other clients o
 **What it cost.** For that half hour, each `evict --all` lists that client again.
 
 **A gateway that had stopped** forgot all that, while its kernel still delivered the write, as a further tester showed. So at `evict --all` the owner also refuses every connection that is open by then, whoever has it.
-That costs those clients their connections even if the command then fails. It does not cover an attachment that accepts late writes.
+That costs those clients their connections even if the command then fails. It does not cover an attachment that accepts late writes, as the next tester showed.
+That is an expected failure. The fix to try is to have the owner begin a new epoch, which fences every write that is on its way.
+
+**That refusal caused a bug,** which a tester saw by reading. It makes the owner forget who wrote what, and so every range looked as if nobody had written it in this epoch. A delayed repeat could then have undone a newer write.
+No range counts as untouched now until the next epoch. `writes_that_a_refusal_has_made_it_forget_still_count_in_their_epoch` shows it.

@@ -119,7 +119,8 @@ impl LastWriters {
     }
 
     pub fn are_untouched_in_this_epoch(&self, bytes: &Range<u64>) -> bool {
-        self.overlapping(bytes).all(|(_, written)| written.at.epoch < self.latest.epoch)
+        self.known_since <= WriteSequence { writes: 0, ..self.latest }
+            && self.overlapping(bytes).all(|(_, written)| written.at.epoch < self.latest.epoch)
     }
 
     pub fn note(&mut self, bytes: &Range<u64>, by: FencingToken, number: Option<NonZeroU64>) {
@@ -297,6 +298,17 @@ mod tests {
         writers.begin(Epoch(6), Epoch(6));
         assert!(!writers.are_untouched(&(10..20), ONE, opened));
         assert!(!writers.are_untouched(&(10..20), ONE, under(7).sequence()));
+    }
+
+    #[test]
+    fn writes_that_a_refusal_has_made_it_forget_still_count_in_their_epoch() {
+        let mut writers = under(3);
+        assert!(writers.are_untouched_in_this_epoch(&(0..10)));
+        writers.note(&(0..10), OTHER, None);
+        writers.refuse_all();
+        assert!(!writers.are_untouched_in_this_epoch(&(0..10)));
+        writers.begin(Epoch(4), Epoch(4));
+        assert!(writers.are_untouched_in_this_epoch(&(0..10)));
     }
 
     #[test]

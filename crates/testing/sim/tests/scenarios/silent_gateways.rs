@@ -2,6 +2,7 @@
 //! serve them again.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::Policy;
 use weir_nbd::Client;
@@ -291,44 +292,58 @@ fn an_eviction_is_not_confirmed_while_the_client_s_write_may_still_land() {
     }
 }
 
+fn evict_all_while_a_write_is_on_its_way(
+    delay: Duration,
+    evicted_after: Duration,
+    is_lenient: bool,
+    meanwhile: fn(&Cluster),
+) {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+    let exports = [0, 1]
+        .map(|at| if is_lenient { cluster.uri_of_lenient_sharer(&volume, at).export } else { "disk".into() });
+    let owners = plain_client(&cluster, 0, &exports[0]);
+    cluster.wait("a write", owners.write(8192, vec![1; 4096].into())).unwrap();
+    let client = plain_client(&cluster, 1, &exports[1]);
+    cluster.wait("a write", client.write(4096, vec![1; 4096].into())).unwrap();
+    cluster.process(Gateway(1)).pause();
+    drop(client.write(0, vec![2; 512].into()));
+    cluster.world.run_for(SECOND / 1000);
+    cluster.world.adjust(|world| world.network_latency = Latency::between(delay, delay));
+    cluster.process(Gateway(1)).resume();
+    cluster.world.run_for(SECOND / 1000);
+    cluster.world.adjust(|world| world.network_latency = Conditions::default().network_latency);
+    cluster.world.slow_down("g1", "g0", 60 * SECOND);
+    drop((owners, client));
+    meanwhile(&cluster);
+    cluster.world.run_for(evicted_after);
+
+    let volumes = vec![cluster.volumes()[0].info.id];
+    let evict = |tokens| {
+        let left = cluster.ask(&EvictClients { volumes: volumes.clone(), whom: Whom::Connections(tokens) });
+        Vec::from_iter(left.clients.iter().filter_map(|(_, client)| client.fencing_token))
+    };
+    assert_eq!(evict(evict(Vec::new())), []);
+    cluster.world.run_for(5 * delay);
+    let read = cluster.wait("a read", plain_client(&cluster, 0, &exports[0]).read(0, 1)).unwrap();
+    assert_eq!(read[0], 0, "the write has landed after {delay:?}");
+}
+
 /// The longer delay outlasts the link, so the client's gateway has given the write up by the time that it arrives, or
 /// has been restarted.
 #[test]
 fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
-    for (delay, evicted_after, is_restarted) in
-        [(2 * SECOND, SECOND / 10, false), (12 * SECOND, 8 * SECOND, false), (12 * SECOND, 8 * SECOND, true)]
-    {
-        let cluster = Cluster::new(1, Shape::roomy(5));
-        cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
-        let owners = plain_client(&cluster, 0, "disk");
-        cluster.wait("a write", owners.write(8192, vec![1; 4096].into())).unwrap();
-        let client = plain_client(&cluster, 1, "disk");
-        cluster.wait("a write", client.write(4096, vec![1; 4096].into())).unwrap();
-        cluster.process(Gateway(1)).pause();
-        drop(client.write(0, vec![2; 512].into()));
-        cluster.world.run_for(SECOND / 1000);
-        cluster.world.adjust(|world| world.network_latency = Latency::between(delay, delay));
-        cluster.process(Gateway(1)).resume();
-        cluster.world.run_for(SECOND / 1000);
-        cluster.world.adjust(|world| world.network_latency = Conditions::default().network_latency);
-        cluster.world.slow_down("g1", "g0", 60 * SECOND);
-        drop((owners, client));
-        if is_restarted {
-            cluster.restart(Gateway(1));
-        }
-        cluster.world.run_for(evicted_after);
+    evict_all_while_a_write_is_on_its_way(2 * SECOND, SECOND / 10, false, |_| ());
+    evict_all_while_a_write_is_on_its_way(12 * SECOND, 8 * SECOND, false, |_| ());
+    evict_all_while_a_write_is_on_its_way(12 * SECOND, 8 * SECOND, false, |it| it.restart(Gateway(1)));
+    evict_all_while_a_write_is_on_its_way(12 * SECOND, SECOND / 10, false, |it| it.stop_gateway(1));
+}
 
-        let volumes = vec![cluster.volumes()[0].info.id];
-        let evict = |tokens| {
-            let left =
-                cluster.ask(&EvictClients { volumes: volumes.clone(), whom: Whom::Connections(tokens) });
-            Vec::from_iter(left.clients.iter().filter_map(|(_, client)| client.fencing_token))
-        };
-        assert_eq!(evict(evict(Vec::new())), []);
-        cluster.world.run_for(5 * delay);
-        let read = cluster.wait("a read", plain_client(&cluster, 0, "disk").read(0, 1)).unwrap();
-        assert_eq!(read[0], 0, "the write has landed after {delay:?}");
-    }
+// P47: what is left of it.
+#[test]
+#[should_panic(expected = "the write has landed")]
+fn nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped() {
+    evict_all_while_a_write_is_on_its_way(12 * SECOND, SECOND / 10, true, |it| it.stop_gateway(1));
 }
 
 #[test]

@@ -103,7 +103,10 @@ impl Evict {
             false => cell.ask(&ListClients { volumes: vec![volume] }).await?,
         };
         if self.all && !list.silent_gateways.is_empty() {
-            bail!("none was evicted: {}", note_on(&list.silent_gateways));
+            bail!(
+                "none was evicted, though the writers of a shared volume must connect again: {}",
+                note_on(&list.silent_gateways)
+            );
         }
         let is_chosen = |id: u64| self.all || self.ids.contains(&id);
         let chosen =
