@@ -5,10 +5,11 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
+use rustix::process::Signal;
 use serde_json::Value;
 use weir_nbd::Client;
 
-use crate::support::{Cluster, items, refuse, spec, succeed};
+use crate::support::{Cluster, eventually, items, refuse, spec, succeed};
 
 fn start(settings: &str) -> Cluster {
     let cluster = Cluster::start(&spec(&format!("rebuild_after = \"1s\"\n{settings}"), &[64; 3]));
@@ -95,7 +96,8 @@ fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
     cluster.run(&format!("metadata backup {backup}"));
     let known = [known, extents()].concat();
     cluster.store("late", 8, "--copies 2");
-    cluster.kill(&["g0"]);
+    cluster.signal("g0", Signal::TERM);
+    eventually("the gateway has stopped", || !cluster.is_alive("g0"));
     // P49: a gateway gives up an empty extent on a node that is slow, and a restore cannot tell that it was empty.
     let left = extents();
     let has_lost_an_extent = known.iter().any(|id| !left.contains(id));
