@@ -13,3 +13,9 @@ to 10 s for the node's report, and then say that there is none.
 and `a_disk_is_not_denied_just_after_a_failover`.
 
 **What it cost.** Those commands take up to 6 s longer after a failover, and a drain waits for a heartbeat after another.
+
+## Drains that are given at once
+
+The check of the promises found that R4 is not quite fixed. Of six drains of disks, three were accepted where two fit, in 3 runs of 31, and writes were then refused. No data was lost.
+`a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move` shows that the check can pass too many, and is expected to fail. An attempt failed: the dry run also shared out what other nodes had yet to move, and the test failed as before.
+The dry run books the moved bytes as transient, so it may not count them as pieces that must be rebuilt if their new node is lost. That is the next thing to try.

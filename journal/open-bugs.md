@@ -10,9 +10,11 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L3 | What is left of it: only `weir disk add` looks whether a mount hides a file in service. See [the rest](bug-late-disks.md#a-new-disk-was-not-used-and-a-node-changed-over-the-wrong-way). | [`a_file_that_a_blank_mount_hides_is_not_reported_as_active`](../crates/roles/node/tests/node/late_disks.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
+| P47 | A gateway that has stopped cannot name its clients, and the owner does not know when one that accepts late writes has connected. See [the rest](bug-write-after-eviction.md#a-write-that-was-still-on-its-way). | [`nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P13 | Nothing replaces a lost page of the map, so writes to its blocks wait in the summary, which is bounded. See [the rest](bug-lost-page.md#what-is-left). | [`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them`](../crates/testing/sim/tests/scenarios/restores.rs) |
+| P13 | The cleaner [waits for a lost page](bug-lost-page.md#what-is-left) while a node of its extent is out of reach. | [`nor_does_a_dead_node_of_that_leaf_stop_the_cleaning`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 2 more there |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P49 | Flash that the journal has left [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_after_many_starts`](../crates/roles/node/tests/node/late_disks.rs) |
@@ -34,6 +36,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_do_they_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
 | M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | P20 | Why the last reserve runs out [is not known](bug-no-room-for-a-checkpoint.md). | [`a_small_full_cell_always_keeps_room_for_a_checkpoint`](../crates/testing/sim/tests/seeds.rs) |
+| R4 | What is left of it: the check [misjudges what earlier drains have yet to move](bug-checks-without-facts.md#drains-that-are-given-at-once). | [`a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move`](../crates/logic/placement/tests/properties/repair.rs) |
 | P20 | [Another backup may need any piece](bug-trying-a-backup.md), and keeping the data comes first. | [`a_full_cell_takes_every_overwrite_before_the_word_is_given`](../crates/testing/sim/tests/scenarios/finished_restores.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.

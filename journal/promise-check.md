@@ -1,3 +1,116 @@
+# The check of the promises, at 6663baf
+
+Somebody who wrote none of Weir's code checked a release build of 6663baf against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md) and a new seed.
+**No acknowledged write was lost, no read was wrong, and no process panicked. In the audit seven promises are broken, 52 held, and P59 to P61 were not judged.**
+Each of the seven is a known issue, and was broken at 29591a4 too. Outside the audit, [a script](#the-first-reviews-scripts-at-6663baf) broke an eighth, P29, with disk drains that were given together.
+
+    audit/audit all --jobs 8 --seed 9401 --weir weir-6663baf --last-release weir-6ad5a2e
+
+All 75 trials ran once, unchanged, in 16 minutes on a busy machine, and all finished. 62 broke nothing, and 13 broke a promise. They had 1,310 recorded faults, 9,570 commands and
+4,010,942 requests, of which 1,161,067 were acknowledged writes, trims and zeroings.
+
+## What is broken at 6663baf
+
+| Promise | Trial | Evidence | Cause, and [known issue](../README.md#known-issues) |
+|---|---|---|---|
+| P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings got ENOSPC. Each of them covered a part of a block, and none of whole blocks was refused | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `outage-2` | So did those of parts of blocks while the disks of four of eight nodes took no writes. The cell was far from full, but refused new data for lack of headroom | The same |
+| P20 | `small-3`, `outage-2` and `-3` | Trims and zeroings of whole blocks got ENOSPC too, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies waited for 48 s, and status gave no bound | The takeover [waits for the third copy](bug-guessed-log-end.md#what-could-not-be-kept) until `rebuild_after` has passed (P16) |
+| P15 | `owners-2`, `owners-3` | Seven times an attached client of a healthy gateway was disconnected when another gateway went. Six were of VMs that wrote only their own blocks. Five followed a kill, and two came when the owner was stopped in good order | A new owner [does not know who wrote what](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15). An owner that hands its volumes back does not pass that on either |
+| P52 | `cells-2`, `cells-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bug-silent-cell.md#what-cannot-be-fixed) (P52) |
+| P25 | `upgrade-3` | Before `upgrade finish`, two nodes did not take a blank spindle and a blank flash device in time | Blank disks are [taken in time only from version 9](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
+
+**What differs from 29591a4.** Four more promises held: P3, P8, P22 and P57. The audit has changed for three of them. The VMs that overwrite each other and must keep their connections now accept late writes, and
+the trials that restore a store now run `weir metadata finish-restore`, which [is weaker](replaced-tests.md) in three of them. The seed differs, so one trial's change may be chance.
+
+**An earlier check, at a0c4f3c,** ran the same 75 trials with seed 9101, lost no acknowledged write, and broke these seven promises and also P49 and P13, since in `restored-cell-3` a volume that no client had changed since the backup gave EIO, which is still a known issue.
+A trial of that tester's own broke P27 and P2 too, with [a bad sector in a spindle's table](bug-unscrubbed-tables.md) that outlived every scrub, which has been mended since and which the audit does not try.
+
+## The first review's scripts at 6663baf
+
+The outside check of one writer at a time passed. So did 71 of the 78 scripts that show the bugs of 6ad5a2e. The tests that came with that review are all in the project and none is marked to fail, but they were not run in this check.
+
+**One script shows that R4 is not quite mended, which was not a known issue.** Of six disk drains that were given together, three were accepted where two fit, and the cell then refused all writes for lack of headroom.
+That happened again in 2 of 30 further runs. The controller had heard of each earlier drain by then. The likely cause, which was only read, is that `after_shrinking` does not count what earlier drains have yet to move. It breaks P29, which the audit's own trials do not show.
+
+| The other six | Why they fail |
+|---|---|
+| H6 | It gives up during the wait for the third copy (P16) |
+| M14, twice | They look for advice that status now words differently. Copies that look for `finish-restore` pass |
+| M10 | The stray node is now turned away by its cluster's name, so status does not name it. A copy that leaves the name out passes |
+| H1 | It asks for more than the 100,000 snapshots that a cell may now have, so it shows nothing |
+| R2 | It wants P19 to be judged as held, and its short trial did not exercise P19 |
+
+## Every promise at 6663baf
+
+"Held" speaks only of these runs.
+
+| | Verdict | On what | Note |
+|---|---|---|---|
+| P1 | Held | 210,716 reads, 12 checks | |
+| P2 | Held | 1,459,046 reads | What is left of L3 is open, and no trial tries it |
+| P3 | Held | 1,161,067 writes, 2,110,874 reads | |
+| P4 | Held | 11,095 samples of placement, 10,211 samples of headroom | |
+| P5 | **Broken** | 93 timed recoveries | Only as P16 |
+| P6 | Held | 212,471 trims and zeroings, 506,568 unaligned changes | |
+| P7 | Held | 126,156 abandoned writes | |
+| P8 | Held | 106,421 abandoned writes | |
+| P9 | Held | 16,118 writes that had to fail | |
+| P10 | Held | 938 writes that had to fail | |
+| P11 | Held | 2,505 ended attachments, 868 writes that had to fail | W2 is open, and no trial tries it |
+| P12 | Held | 435,197 reads | |
+| P13 | Held | 3,737,118 answers, 1,310 faults | It was broken at a0c4f3c, and P13 and P49 are open |
+| P14 | **Broken** | 3,700,664 requests that ended | Only as P16. The limit was 20 s, so the 10 s were not judged |
+| P15 | **Broken** | 315 connections that lived through faults | |
+| P16 | **Broken** | 114,011 reads, 1 check | |
+| P17 | Held | 1,197 logs | |
+| P18 | Held | 2 checks | |
+| P19 | Held | 41 offers that were taken up | |
+| P20 | **Broken** | 141,127 answers on a full cell, 94,766 refusals, 4 checks | |
+| P21 | Held | 131,220 requests that ended, 3 checks | |
+| P22 | Held | 95 checks | |
+| P23 | Held | 720 checks | Flash was not measured |
+| P24 | Held | 1 check | Rebalancing was not judged |
+| P25 | **Broken** | 1,166,338 reads, 21 checks | |
+| P26 | Held | 390,583 reads, 61 checks | |
+| P27 | Held | 11 checks | Damaged tables were not tried |
+| P28 | Held | 93,306 reads, 8,670 extents encoded | |
+| P29 | **Broken** | 14 drains | Only by the script of R4. It held in the audit |
+| P30 | Held | 93 timed recoveries, 647 samples | |
+| P31 | Held | 3 checks | The share was judged only by the bound |
+| P32 | Held | 1 check | |
+| P33 | Held | 2 checks, 42,289 reads | |
+| P34 | Held | 38,580 reads | |
+| P35 | Held | 1,412 snapshots | |
+| P36 | Held | 299 groups taken together, 67 checks | |
+| P37 | Held | 477,060 reads of snapshots, 315 writes to snapshots | |
+| P38 | Held | 300 clones, 75 checks | |
+| P39 | Held | 296 rollbacks | |
+| P40 | Held | 3 checks | |
+| P41 | Held | 238 maps | The documented backups were not tried |
+| P42 | Held | 12 checks | |
+| P43 | Held | 94 volumes brought back | |
+| P44 | Held | 75 checks, 11,103 reads | Growing was not tried |
+| P45 | Held | 25 checks | |
+| P46 | Held | 2 checks | |
+| P47 | Held | 2 checks | |
+| P48 | Held | 60,191 reads, 33 checks | M3 and M9 are open, and no trial met them |
+| P49 | Held | 71,281 reads, 24 checks | It was broken at a0c4f3c. M12 and P49 are open, and no trial met them |
+| P50 | Held | 32,121 reads | Slow commits were not tried |
+| P51 | Held | 2 checks | Wrong clocks were not tried |
+| P52 | **Broken** | 83,290 reads, 86 checks | |
+| P53 | Held | 189,076 reads, 16 checks | Both upgrades came to their end |
+| P54 | Held | 4 checks | S2 is open |
+| P55 | Held | 16 checks | |
+| P56 | Held | 2 checks | Renewal and expiry were not tried, and S7 is open |
+| P57 | Held | 21 checks | |
+| P58 | Held | 16 checks | |
+| P59 | Not judged | | The README lists it as missed |
+| P60 | Not judged | | |
+| P61 | Not judged | | |
+| P62 | Held | 10 checks | Idle nodes only, not idle volumes |
+
 # The check of the promises, at 29591a4
 
 Somebody who wrote none of Weir's code repeated [the check below](#the-check-of-the-promises-at-2683c00) on a release build of 29591a4, made without link-time optimization, and with a new seed.

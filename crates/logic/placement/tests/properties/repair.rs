@@ -4,7 +4,7 @@ use rand::seq::IteratorRandom;
 use weir_core::NodeId;
 use weir_placement::{Damage, Mode, Nodes, Refusal};
 
-use crate::model::{Cluster, any_shape, most_rebuildable, scheme};
+use crate::model::{Cluster, any_shape, most_rebuildable, scheme, spec};
 
 /// Admits random nodes until hardly any are left: far tighter than the placer would leave it.
 fn cram(cluster: &mut Cluster, largest_piece: u64) {
@@ -114,6 +114,25 @@ fn a_drain_is_refused_once_the_rest_could_not_hold_everything() {
     let mut cluster = Cluster::of_sizes(&[100; 4], 1, 1);
     cluster.write(scheme("3"), 1).unwrap();
     assert_eq!(cluster.space_map.can_drain(NodeId(0)), Err(Refusal::TooFewDomains { needed: 4, members: 3 }));
+}
+
+// R4: what is left of it.
+#[test]
+#[should_panic(expected = "leave no headroom")]
+fn a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move() {
+    for written in (0..1400).step_by(10) {
+        let mut cluster = Cluster::of_sizes(&[600; 6], 1, 1);
+        (0..written).for_each(|_| cluster.write(scheme("2"), 1).unwrap());
+        let mut capacity_bytes = 3600;
+        for node in (0..6).map(NodeId) {
+            if cluster.space_map.after_shrinking(node, 400).is_ok() {
+                cluster.space_map.set_node(node, spec(200, node.0 as usize));
+                capacity_bytes -= 400;
+            }
+        }
+        let largest = if capacity_bytes > 1200 { 600 } else { 200 };
+        assert!(2 * written + largest <= capacity_bytes, "{written} leave no headroom in {capacity_bytes}");
+    }
 }
 
 #[test]
