@@ -331,5 +331,10 @@ A disk whose mount has gone keeps its vote, and a change of identity closes the 
 
 **The cost.** No other disk can be added to a node while the path of an active one leads elsewhere.
 
-**What is left.** Heartbeats do not say that a file is hidden, so status does not either, and `--former-disks-gone` is not refused. An operator who mounts a blank disk and never adds it still has data go beneath the mount.
+**That fix caused a bug,** which the next tester found on real processes. After a disk's mount had gone, `weir disk add` made a file beneath the mount point, and drained the healthy disk into it.
+The command is now refused there (`nor_does_it_take_a_file_beneath_that_mount_at_a_command`). So it is where the link to a block device in service leads to another, at which it had succeeded and done nothing.
+Such a disk must be drained and removed first. Only a script has tried the block device.
+
+**What is left.** By reading, `weir disk add` over a hidden flash device whose file system is full gives up its journal, and should drain it. That has not been reproduced.
+Heartbeats do not say that a file is hidden, so status does not either, and `--former-disks-gone` is not refused. An operator who mounts a blank disk and never adds it still has data go beneath the mount.
 That was found too late for a change of the protocol, and no fix has been tried.

@@ -43,7 +43,7 @@ pub trait BlockDevice {
         Box::pin(std::future::ready(Ok(false)))
     }
 
-    /// What is no file always counts as at its path.
+    /// What has no path of its own always counts as at it.
     fn reach_from(&self, _path: &str) -> Completion<Reach> {
         Box::pin(std::future::ready(Ok(Reach::AtItsPath)))
     }
@@ -83,7 +83,7 @@ pub enum Reach {
     AtItsPath,
     /// Its file system is still mounted, but its path leads elsewhere or nowhere.
     Hidden,
-    /// Its mount has gone, and its path leads elsewhere or nowhere.
+    /// Its mount has gone, or it is a block device, and its path leads elsewhere or nowhere.
     Unmounted,
 }
 

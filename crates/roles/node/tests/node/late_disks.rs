@@ -173,6 +173,16 @@ fn a_node_keeps_its_own_disks_when_their_mount_goes() {
     assert_eq!(rig.next_heartbeat().disk, identity);
 }
 
+#[test]
+fn nor_does_it_take_a_file_beneath_that_mount_at_a_command() {
+    let rig = with_stray_files();
+    rig.world.run_for(20 * SECOND);
+    rig.drives("slow").iter().for_each(Drive::lift);
+    let path = rig.config.disks.iter().find(|disk| disk.tier == Tier::Slow).unwrap().path.clone();
+    let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: true };
+    assert!(command(&rig, &path, add).is_err_and(|why| why.contains("bring its mount or link back")));
+}
+
 /// Returns a node that has started on a stray file for its dead spindle, and the path at which a blank disk now hides that.
 fn with_hidden_spindle() -> (Rig, String) {
     let mut rig = with_stray_files();

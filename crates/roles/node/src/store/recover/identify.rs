@@ -59,6 +59,11 @@ pub enum DiskError {
          for that path"
     )]
     Astray { path: String },
+    #[error(
+        "{path} no longer leads to the disk that is in service there: bring its mount or link back, or drain and \
+         remove it first"
+    )]
+    Unmounted { path: String },
     #[error("{path} is in service: drain it first, and wait until it is empty")]
     InService { path: String },
     #[error(
