@@ -1,6 +1,6 @@
 # A gateway of another cluster was taken for a volume's owner (L8)
 
-**How it showed.** An owner died, and a gateway of another cluster was started at its address. A client whose requests were being forwarded
+**How it showed.** An independent review found it at 6ad5a2e. An owner died, and a gateway of another cluster was started at its address. A client whose requests were being forwarded
 then read and wrote that cluster's volume. In the same way, gateways and nodes stayed with another cluster's controller at a dead one's address.
 
 **Cause.** Calls name a volume by its number and epoch, which are small counts that every cluster has.

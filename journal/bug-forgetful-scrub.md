@@ -1,6 +1,6 @@
 # A scrub vouched for a node that it had skipped, and its findings were lost at a failover (R10)
 
-**How it showed.** With a node away, `weir scrub --wait` said that nothing was damaged. And if the leader changed before wrong parity had been rebuilt, that parity counted as good again.
+**How it showed.** An independent review found it at 6ad5a2e. With a node away, `weir scrub --wait` said that nothing was damaged. And if the leader changed before wrong parity had been rebuilt, that parity counted as good again.
 
 **Cause.** A pass dropped a node without a trace. Only the leader's memory had the wrong pieces, since their checksums are right and their nodes know nothing.
 

@@ -1,6 +1,6 @@
 # A controller without `--failure-domain` put both copies in one rack (L6)
 
-**How it showed.** A standby lacked the flag, led for a while, and placed 11 of 65 extents with both copies in one rack. Nothing moved them once the flag was
+**How it showed.** An independent review found it at 6ad5a2e. A standby lacked the flag, led for a while, and placed 11 of 65 extents with both copies in one rack. Nothing moved them once the flag was
 back, and status said "Healthy". Raising the level on a cell with data left the same state.
 
 **The cause.** The level was only each process's flag, and nothing compared the domains of an extent's pieces after they had been placed.

@@ -21,7 +21,7 @@ ended in ENOSPC. Three in `endless_waits.rs` have the refusals. `weir-sim --full
 When an absent node returns, a rebuild can use its written-off room only once it has deleted the pieces. Progress is still argued and not proved, but a mistake now ends in a refusal.
 
 **An independent review** found that writes and trims got ENOSPC 10 s after the nodes of a mass failure counted as lost, while repair and admission still expected them back. They now wait with those, for up to six times `rebuild_after`.
-It had writes refused in flight in 77 seeds, around cuts, pauses, failovers and blackouts, and none appeared later. In the 43 other seeds a new leader could save nothing, and the writes waited until the nodes were back, which is [open](open-bugs.md) (P21).
+It had writes refused in flight in 77 seeds, around cuts, pauses, failovers and blackouts, and none appeared later. In the 43 other seeds a new leader could save nothing, and the writes waited until the nodes were back, which has been [mended since](bug-refusals-without-witnesses.md) (P21).
 Redundancy returned in all of 8 seeds in which the largest node died just as an absent one returned to a full cell.
 The guests of random seeds took the refusal of a trim for a bug, even with two of four nodes destroyed. They now accept it while nodes that were destroyed leave fewer failure domains than the volume has copies.
 At first they excused it throughout the faults, whether or not anything had been lost, which an independent review found too lenient.

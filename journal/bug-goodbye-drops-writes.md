@@ -1,6 +1,6 @@
 # Writes before a goodbye were dropped if there were more than 128 (W8)
 
-**How it showed.** A client sent 300 writes and `NBD_CMD_DISC`, closed its sending half, and waited. None was answered or stored.
+**How it showed.** An independent review found it at 6ad5a2e. A client sent 300 writes and `NBD_CMD_DISC`, closed its sending half, and waited. None was answered or stored.
 
 **The cause.** A connection is not read beyond 128 requests, so the goodbye had not been seen, and the closed half was taken for a hang-up. Any request could
 draw that conclusion for itself, so fewer writes could be dropped too, if the reader had not reached the goodbye yet.

@@ -1,6 +1,6 @@
 # A long read of a healthy volume said that the data was lost (W4)
 
-**How it showed.** Reads of 32 MiB from a scattered volume failed with an I/O error while it was being cleaned. The same happened with no cleaning, if the
+**How it showed.** An independent review found it at 6ad5a2e. Reads of 32 MiB from a scattered volume failed with an I/O error while it was being cleaned. The same happened with no cleaning, if the
 gateway had missed the news that ten or more of the read's extents had been encoded.
 
 **The cause.** A read began again as a whole whenever one of its runs had moved, and so always found another that had. Each of those counted as a denial,

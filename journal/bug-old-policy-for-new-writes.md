@@ -1,6 +1,6 @@
 # New writes and a pending snapshot kept the old policy (L5)
 
-**How it showed.** Minutes after a change from 2 copies to 3, writes were still acknowledged with 2, and two losses destroyed them. A snapshot that was
+**How it showed.** An independent review found it at 6ad5a2e. Minutes after a change from 2 copies to 3, writes were still acknowledged with 2, and two losses destroyed them. A snapshot that was
 waiting for another volume of its command kept 2 copies for good.
 
 **The cause.** An owner left an open extent of the old policy only when the conversion reached it. That came last, and waited for every repair in the cell.

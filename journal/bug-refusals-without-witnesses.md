@@ -1,6 +1,6 @@
 # A write that no witnesses could save was never refused (P21)
 
-**How it showed.** Two of four nodes died and the controller restarted. A write to a volume with 3 copies then had no answer, where it is refused without the restart.
+**How it showed.** An independent review of [the fix for H4](bug-full-cell-hangs.md) found it in random seeds. Two of four nodes died and the controller restarted. A write to a volume with 3 copies then had no answer, where it is refused without the restart.
 
 **Cause.** A new leader answered no call for an extent before a quorum had saved its term, not even to say that there is none. An owner refuses writes only when it is told so.
 

@@ -1,6 +1,6 @@
 # While the store was slow, a renamed volume's VM was told that it did not exist (W6)
 
-**How it showed.** With commits of 600 ms or more, the URI of an attachment was refused once its volume had been renamed: "there is no volume", or "its attachment has ended".
+**How it showed.** An independent review found it at 6ad5a2e. With commits of 600 ms or more, the URI of an attachment was refused once its volume had been renamed: "there is no volume", or "its attachment has ended".
 
 **The cause.** The gateway gave each cell 500 ms to say whose the attachment was, and took silence for "nobody's".
 
@@ -11,7 +11,7 @@ if the volume has been renamed a second time between the two questions.
 
 **Cost.** While any cell is down, a client whose attachment has ended waits in its handshake instead of being refused.
 
-**An independent review** read this, and saw one gap, which is part of the [open bug M16](open-bugs.md): a gateway asks only the cells that it has heard of.
+**An independent review** read this, and saw one gap, which was part of [M16](bug-denied-volumes.md) and has been mended: a gateway asked only the cells that it had heard of.
 
 ## The old name held it up (P52)
 

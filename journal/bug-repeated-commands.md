@@ -1,6 +1,6 @@
 # A repeated command acted on a second volume (L10)
 
-**How it showed.** The answer to `weir volume delete db` was lost. Somebody renamed another volume to `db`, and the command's repeat deleted that one too.
+**How it showed.** An independent review found it at 6ad5a2e. The answer to `weir volume delete db` was lost. Somebody renamed another volume to `db`, and the command's repeat deleted that one too.
 The same gap was open for as long as the prompt waited. `rename`, `grow`, `cap`, `policy`, `set-tenant`, `flatten`, `clone` and `snapshot create` had it too.
 
 **The cause.** Those calls gave only names.

@@ -1,6 +1,6 @@
 # A damaged revocation list shut everybody out, and an older or a second one let revoked keys in (S7)
 
-**How it showed.** With one character of the list changed, a gateway took it and then refused every handshake. An older list, such as that of a bundle, undid a revocation.
+**How it showed.** An independent review found it at 6ad5a2e. With one character of the list changed, a gateway took it and then refused every handshake. An older list, such as that of a bundle, undid a revocation.
 And while the authority was being changed as documented, etcd let in the revoked operators of whichever authority came second in the file.
 
 **Cause.** A list was only parsed, and replaced the one in force. etcd reads one list.

@@ -1,6 +1,6 @@
 # One node's key could delete every piece, or stop the cell until a restore (S2)
 
-**How it showed.** A node with a stolen key listed other nodes' pieces in its inventory, and was ordered to delete them. It hung up, and passed the
+**How it showed.** An independent review found it at 6ad5a2e. A node with a stolen key listed other nodes' pieces in its inventory, and was ordered to delete them. It hung up, and passed the
 controller's next connection on to an honest node, which carried out the repeat. Or it sent one heartbeat with a revision that the store had never had,
 and the cell stopped until a backup was restored.
 

@@ -1,6 +1,6 @@
 # One silent cell held up all new volumes after a failover of the directory (P52)
 
-**How it showed.** Since the fix for [M4](bug-old-directory-store.md), a new term gave out no name until it had heard every cell. A failover while one cell was down stopped all creation.
+**How it showed.** Since the fix for [M4](bug-old-directory-store.md), a new term gave out no name until it had heard every cell. A failover while one cell was down stopped all creation. That was a known cost of the fix, and [the check of the promises](promise-check.md) found it on real processes.
 
 **Cause.** Only the cell that had got a name could show that the directory's store had lost it.
 

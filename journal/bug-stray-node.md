@@ -1,6 +1,6 @@
 # One stray node of another cell stopped all writes and repairs (M10)
 
-**How it showed.** A node was pointed at a healthy cell without its disks being erased. The cell granted and repaired nothing for as long as that node ran.
+**How it showed.** An independent review found it at 6ad5a2e. A node was pointed at a healthy cell without its disks being erased. The cell granted and repaired nothing for as long as that node ran.
 
 **Cause.** Any caller that knew another store was taken as a sign that this store was empty or wrong.
 

@@ -1,6 +1,6 @@
 # Nodes at each other's addresses were taken for one another (L2)
 
-**How it showed.** Nodes restarted at addresses that others had had. A takeover then dropped acknowledged writes, cleaning destroyed the data
+**How it showed.** An independent review found it at 6ad5a2e. Nodes restarted at addresses that others had had. A takeover then dropped acknowledged writes, cleaning destroyed the data
 that it moved, and reads failed with "the data has been lost".
 
 **Cause.** No call said which node it was for. Whoever listened answered "0 slots" or "absent", or stored a piece, and the caller counted that

@@ -1,6 +1,6 @@
 # Disks that started under another name were erased (L1)
 
-**How it showed.** Two nodes were started on each other's disks, or a node under a new name. Within seconds every piece on those disks
+**How it showed.** An independent review found it at 6ad5a2e. Two nodes were started on each other's disks, or a node under a new name. Within seconds every piece on those disks
 was deleted, and putting the names back did not help.
 
 **Cause.** The controller knew a node by its name alone, and took other disks for "the node has returned empty". The inventory then listed pieces

@@ -1,6 +1,6 @@
 # An undeleted volume's clients were disconnected when it changed threads (W7)
 
-**How it showed.** After `undelete`, each move of the volume to another of a gateway's threads ended its connections.
+**How it showed.** An independent review found it at 6ad5a2e. After `undelete`, each move of the volume to another of a gateway's threads ended its connections.
 
 **The cause.** A move passed on the record with which the route had first been made. If the gateway had adopted the volume while it was deleted, that record
 said so for ever. Any other change since, such as a cap or a policy, was missing from it too until the next grant.

@@ -1,6 +1,6 @@
 # Writes relied on an extent or a claim that no node had saved (M3, M9)
 
-**How it showed.** Three tests each roll the store back by a moment, and it is validated.
+**How it showed.** Three tests each roll the store back by a moment, and it is validated. An independent review of [the fix for M3](bug-late-witnesses.md) found the second case, and the other two tests came with this fix.
 
 - A gateway had an extent that no node had heard of, and acknowledged writes in it afterwards. Restoring the store that had served lost them (`no_write_is_acknowledged_in_an_extent_that_a_validated_store_lacks`).
 - Only its two holders knew of an extent. One had gone back too, and the other was late, so older bytes were served (`a_node_whose_disks_have_gone_back_and_one_that_is_slow_to_boot_do_not_let_old_data_be_served`).
