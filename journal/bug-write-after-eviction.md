@@ -29,8 +29,23 @@ Ending the epoch would have been simpler, but may disconnect the other clients o
 **What it cost.** For that half hour, each `evict --all` lists that client again.
 
 **A gateway that had stopped** forgot all that, while its kernel still delivered the write, as a further tester showed. So at `evict --all` the owner also refuses every connection that is open by then, whoever has it.
-That costs those clients their connections even if the command then fails. It does not cover an attachment that accepts late writes, as the next tester showed.
-That is an expected failure. The fix to try is to have the owner begin a new epoch, which fences every write that is on its way.
+That costs those clients their connections even if the command then fails.
 
 **That refusal caused a bug,** which a tester saw by reading. It makes the owner forget who wrote what, and so every range looked as if nobody had written it in this epoch. A delayed repeat could then have undone a newer write.
 No range counts as untouched now until the next epoch. `writes_that_a_refusal_has_made_it_forget_still_count_in_their_epoch` shows it.
+
+## An attachment that accepts late writes
+
+**How it showed.** The next tester found on real processes that the write of such a client still landed if its gateway had stopped.
+
+**The cause.** The owner told old connections from new ones by their write sequences, and these have none.
+
+**The fix.** The number of the eviction's poll comes from the same counter as fencing tokens, which never goes back in a failover. So the owner refuses every such connection that has a lower token.
+A new epoch would have done too, but the command would have had to wait for a release, and each repeat of it would have asked for another.
+
+**Another victim** was found by reading. The owner could have accepted the write already, and not have seen the stopped gateway's link close. It then took the client to be there, and nobody listed it.
+At `evict --all` the owner now lists every connection that has a write under way.
+
+**The tests** are `nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped`, and the two after it.
+
+**What it cost.** Those clients too must connect again even if the command then fails. No format has changed.

@@ -10,7 +10,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L3 | What is left of it: only `weir disk add` looks whether a mount hides a file in service. See [the rest](bug-late-disks.md#a-new-disk-was-not-used-and-a-node-changed-over-the-wrong-way). | [`a_file_that_a_blank_mount_hides_is_not_reported_as_active`](../crates/roles/node/tests/node/late_disks.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
-| P47 | A gateway that has stopped cannot name its clients, and the owner does not know when one that accepts late writes has connected. See [the rest](bug-write-after-eviction.md#a-write-that-was-still-on-its-way). | [`nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped`](../crates/testing/sim/tests/scenarios/silent_gateways.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P13 | Nothing replaces a lost page of the map, so writes to its blocks wait in the summary, which is bounded. See [the rest](bug-lost-page.md#what-is-left). | [`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them`](../crates/testing/sim/tests/scenarios/restores.rs) |

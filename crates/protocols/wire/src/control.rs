@@ -429,6 +429,7 @@ pub struct Findings {
     pub is_complete: bool,
 }
 
+/// It is issued as a fencing token is, so every connection that was looked up before the poll began has a lower one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct PollId(pub u64);
 

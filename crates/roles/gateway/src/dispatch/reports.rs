@@ -7,7 +7,7 @@ use std::time::Duration;
 use futures::future::join_all;
 use weir_core::compat::Added;
 use weir_core::{CellId, VolumeId};
-use weir_wire::control::{Notification, Renew, VolumeInfo};
+use weir_wire::control::{Notification, PollId, Renew, VolumeInfo};
 use weir_wire::writers::{OpenClient, ShutOuts, Whom};
 
 use super::Dispatcher;
@@ -63,7 +63,12 @@ impl Dispatcher {
 
     /// Lists the clients of these volumes that are left once the `evicted` have been disconnected. To an eviction, a
     /// client is left for as long as a write of its may land.
-    pub async fn open_clients_of(&self, volumes: &[VolumeInfo], evicted: Option<Whom>) -> Vec<OpenClient> {
+    pub async fn open_clients_of(
+        &self,
+        poll: PollId,
+        volumes: &[VolumeInfo],
+        evicted: Option<Whom>,
+    ) -> Vec<OpenClient> {
         evicted.iter().for_each(|whom| self.handshakes.evict(volumes, whom));
         self.handshakes.evict_from_deleted(volumes);
         if let Some(Whom::Connections(fencing_tokens)) = &evicted {
@@ -89,7 +94,7 @@ impl Dispatcher {
                     route.disconnect_clients_if_deleted();
                 }
                 let Some(whom) = evicted else { return Some(route.open_clients()) };
-                route.evict(&whom);
+                route.evict(poll, &whom);
                 Some([route.open_clients(), route.lingering_writers(&whom)].concat())
             })
         };

@@ -33,9 +33,9 @@ pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
 use weir_core::compat::{Added, Gate};
-use weir_core::{Epoch, SessionId, VolumeId};
+use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
 use weir_host::{Backoff, Host, Instant, Signal};
-use weir_wire::control::{Claim, Claimed, Release, VolumeInfo};
+use weir_wire::control::{Claim, Claimed, PollId, Release, VolumeInfo};
 use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{AttachmentId, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
@@ -227,6 +227,10 @@ impl Route {
         };
         let mut writers = self.writes_under_way.abandoned_by();
         match (self.owned(), evicted) {
+            // A gateway that has stopped names no client, and its link may not have been seen to close yet.
+            (Some(_), Whom::Connections(none)) if self.info.shared && none.is_empty() => {
+                writers = self.writes_under_way.writers()
+            }
             (Some(_), _) => {}
             (None, Whom::Connections(barred)) if self.info.shared => {
                 writers.extend(self.astray_writes.borrow().writers(self.host.now()));
@@ -239,10 +243,10 @@ impl Route {
 
     /// Disconnects some clients. What they have queued is dropped, as if they had hung up. What has been offered to the
     /// nodes [lingers](Self::lingering_writers).
-    pub fn evict(&self, whom: &Whom) {
+    pub fn evict(&self, poll: PollId, whom: &Whom) {
         // That is how an eviction of all begins. A gateway that has stopped since cannot name the clients that it had.
         if self.info.shared && *whom == Whom::Connections(Vec::new()) {
-            self.last_writers.borrow_mut().refuse_all();
+            self.last_writers.borrow_mut().refuse_all(FencingToken(poll.0));
         }
         let clients = self.clients.borrow();
         for client in clients.iter().filter(|client| whom.includes(&self.describe(client))) {
@@ -538,6 +542,7 @@ impl Route {
         if let Owner::Here(volume) = self.owner.replace(Owner::Unknown) {
             volume.ownership.close();
         }
+        self.last_writers.borrow_mut().forget_eviction();
         self.disconnect_clients();
     }
 

@@ -47,6 +47,10 @@ impl WritesUnderWay {
         })
     }
 
+    pub fn writers(&self) -> BTreeSet<FencingToken> {
+        self.0.borrow().iter().map(|(_, &(by, _))| by).collect()
+    }
+
     /// Returns the connections that have gone and left a write behind.
     pub fn abandoned_by(&self) -> BTreeSet<FencingToken> {
         let writes = self.0.borrow();

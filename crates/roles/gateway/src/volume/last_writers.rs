@@ -24,6 +24,8 @@ pub struct LastWriters {
     /// Every write since this sequence is in `ranges`.
     known_since: WriteSequence,
     latest: WriteSequence,
+    /// The connections with lower tokens were looked up before an eviction of all.
+    evicted_below: FencingToken,
     /// These do not overlap, and are listed by their first bytes.
     ranges: BTreeMap<u64, Written>,
 }
@@ -81,11 +83,22 @@ impl LastWriters {
         self.latest = first_of(epoch);
     }
 
-    /// Has every connection that is open by now refused, wherever it writes.
-    pub fn refuse_all(&mut self) {
+    /// Has every connection that is open by now refused, wherever it writes. Those that accept late writes have no write
+    /// sequence, and are known by having lower tokens than the `eviction`.
+    pub fn refuse_all(&mut self, eviction: FencingToken) {
+        self.evicted_below = self.evicted_below.max(eviction);
         self.latest.writes += 1;
         self.known_since = self.latest;
         self.ranges.clear();
+    }
+
+    pub fn is_evicted(&self, connection: FencingToken) -> bool {
+        connection < self.evicted_below
+    }
+
+    /// Call this when the session has ended. That fences what was on its way, and the next may be with another store.
+    pub fn forget_eviction(&mut self) {
+        self.evicted_below = FencingToken::default();
     }
 
     pub fn sequence(&self) -> WriteSequence {
@@ -305,7 +318,7 @@ mod tests {
         let mut writers = under(3);
         assert!(writers.are_untouched_in_this_epoch(&(0..10)));
         writers.note(&(0..10), OTHER, None);
-        writers.refuse_all();
+        writers.refuse_all(OTHER);
         assert!(!writers.are_untouched_in_this_epoch(&(0..10)));
         writers.begin(Epoch(4), Epoch(4));
         assert!(writers.are_untouched_in_this_epoch(&(0..10)));

@@ -150,8 +150,10 @@ impl WriteSerializer {
                 && number_of(writer)
                     .is_some_and(|number| last_writers.are_untouched_but_by(bytes, own, number, since))
         };
-        let is_in_time =
-            writer.may_be_late.get().is_some() || last_writers.are_untouched(bytes, own, writer.sequence);
+        let is_in_time = match writer.may_be_late.get() {
+            Some(()) => !last_writers.is_evicted(own),
+            None => last_writers.are_untouched(bytes, own, writer.sequence),
+        };
         !(is_in_time && writer.repeats_since.get().is_none_or(may_repeat))
     }
 }

@@ -339,11 +339,52 @@ fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
     evict_all_while_a_write_is_on_its_way(12 * SECOND, SECOND / 10, false, |it| it.stop_gateway(1));
 }
 
-// P47: what is left of it.
 #[test]
-#[should_panic(expected = "the write has landed")]
 fn nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped() {
     evict_all_while_a_write_is_on_its_way(12 * SECOND, SECOND / 10, true, |it| it.stop_gateway(1));
+    evict_all_while_a_write_is_on_its_way(12 * SECOND, 8 * SECOND, true, |it| it.restart(Gateway(1)));
+    evict_all_while_a_write_is_on_its_way(12 * SECOND, 3 * SECOND, true, |it| {
+        it.stop_gateway(1);
+        it.restart(Controller(0));
+    });
+}
+
+#[test]
+fn nor_if_the_owner_has_the_write_and_has_not_heard_that_its_gateway_has_stopped() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let _client = client_with_a_write_in_the_log(&cluster, true, 1);
+    cluster.partition(Gateway(0), Gateway(1));
+    cluster.stop_gateway(1);
+    let volumes = vec![cluster.volumes()[0].info.id];
+    let evict = |tokens| {
+        let left = cluster.ask(&EvictClients { volumes: volumes.clone(), whom: Whom::Connections(tokens) });
+        Vec::from_iter(left.clients.iter().filter_map(|(_, client)| client.fencing_token))
+    };
+    assert_ne!(evict(evict(Vec::new())), [], "the eviction was confirmed with a write in the log");
+    cluster.heal();
+    cluster.world.run_for(5 * SECOND);
+    assert_eq!(evict(evict(Vec::new())), []);
+}
+
+#[test]
+fn an_attachment_that_accepts_late_writes_writes_again_over_a_new_connection_after_an_eviction_of_all() {
+    for gateway in 0..2 {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), true);
+        cluster.attach(&volume, 0).write(0..8);
+        let export = cluster.uri_of_lenient_sharer(&volume, gateway).export;
+        let volumes = vec![cluster.volumes()[0].info.id];
+        for has_failover in [false, true, false] {
+            let old = plain_client(&cluster, gateway, &export);
+            cluster.ask(&EvictClients { volumes: volumes.clone(), whom: Whom::Connections(Vec::new()) });
+            assert!(cluster.wait("a write", old.write(0, vec![1; 4096].into())).is_err());
+            if has_failover {
+                cluster.restart(Controller(0));
+            }
+            let new = plain_client(&cluster, gateway, &export);
+            cluster.wait("a write", new.write(0, vec![2; 4096].into())).unwrap();
+        }
+    }
 }
 
 #[test]
