@@ -17,6 +17,7 @@ Where that breaks a promise, the old test is now an expected failure.
 | a volume with three copies serves within fifteen seconds when every node returns but one disk does not | `a_volume_with_three_copies_serves_when_every_node_returns_but_one_disk_stays_away_for_as_long` | **Weaker**: it allows 32 s even if the disk has no copy. That case has its 15 s again, and the old test is back as an expected failure, P16 |
 | a new connection does not overtake a write that is still being received on a shared volume | `a_write_that_is_still_being_received_does_not_land_on_that_of_a_new_connection_to_a_shared_volume` | As strict. The earlier write is dropped instead of awaited, and the bytes are compared |
 | a shared volume cannot be attached | `an_attachment_of_a_shared_volume_cannot_be_made_to_end_the_others` | Stricter. It has the old assertion, under a true name |
+| a migration's first write ends all older attachments whatever its fencing token | `a_migration_s_first_write_ends_all_older_attachments_unless_it_may_be_stale`, for targets that refuse late writes | It had been dropped, though it still holds for a plain `--migrate`. It is back for those attachments, with all its assertions, and passes |
 | a leader that wakes waits for the suspect nodes that its lost successor wrote to | `a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_have_written_to` | As strict since 24b3a259. For a while before that it put no acknowledged write at risk |
 | an owner that restarted long ago costs a shared volume no connection | `an_owner_that_restarted_long_ago_costs_an_attachment_no_connection` | **Weaker**: the plain URI now loses that connection. The old test is back as an expected failure, P15 |
 | an unconfirmed write does not land if its client outlasts the silence and then gives up unheard | `a_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard` | As strict. The other writer has an attachment |

@@ -223,12 +223,19 @@ mod tests {
     const NEXT_FENCING_TOKEN: FencingToken = FencingToken(10);
 
     fn attach(id: u64, mode: AttachMode) -> AttachmentChange {
+        attach_with(id, mode, false)
+    }
+
+    fn attach_with(id: u64, mode: AttachMode, accepts_late_writes: bool) -> AttachmentChange {
         AttachmentChange::Attach(
             Attachment {
                 id: AttachmentId(id),
                 gateway: "g0".into(),
                 address: "".into(),
-                accepts_late_writes: Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, false),
+                accepts_late_writes: Added::if_switched_on(
+                    ClusterVersion::OF_THIS_RELEASE,
+                    accepts_late_writes,
+                ),
             },
             mode,
         )
@@ -296,6 +303,17 @@ mod tests {
         assert_eq!(write(&later, 20, Some(1)), Err(WriteRefusal::AttachmentEnded));
         assert_eq!(write(&later, 14, Some(2)), Err(WriteRefusal::Superseded));
         assert!(write(&later, 15, Some(2)).is_ok());
+    }
+
+    /// These accept late writes, as the target of a plain `--migrate` does.
+    #[test]
+    fn a_migration_s_first_write_ends_all_older_attachments_whatever_its_fencing_token() {
+        let migrations = [2, 3, 4].map(|id| attach_with(id, AttachMode::Migrate, true));
+        let writers = after(&[&[attach(1, AttachMode::Exclusive)], &migrations[..]].concat());
+        let writers = write(&write(&writers, 20, Some(1)).unwrap(), 15, Some(3)).unwrap();
+        assert_eq!(write(&writers, 21, Some(1)), Err(WriteRefusal::AttachmentEnded));
+        assert_eq!(write(&writers, 21, Some(2)), Err(WriteRefusal::AttachmentEnded));
+        assert!(write(&writers, 11, Some(4)).is_ok());
     }
 
     #[test]
