@@ -16,6 +16,14 @@ and `a_disk_is_not_denied_just_after_a_failover`.
 
 ## Drains that are given at once
 
-The check of the promises found that R4 is not quite fixed. Of six drains of disks, three were accepted where two fit, in 3 runs of 31, and writes were then refused. No data was lost.
-`a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move` shows that the check can pass too many, and is expected to fail. An attempt failed: the dry run also shared out what other nodes had yet to move, and the test failed as before.
-The dry run books the moved bytes as transient, so it may not count them as pieces that must be rebuilt if their new node is lost. That is the next thing to try.
+**How it showed.** The check of the promises found on real processes that R4 was not quite fixed. Of six drains of disks, three were accepted where two fit, in 3 runs of 31, and writes were then refused. No data was lost.
+
+**The causes.** The dry run left out what nodes that had shrunk already had yet to move. And it booked the moved bytes as transient, which take room but need no rebuild if their new node is lost.
+
+**The fix.** The dry run now moves pieces, with the planner that repair uses, off every member that holds more than fits on it. Where it has moved any, it holds back four largest pieces on each node, as that of a node's drain does.
+
+**The test.** `a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move`.
+
+**What it cost.** A drain that would only just keep the headroom is refused. The check plans the move of each piece that no longer fits, at up to 13 µs each.
+
+**An attempt that failed.** Only sharing out what other nodes had yet to move, still as transient bytes, left the test failing as before.

@@ -35,7 +35,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_do_they_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
 | M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | P20 | Why the last reserve runs out [is not known](bug-no-room-for-a-checkpoint.md). | [`a_small_full_cell_always_keeps_room_for_a_checkpoint`](../crates/testing/sim/tests/seeds.rs) |
-| R4 | What is left of it: the check [misjudges what earlier drains have yet to move](bug-checks-without-facts.md#drains-that-are-given-at-once). | [`a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move`](../crates/logic/placement/tests/properties/repair.rs) |
 | P20 | [Another backup may need any piece](bug-trying-a-backup.md), and keeping the data comes first. | [`a_full_cell_takes_every_overwrite_before_the_word_is_given`](../crates/testing/sim/tests/scenarios/finished_restores.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.

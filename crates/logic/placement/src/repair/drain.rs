@@ -4,6 +4,7 @@ use weir_core::NodeId;
 
 use super::Damage;
 use crate::headroom::{Headroom, WhatIf};
+use crate::space_map::Account;
 use crate::{Availability, Nodes, Refusal, SpaceMap};
 
 /// The drain itself takes the extents in another order than its dry run, so it shares them out a little
@@ -25,9 +26,12 @@ impl SpaceMap {
             return Ok(());
         }
         let (dry_run, stranded_bytes) = self.after_drain(node);
+        dry_run.check_dry_run(stranded_bytes)
+    }
+
+    fn check_dry_run(&self, stranded_bytes: u64) -> Result<(), Refusal> {
         let piece_bytes = self.held_back_bytes().saturating_mul(PIECES_HELD_BACK_IN_DRY_RUN);
-        let afterwards =
-            Headroom::new(&dry_run, WhatIf { piece_bytes, transient: true, ..WhatIf::default() });
+        let afterwards = Headroom::new(self, WhatIf { piece_bytes, transient: true, ..WhatIf::default() });
         match stranded_bytes.max(afterwards.deficit_bytes()) {
             0 => Ok(()),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
@@ -48,28 +52,48 @@ impl SpaceMap {
     }
 
     /// Returns a copy on which `node` has `bytes` less, if the cluster would keep its headroom. Whatever no longer fits
-    /// on the node is taken to be shared among the other members, in proportion to their free space.
+    /// on the node has been moved, and so has what other members have yet to move after they shrank.
     pub fn after_shrinking(&self, node: NodeId, bytes: u64) -> Result<Self, Refusal> {
-        let Some(account) = self.account(node).filter(|account| account.is_member()) else {
+        if !self.is_member(node) {
             return Ok(self.clone());
-        };
-        let excess_bytes = bytes.min(account.capacity_bytes).saturating_sub(account.free_bytes());
-        let others = || self.members().filter(|&(member, _)| member != node);
-        let free_bytes: u64 = others().map(|(_, other)| other.free_bytes()).sum();
-        if excess_bytes > free_bytes {
-            return Err(Refusal::NoHeadroom { short_bytes: excess_bytes - free_bytes });
         }
         let mut dry_run = self.clone();
-        dry_run.accounts[node.0 as usize].capacity_bytes = account.capacity_bytes.saturating_sub(bytes);
-        for (member, other) in others().filter(|_| excess_bytes > 0) {
-            let share = u128::from(excess_bytes) * u128::from(other.free_bytes()) / u128::from(free_bytes);
-            dry_run.add_transient(member, share as u64);
+        self.members().for_each(|(member, _)| dry_run.set_availability(member, Availability::Accepting));
+        dry_run.accounts[node.0 as usize].capacity_bytes = self.capacity_bytes_of(node).saturating_sub(bytes);
+        let excess_of = |(member, account): (NodeId, &Account)| {
+            // The pieces whose moves have been planned are transient, and count at their targets already.
+            let held_bytes = if member == node { self.used_bytes(node) } else { account.piece_bytes };
+            (held_bytes > account.capacity_bytes).then(|| (member, held_bytes - account.capacity_bytes))
+        };
+        let excesses = Vec::from_iter(dry_run.members().filter_map(excess_of));
+        if !excesses.is_empty() {
+            let stranded_bytes = excesses.into_iter().map(|(from, bytes)| dry_run.shed(from, bytes)).sum();
+            dry_run.check_dry_run(stranded_bytes)?;
         }
-        let deficit_bytes = Headroom::now(&dry_run).deficit_bytes();
-        match deficit_bytes {
+        match dry_run.deficit_bytes() {
             0 => Ok(dry_run),
             short_bytes => Err(Refusal::NoHeadroom { short_bytes }),
         }
+    }
+
+    /// Moves pieces of at least `bytes` off a node that has no room, and the same share of each of its groups. Returns
+    /// the bytes that found no target.
+    fn shed(&mut self, from: NodeId, bytes: u64) -> u64 {
+        let held_bytes = i128::from(self.accounts[from.0 as usize].piece_bytes);
+        let (mut old_nodes, mut damage, mut owed) = (Vec::new(), Vec::new(), 0);
+        for (nodes, group) in self.groups.iter().filter(|(nodes, _)| nodes.contains(&from)) {
+            let siblings: Nodes = nodes.iter().copied().filter(|&node| node != from).collect();
+            for piece_bytes in group.average_pieces() {
+                owed += i128::from(piece_bytes) * i128::from(bytes);
+                if owed > 0 {
+                    owed -= i128::from(piece_bytes) * held_bytes;
+                    old_nodes.push(nodes.clone());
+                    let missing = nodes.len() - siblings.len();
+                    damage.push(Damage { piece_bytes, siblings: siblings.clone(), missing });
+                }
+            }
+        }
+        self.rebuild(old_nodes, damage)
     }
 
     /// Moves all pieces off the nodes that are gone, and returns the bytes that found no target. It is only
@@ -81,14 +105,15 @@ impl SpaceMap {
         for (nodes, group) in &self.groups {
             let siblings: Nodes = nodes.iter().copied().filter(|&node| self.is_member(node)).collect();
             let missing = nodes.len() - siblings.len();
-            // The space map knows only the sum of a group's sizes, so each extent is taken to have the
-            // average.
-            for index in (0..group.extents).take_while(|_| missing > 0) {
-                let piece_bytes = (group.piece_bytes + index) / group.extents;
+            for piece_bytes in group.average_pieces().take_while(|_| missing > 0) {
                 old_nodes.push(nodes.clone());
                 damage.push(Damage { piece_bytes, siblings: siblings.clone(), missing });
             }
         }
+        self.rebuild(old_nodes, damage)
+    }
+
+    fn rebuild(&mut self, old_nodes: Vec<Nodes>, damage: Vec<Damage>) -> u64 {
         let plan = self.plan_repair(&damage);
         let mut stranded_bytes = 0;
         for ((old, extent), mut new) in old_nodes.into_iter().zip(damage).zip(plan.targets) {

@@ -130,6 +130,11 @@ pub(crate) struct Group {
 }
 
 impl Group {
+    /// Returns the size of a piece of each extent. Only their sum is known, so each is taken to have the average.
+    pub fn average_pieces(self) -> impl Iterator<Item = u64> {
+        (0..self.extents).map(move |index| (self.piece_bytes + index) / self.extents)
+    }
+
     /// Adds these extents to the demands, or takes them out if `sign` is negative.
     fn count(self, domains: &DomainSet, sign: i64, demands: &mut [Demand; 2]) {
         for unit in [Unit::Bytes, Unit::Entries] {

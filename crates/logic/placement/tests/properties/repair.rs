@@ -116,9 +116,7 @@ fn a_drain_is_refused_once_the_rest_could_not_hold_everything() {
     assert_eq!(cluster.space_map.can_drain(NodeId(0)), Err(Refusal::TooFewDomains { needed: 4, members: 3 }));
 }
 
-// R4: what is left of it.
 #[test]
-#[should_panic(expected = "leave no headroom")]
 fn a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move() {
     for written in (0..1400).step_by(10) {
         let mut cluster = Cluster::of_sizes(&[600; 6], 1, 1);
@@ -132,6 +130,8 @@ fn a_drain_of_a_disk_counts_what_earlier_ones_have_yet_to_move() {
         }
         let largest = if capacity_bytes > 1200 { 600 } else { 200 };
         assert!(2 * written + largest <= capacity_bytes, "{written} leave no headroom in {capacity_bytes}");
+        // Two drains leave 2,800 bytes.
+        assert!(written > 1000 || capacity_bytes <= 2800, "with {written}, drains that fit are refused");
     }
 }
 
