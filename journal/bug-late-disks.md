@@ -333,8 +333,26 @@ A disk whose mount has gone keeps its vote, and a change of identity closes the 
 
 **That fix caused a bug,** which the next tester found on real processes. After a disk's mount had gone, `weir disk add` made a file beneath the mount point, and drained the healthy disk into it.
 The command is now refused there (`nor_does_it_take_a_file_beneath_that_mount_at_a_command`). So it is where the link to a block device in service leads to another, at which it had succeeded and done nothing.
-Such a disk must be drained and removed first. Only a script has tried the block device.
+Such a disk must be drained and removed first. `a_block_device_whose_link_is_changed_is_drained_and_then_replaced` tries that on loop devices.
 
 **What is left.** By reading, `weir disk add` over a hidden flash device whose file system is full gives up its journal, and should drain it. That has not been reproduced.
-Heartbeats do not say that a file is hidden, so status does not either, and `--former-disks-gone` is not refused. An operator who mounts a blank disk and never adds it still has data go beneath the mount.
-That was found too late for a change of the protocol, and no fix has been tried.
+
+## A running node wrote to a disk that its next start would not find
+
+**How it showed.** The same testers found it on real processes. A blank disk was mounted over a file in service, or the link to a block device was changed. Status said nothing, and the nodes went on acknowledging writes.
+After a blackout those lay on disks that no path led to.
+
+**The cause.** Only `weir disk add` looked whether a path still leads to the disk in service.
+
+**The fix.** The node looks every 5 s, at each command, and whenever it has opened its store. A disk that is *astray* is drained for as long as that lasts, and its open pieces are closed.
+Its pieces are moved, or its journal is emptied and left. Nothing about it is saved, so it is in service again once its path is back. From version 9 a heartbeat names such paths, status says what to do, and `--former-disks-gone` is refused.
+
+**The tests.** `running_nodes_acknowledge_nothing_on_disks_that_blank_ones_are_mounted_over` and the one after it, and `a_hidden_disk_takes_nothing_that_the_next_start_will_miss` and those beside it.
+
+**The cost.** A heartbeat has a new field from version 9. Before that, status only shows the disk as draining, and the node's log says why. Writes wait if too many nodes have their only spindle or flash astray, and so can a takeover.
+A link that changes to another port of the same disk counts too, until the node is restarted.
+
+**What this does not cover.** What a disk took before the node looked is as safe as what it held already: it is moved if there is room, and is otherwise out of reach after a start until the path is back.
+
+**What was rejected.** To report the disk as failed needs no new field. But the controller would then no longer see a former stand-in in service, and would end the doubt about it.
+To stop the whole node would punish its other disks for one that was pulled.

@@ -72,6 +72,8 @@ pub struct Disks {
     /// The node has started without its journal, and has not read it since.
     pub lacks_journal: Added<9, bool>,
     pub mounts: Added<9, Mounts>,
+    /// The paths of the disks that are draining only because those paths no longer lead to them.
+    pub astray: Added<9, Vec<String>>,
 }
 
 /// The checksums of the two descriptions of a mount.

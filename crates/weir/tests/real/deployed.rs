@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 use std::fs::{self, File};
-use std::os::unix::fs::FileExt;
+use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::process::{Child, Command};
 
@@ -188,6 +188,37 @@ impl Drop for Site {
 fn disk<'a>(status: &'a Value, name: &str, device: &LoopDevice) -> &'a Value {
     let found = items(&node(status, name)["disks"]).iter().find(|disk| disk["path"] == *device.path);
     found.unwrap_or(&Value::Null)
+}
+
+#[test]
+fn a_block_device_whose_link_is_changed_is_drained_and_then_replaced() {
+    let mut site = Site::build();
+    let (cluster, s1) = (&site.cluster, site.address("s1"));
+    let ([old, new], link) = ([(); 2].map(|()| LoopDevice::attach(cluster, 96, 512)), cluster.path("by-id"));
+    let command = |verb| format!("disk {verb} {s1} {}", link.display());
+    let linked = |status: &Value| {
+        let mut disks = items(&node(status, &s1)["disks"]).iter();
+        disks.find(|disk| disk["path"].as_str() == link.to_str()).cloned().unwrap_or_default()
+    };
+    symlink(&old.path, &link).unwrap();
+    cluster.run(&command("add"));
+    cluster.store("resting", 32, "--copies 3 --stripe none");
+    cluster.await_status("the disk holds pieces", |status| linked(status)["used_bytes"].as_u64() > Some(0));
+
+    fs::remove_file(&link).unwrap();
+    symlink(&new.path, &link).unwrap();
+    cluster.await_status("the disk has been emptied", |status| {
+        linked(status)["state"] == "draining" && linked(status)["used_bytes"] == 0
+    });
+    assert!(cluster.run("status").contains("no longer leads"));
+    assert!(refuse(&mut cluster.command(&command("add"))).contains("bring its mount or link back"));
+    cluster.run(&command("remove"));
+    cluster.run(&command("add"));
+    cluster.await_status("the new disk is in service", |status| linked(status)["state"] == "active");
+
+    ["s1", "s2", "s3"].into_iter().for_each(|machine| site.kill(machine, "node"));
+    site.start("s1", "node");
+    site.cluster.verify("g0", "resting");
 }
 
 #[test]

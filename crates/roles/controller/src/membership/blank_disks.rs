@@ -96,6 +96,12 @@ impl Membership {
     pub fn give_up_former_disks(&mut self, cx: &mut Context, name: &str) -> Result<(), String> {
         let id = self.named(name)?;
         let node = self.node_mut(id);
+        if let Some(path) = node.disks.astray.first() {
+            return Err(format!(
+                "{path} no longer leads to the disk that {name} has in service there: bring its mount or link back, \
+                 or give `weir disk add {name} {path}` first"
+            ));
+        }
         if node.is_off_its_mounts() || node.trust.is_asked_for() {
             node.record.mounts = Added::default();
         }

@@ -40,6 +40,8 @@ pub struct Disk {
     /// The place of the mount that the controller has on record for its path, if a blank file has been found there.
     pub confirmed_place: Cell<Option<u32>>,
     pub is_draining: Cell<bool>,
+    /// Its path led elsewhere or nowhere at the last look, so the next start would not find it.
+    pub is_astray: Cell<bool>,
     /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
     pub is_suspended: Cell<bool>,
     pub failures: Cell<u64>,
@@ -91,6 +93,7 @@ impl Disk {
             stand_in: Cell::new(None),
             confirmed_place: Cell::new(None),
             is_draining: Cell::new(false),
+            is_astray: Cell::new(false),
             is_suspended: Cell::new(false),
             failures: Cell::new(0),
             failed_at: Cell::new(Instant(0)),
@@ -124,6 +127,11 @@ impl Disk {
 
     pub fn is_working(&self) -> bool {
         *self.condition.borrow() == Condition::Working
+    }
+
+    /// Whether it gets nothing new, and is being emptied. A drain lasts, but a disk is astray only until its path is back.
+    pub fn is_leaving(&self) -> bool {
+        self.is_draining.get() || self.is_astray.get()
     }
 
     pub fn is_readable(&self) -> bool {

@@ -212,12 +212,62 @@ fn a_disk_that_is_added_over_a_file_in_service_takes_its_place() {
     assert!(rig.next_heartbeat().disks.each.iter().all(|disk| disk.state == DiskState::Active));
 }
 
-// L3: only `weir disk add` looks whether a mount hides a file in service.
 #[test]
-#[should_panic(expected = "a hidden file is reported as active")]
 fn a_file_that_a_blank_mount_hides_is_not_reported_as_active() {
     let (rig, spindle) = with_hidden_spindle();
     assert_ne!(state_of(&rig, &spindle), DiskState::Active, "a hidden file is reported as active");
+}
+
+/// A disk that turns up makes the node open its store again, which must not forget what is hidden.
+#[test]
+fn a_hidden_disk_takes_nothing_that_the_next_start_will_miss() {
+    for (path, is_reopened) in [(SPINDLE, false), (SPINDLE, true), (FLASH, false), (FLASH, true)] {
+        let mut rig = Rig::small(1);
+        let late = rig.drives("slow/spindle-2").remove(0);
+        if is_reopened {
+            late.unplug();
+            rig.restart();
+        }
+        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        rig.drives.cover(path);
+        rig.world.run_for(6 * SECOND);
+        late.revive();
+        let before = rig.incarnation();
+        while is_reopened && rig.next_heartbeat().incarnation == before {}
+        assert_eq!((state_of(&rig, path), whole_pieces(&rig)), (DiskState::Draining, vec![0, 1, 2]));
+
+        let continued = Vec::from_iter((0..3).filter(|&piece| rig.append(piece, 20, 10..20).is_ok()));
+        let appended = Vec::from_iter((3..9).filter(|&piece| rig.append(piece, 20, 0..10).is_ok()));
+        (9..15).for_each(|piece| rig.put(piece, 10).unwrap());
+        assert_eq!(appended.len(), if path == FLASH { 0 } else { 6 });
+        rig.process.lose_power();
+        rig.restart();
+        continued.into_iter().for_each(|piece| rig.read(piece, 10..20).unwrap());
+        appended.into_iter().chain(9..15).for_each(|piece| rig.read(piece, 0..10).unwrap());
+    }
+}
+
+#[test]
+fn a_hidden_disk_is_in_service_again_once_its_path_leads_to_it() {
+    for path in [SPINDLE, FLASH] {
+        let mut rig = Rig::small(1);
+        let (before, hidden) = (rig.next_heartbeat(), rig.drives.cover(path));
+        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        rig.world.run_for(20 * SECOND);
+        let during = rig.next_heartbeat().disks;
+        assert_eq!(
+            (during.refuses_new_data, during.evacuating.len()),
+            (path == FLASH, (path == SPINDLE).into())
+        );
+
+        rig.drives.uncover(path, hidden);
+        rig.world.run_for(6 * SECOND);
+        assert_eq!((rig.next_heartbeat().profile, state_of(&rig, path)), (before.profile, DiskState::Active));
+        (3..6).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        rig.process.lose_power();
+        rig.restart();
+        assert_eq!(whole_pieces(&rig), Vec::from_iter(0..6));
+    }
 }
 
 #[test]

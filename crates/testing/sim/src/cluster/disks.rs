@@ -49,6 +49,11 @@ impl Cluster {
         self.command_disk(node, path, addition_of(path))
     }
 
+    /// Mounts a new, empty drive over one that the node has open, and tells nobody.
+    pub fn cover_disk(&self, node: usize, path: &str) {
+        self.disks[node].cover(path);
+    }
+
     /// Does what [`Cluster::add_disk`] does, at a time when the node may be down, or may not have missed the old drive
     /// yet.
     pub(crate) fn try_replace_disk(&self, node: usize, path: &str) {

@@ -6,7 +6,8 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::{CreateVolumes, DrainNode, ListVolumes, MaintainNode, ResumeNode};
+use weir_wire::admin::{CommandDisk, CreateVolumes, DrainNode, ListVolumes, MaintainNode, ResumeNode};
+use weir_wire::disk::{DiskAction, Tier};
 use weir_world::{Drive, DrivesImage};
 
 use crate::{SECOND, copies, is_read_within, replicated, set_back_to_version_8};
@@ -342,6 +343,45 @@ fn a_node_that_is_back_on_its_own_file_system_holds_up_no_other() {
         restart_with(&cluster, &[node], Drive::revive);
         cluster.settle();
     }
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn running_nodes_acknowledge_nothing_on_disks_that_blank_ones_are_mounted_over() {
+    for tier in [Tier::Slow, Tier::Flash] {
+        let (cluster, volume) = cluster_with_data(1, 2, 0);
+        let paths_of =
+            |node| cluster.disks_of(node).into_iter().filter(|it| it.tier == tier).map(|it| it.path);
+        let disks = Vec::from_iter(ALL.into_iter().flat_map(|node| paths_of(node).map(move |it| (node, it))));
+        let guest = cluster.attach(&volume, 0);
+        disks.iter().for_each(|(node, path)| cluster.cover_disk(*node, path));
+        cluster.world.run_for(10 * SECOND);
+        cluster.restart(cluster.active_controller());
+        cluster.world.run_for(30 * SECOND);
+        assert_ne!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
+        let warnings = cluster.status().warnings;
+        assert!(warnings.iter().any(|it| it.contains("no longer leads")), "{warnings:?}");
+        assert!(cluster.ask(&CommandDisk::give_up_former_disks("n0".into())).is_err());
+
+        let add = DiskAction::Add { tier, file_bytes: None, overwrite: false };
+        disks.iter().for_each(|(node, path)| cluster.command_disk(*node, path, add).unwrap());
+        cluster.wait_until("a write", || guest.try_write(0..256) == Outcome::Done);
+        cluster.wait_until("the hidden disks to go", || cluster.status().warnings.is_empty());
+        restart_with(&cluster, &ALL, Drive::revive);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start() {
+    let (cluster, volume) = cluster_with_data(1, 2, 256);
+    for node in [0, 1] {
+        cluster.disks_of(node).iter().for_each(|disk| cluster.cover_disk(node, &disk.path));
+    }
+    cluster.world.run_for(10 * SECOND);
+    cluster.attach(&volume, 0).write(256..512);
+    [0, 1].into_iter().for_each(|node| cluster.wait_until_empty(node));
+    restart_with(&cluster, &[0, 1], Drive::revive);
     cluster.read_back(&volume, 1);
 }
 

@@ -103,6 +103,17 @@ impl Drives {
         drive
     }
 
+    /// Mounts a new, empty drive over the one at `path`, which goes on working for whoever has it open. Returns that one.
+    pub fn cover(&self, path: &str) -> Drive {
+        let hidden = self.get(path).expect("only a drive that exists is covered");
+        self.by_path.borrow_mut().insert(path.into(), Drive::blank(self.kernel.clone(), hidden.size_bytes()));
+        hidden
+    }
+
+    pub fn uncover(&self, path: &str, hidden: Drive) {
+        self.by_path.borrow_mut().insert(path.into(), hidden);
+    }
+
     /// Makes `second_path` lead to the drive at `path` too, as with a disk that has two ports.
     pub fn link(&self, path: &str, second_path: &str) {
         let drive = self.get(path).expect("only a drive that exists has a second path");

@@ -72,6 +72,12 @@ fn warning(owner: &Node, disk: &DiskReport) -> Option<String> {
         DiskState::Missing => Some(format!(
             "Disk {path} of {node} is missing, and is used again once it is plugged in or mounted. {effect}. {remedy}."
         )),
+        DiskState::Draining if owner.disks.astray.contains(path) => Some(format!(
+            "The path {path} of {node} no longer leads to the disk that is in service there, so the next start would \
+             not find that disk. It gets no new data, and is being drained. Bring its mount or link back. If a new \
+             disk has been mounted over it, give `weir disk add {node} {path}`. Otherwise give \
+             `weir disk remove {node} {path}` once it is empty."
+        )),
         DiskState::Draining if disk.used_bytes == 0 => Some(format!(
             "Disk {path} of {node} has been drained. Finish with `weir disk remove {node} {path}`."
         )),
