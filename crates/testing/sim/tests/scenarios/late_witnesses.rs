@@ -398,6 +398,23 @@ fn black_out_and_lose_a_node_without_data(nodes: usize, copies: u8) -> (Cluster,
 }
 
 #[test]
+fn status_blames_no_node_that_runs_for_that_wait() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 5 * SECOND, ..Shape::roomy(3) });
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.world.run_for(60 * SECOND);
+    let holders = cluster.first_extent_nodes();
+    cluster.black_out();
+    power_on_all_but(&cluster, &holders);
+    cluster.world.run_for(10 * SECOND);
+    power_on_all_but(&cluster, &holders[..1]);
+    cluster.world.run_for(30 * SECOND);
+    let warnings = cluster.status().warnings;
+    assert!(warnings[0].contains(&format!("Start n{}, ", holders[0])), "{warnings:?}");
+    assert!(!warnings.iter().any(|it| it.contains(&format!("n{}", holders[1]))), "{warnings:?}");
+}
+
+#[test]
 fn only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is_forgotten() {
     for (nodes, copies) in [(4, 2), (4, 3), (5, 3)] {
         let (cluster, volume, _) = black_out_and_lose_a_node_without_data(nodes, copies);

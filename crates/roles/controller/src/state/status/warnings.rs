@@ -63,7 +63,8 @@ impl ControllerState {
 
     fn warn_of_data(&self, warnings: &mut Vec<String>) {
         let repairs = &self.repairs;
-        if !repairs.critical().is_empty() {
+        // No inventory is taken before the store is validated, so even nodes that run may count as away.
+        if !repairs.critical().is_empty() && self.is_validated() {
             let pieces =
                 repairs.critical().iter().take(MAX_EXAMPLES).flat_map(|id| self.extents[id].layout.pieces());
             let absent = pieces.map(|piece| &self.nodes[piece.node]).filter(|node| !node.is_up());
