@@ -147,6 +147,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-controller-on-empty-store](bug-controller-on-empty-store.md) (M11): one controller on the wrong store answered for the cell
 - [bug-restore-hangs-the-volume](bug-restore-hangs-the-volume.md) (M12): after a restore, one encoded extent hung its whole volume
 - [bug-lost-page](bug-lost-page.md) (P13): writes under a lost page of the map stopped takeovers and cleaning
+- [bug-cleaner-goes-in-circles](bug-cleaner-goes-in-circles.md): on a full cell the cleaner could open empty extents for ever
 - [bug-second-restore](bug-second-restore.md) (M13): a second restore was refused as a rollback
 - [bug-trying-a-backup](bug-trying-a-backup.md) (P49): trying an older backup deleted what a later one needed
 - [bug-drain-after-restore](bug-drain-after-restore.md) (M14, P22): after a restore, a drain never ended, and room was never given back

@@ -29,10 +29,23 @@ A volume with a lost page has its victims read twice. Each new owner may copy on
 
 No format has changed. On a sound volume, the old place of a deferred block now becomes garbage only when its leaf is read for a request or in the background. The cleaner no longer hastens that.
 
+## A dead node of that page stopped the cleaning
+
+**How it showed.** A further independent tester found it on real processes. One of the nodes that the lost page's extent names died. The volume's garbage then filled the cell, and another volume got ENOSPC.
+Reading the code showed a second victim: after one write under that page, no other leaf was read for its deferred blocks, so what those had replaced never became garbage.
+
+**The cause.** A page counts as lost only when every node has denied it. Nothing can rebuild its extent, so that names the dead node for ever, and both tasks waited for it.
+
+**The fix.** Every half second, either task makes an attempt of its own at a page that it waits for. If that fails for want of a node, it passes the page over for this round, as it does a lost one.
+That gives nothing up. A page that is only slow is still waited for, and so is any page that a client or a replay needs.
+
+**The tests.** `nor_does_a_dead_node_of_that_leaf_stop_the_cleaning` and `nor_does_it_keep_other_leaves_from_being_read_for_their_writes`.
+
+**The cost.** A page that takes over half a second is read once more. A sound volume whose page has been out of reach has its victims read twice until its owner changes, and its deferred blocks may be merged 10 s later.
+
 ## What is left
 
-Extents that hold blocks of a lost page keep their garbage. And if a node that the page's extent names is dead, the cleaner waits for the page for ever, since nothing can rebuild that extent.
-`nor_does_a_dead_node_of_that_leaf_stop_the_cleaning` is expected to fail. No fix has been tried. A page that cannot be reached should end the round, as a victim does.
+Extents that hold blocks of a lost page keep their garbage.
 
 The first tester found that the range can never be mended. Trims there get errors. So do writes to blocks that are not deferred yet, once 16,384 are or while room is short.
 `a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them` shows the first. A replay that has more than 65,536 deferred blocks, after several owners in a row have failed, still reads leaves, and may then ask for another acceptance.

@@ -12,7 +12,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P13 | Nothing replaces a lost page of the map, so writes to its blocks wait in the summary, which is bounded. See [the rest](bug-lost-page.md#what-is-left). | [`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them`](../crates/testing/sim/tests/scenarios/restores.rs) |
-| P13 | The cleaner [waits for a lost page](bug-lost-page.md#what-is-left) while a node of its extent is out of reach. | [`nor_does_a_dead_node_of_that_leaf_stop_the_cleaning`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 2 more there |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P49 | Flash that the journal has left [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_after_many_starts`](../crates/roles/node/tests/node/late_disks.rs) |

@@ -26,7 +26,7 @@ use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError};
 use crate::fetch::{ExtentReader, ReadOptions, SLICE_SLOTS};
 use crate::log::Record;
-use crate::map::{Move, PagedMap, page};
+use crate::map::{Move, OutOfReach, PagedMap, page};
 use crate::ownership::Ownership;
 use crate::read::Reader;
 use crate::scheduler::{self, Permit, Scheduler, Urgency};
@@ -103,7 +103,7 @@ struct Round<'a> {
     moves: Vec<(Move, bool)>,
     /// The victim that is being read, and the heat of its slots.
     heat: Option<(ExtentNumber, Vec<Heat>)>,
-    /// The slots with pages of the map that have turned out to be lost.
+    /// The slots with pages of the map that have turned out to be lost or out of reach.
     lost_pages: RefCell<BTreeSet<Location>>,
     /// These victims have slots that a missing page may refer to. Such slots stay, and keep their extent if they are live.
     in_doubt: BTreeSet<ExtentNumber>,
@@ -227,6 +227,8 @@ impl Cleaner {
                 || (output.room() == 0 && output.slots() < round.slots_to_come.min(most_slots))
         };
         match copied {
+            // The victims that the output took had no blocks to move. Until a checkpoint, every try would end the same.
+            Ok(()) if round.moves.is_empty() => Ok(Filled::AsWished),
             Ok(()) if round.output.is_some_and(is_too_small) => Ok(Filled::Partly),
             Ok(()) => Ok(Filled::AsWished),
             Err(Stop::Failed) => Ok(Filled::Nothing),
@@ -367,7 +369,8 @@ impl Round<'_> {
             self.heat = Some((victim, cleaner.extent_reader.heat_of_extent(victim).await));
         }
         let blocks = cleaner.needing_leaves(blocks.map(|record| record.blocks().start));
-        let _pins = cleaner.map.pin_what_is_left(blocks.into_iter(), &self.lost_pages).await?;
+        let _pins =
+            cleaner.map.pin_what_is_left(blocks.into_iter(), &self.lost_pages, OutOfReach::PassOver).await?;
         for (nth, (&(from, ref slot), record)) in (0..).zip(slots.iter().zip(records)) {
             match record {
                 Some(Record::Block(block))
@@ -407,7 +410,10 @@ impl Round<'_> {
                     self.in_doubt.insert(at.extent());
                     break;
                 } else {
-                    self.cleaner.map.load_unless_lost(missing, &self.lost_pages).await?;
+                    self.cleaner
+                        .map
+                        .load_unless_lost(missing, &self.lost_pages, OutOfReach::PassOver)
+                        .await?;
                 }
             }
         }

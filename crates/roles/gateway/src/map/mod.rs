@@ -37,7 +37,7 @@ pub use live_slots::SnapshotMap;
 pub use neighbours::SparePages;
 use page::{Entries, FANOUT, StoredPage};
 pub use page::{Malformed, PageKey};
-pub use paged::PagedMap;
+pub use paged::{OutOfReach, PagedMap};
 pub use partial::{FRAGMENT_OVERHEAD_BYTES, Overlay, PartialBlocks};
 pub use pins::LeafPin;
 use pins::LeafPins;

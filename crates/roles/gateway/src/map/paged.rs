@@ -3,10 +3,12 @@
 use std::cell::{Cell, Ref, RefCell, RefMut};
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
+use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::{Either, select};
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Heat};
@@ -26,6 +28,16 @@ use crate::stopwatch;
 const MAX_LOADS_AT_ONCE: usize = 32;
 const MERGES_AT_ONCE: usize = 16;
 const RETRY_UNREADABLE_AFTER: Duration = Duration::from_secs(10);
+/// Work in the background asks this often whether the page that it waits for is out of reach.
+const CHECK_REACH_AFTER: Duration = Duration::from_millis(500);
+
+/// What is done about a page that only nodes which are out of reach may have.
+#[derive(Clone, Copy)]
+pub enum OutOfReach {
+    Await,
+    /// It counts as lost, which suits only a caller that gives up nothing of a lost page.
+    PassOver,
+}
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
 enum Load {
@@ -118,6 +130,7 @@ impl PagedMap {
         &self,
         ranges: impl Iterator<Item = Range<u64>>,
         lost: &RefCell<BTreeSet<Location>>,
+        out_of_reach: OutOfReach,
     ) -> Result<Vec<LeafPin>, IoError> {
         let leaves = Vec::from_iter(ranges.map(|blocks| leaves_of(&blocks)));
         let pins = leaves.iter().map(|leaves| self.borrow().pin(leaves.clone())).collect();
@@ -129,7 +142,8 @@ impl PagedMap {
             if pages.is_empty() {
                 return Ok(pins);
             }
-            let loads = stream::iter(pages.into_values()).map(|missing| self.load_unless_lost(missing, lost));
+            let loads = stream::iter(pages.into_values())
+                .map(|missing| self.load_unless_lost(missing, lost, out_of_reach));
             loads.buffer_unordered(MAX_LOADS_AT_ONCE).try_collect::<()>().await?;
         }
     }
@@ -139,17 +153,48 @@ impl PagedMap {
         &self,
         missing: Missing,
         lost: &RefCell<BTreeSet<Location>>,
+        out_of_reach: OutOfReach,
     ) -> Result<(), IoError> {
         if lost.borrow().contains(&missing.location) {
             return Ok(());
         }
-        match self.load(missing).await {
+        let loaded = match out_of_reach {
+            OutOfReach::Await => self.load(missing).await,
+            OutOfReach::PassOver => self.while_in_reach(missing.key, self.load(missing)).await,
+        };
+        match loaded {
             Err(IoError::Unreadable) => {
                 lost.borrow_mut().insert(missing.location);
                 self.ownership.note_progress();
                 Ok(())
             }
             outcome => outcome,
+        }
+    }
+
+    /// Waits for `work`, which needs a page, unless an attempt to read that fails for want of a node. The extent of a
+    /// lost page cannot be rebuilt, so it may name a dead node for ever. A page that is only slow is waited for.
+    async fn while_in_reach<T>(
+        &self,
+        key: PageKey,
+        work: impl Future<Output = Result<T, IoError>>,
+    ) -> Result<T, IoError> {
+        let is_out_of_reach = async |Missing { location, .. }| {
+            let options = self.extent_reader.options_for_map(location, self.page_heat());
+            matches!(self.extent_reader.fetch_remaining(location, 1, options).await, Err(Failure::OutOfReach))
+        };
+        let found_out_of_reach = async {
+            loop {
+                self.ownership.host.sleep(CHECK_REACH_AFTER).await;
+                let Some(missing) = self.borrow().page(key).err() else { continue };
+                if Box::pin(is_out_of_reach(missing)).await {
+                    break;
+                }
+            }
+        };
+        match select(pin!(work), pin!(found_out_of_reach)).await {
+            Either::Left((outcome, _)) => outcome,
+            Either::Right(_) => Err(IoError::Unreadable),
         }
     }
 
@@ -232,12 +277,13 @@ impl PagedMap {
         self.for_merger.until(|| self.borrow().deferred_blocks() > 0).await;
         let merge = async |block| {
             let _permit = scheduler.admit(scheduler::Class::MapMerge, 1, Urgency::CanWait).await;
-            self.ownership.takes_requests() && self.locate(block).await.is_ok()
+            let leaf = PageKey::Leaf(block / page::FANOUT);
+            self.ownership.takes_requests() && self.while_in_reach(leaf, self.locate(block)).await.is_ok()
         };
         let waiting = self.borrow().one_deferred_block_per_leaf();
         let merged: Vec<bool> =
             stream::iter(waiting).map(&merge).buffer_unordered(MERGES_AT_ONCE).collect().await;
-        // A leaf that is lost fails the reads that need it, and no others.
+        // A leaf that is lost or out of reach fails or holds up the reads that need it, and no others.
         if !merged.contains(&true) {
             self.ownership.host.sleep(RETRY_UNREADABLE_AFTER).await;
         }

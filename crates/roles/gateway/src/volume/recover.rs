@@ -18,7 +18,7 @@ use crate::blocks::BLOCK;
 use crate::caller::Caller;
 use crate::error::IoError;
 use crate::log::{Ended, Loss, Need, Record, checkpointed_slots, end_extent};
-use crate::map::{BlockMap, BrokenInvariant, Malformed, Root, SnapshotMap, Summary, WarmPages};
+use crate::map::{BlockMap, BrokenInvariant, Malformed, OutOfReach, Root, SnapshotMap, Summary, WarmPages};
 use crate::ownership::Phase;
 use crate::scheduler::Class;
 
@@ -202,7 +202,7 @@ async fn re_replicate(
             // The leaf of a deferred block is not needed, and may be lost.
             let blocks = (!volume.map.borrow().is_deferred(block)).then_some(block..block + 1).into_iter();
             pins.extend(match loss.has_occurred() {
-                true => volume.map.pin_what_is_left(blocks, &loss.pages).await?,
+                true => volume.map.pin_what_is_left(blocks, &loss.pages, OutOfReach::Await).await?,
                 false => volume.map.pin_each(blocks).await?,
             });
             let map = volume.map.borrow();

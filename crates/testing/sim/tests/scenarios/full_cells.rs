@@ -101,6 +101,23 @@ fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
     });
 }
 
+/// The extents are so large that a round opens its output before it has read all its victims.
+#[test]
+fn nor_does_it_open_extents_for_ever_for_a_victim_in_which_only_pages_are_live() {
+    check_that_none_fails(8, |&seed| {
+        let cluster = Cluster::new(seed, shape(&[96; 4], 4096));
+        let guests = fill(&cluster, 1, 3);
+        cluster.world.run_for(15 * SECOND);
+        let has_failed = an_overwrite_fails(&cluster, &guests, 7500);
+        cluster.world.run_for(15 * SECOND);
+        let before = cluster.status().counters.extents_opened;
+        cluster.world.run_for(5 * SECOND);
+        let opened = cluster.status().counters.extents_opened - before;
+        assert!(opened < 100, "seed {seed}: an idle volume has opened {opened} extents");
+        has_failed
+    });
+}
+
 fn first_failure_of_trims_after_two_losses() -> Option<Option<Result<(), ClientError>>> {
     let cluster = Cluster::new(1, shape(&[8, 8, 4, 4, 4, 4], 32));
     let (_, blocks) = fill(&cluster, 1, 3).remove(0);

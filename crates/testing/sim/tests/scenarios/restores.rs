@@ -348,9 +348,8 @@ fn copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell() {
     (0..20).for_each(|nth| assert_eq!(read(&cluster, sound(nth).end - 1), Some(OLD)));
 }
 
-// P13: the cleaner waits for the leaf, whose extent names the dead node for ever.
+/// The leaf's extent cannot be rebuilt, so it names the dead node for ever.
 #[test]
-#[should_panic(expected = "the garbage stays")]
 fn nor_does_a_dead_node_of_that_leaf_stop_the_cleaning() {
     let (cluster, holder) = with_lost_blocks_among_sound_ones();
     cluster.process(Node(holder)).crash();
@@ -360,6 +359,26 @@ fn nor_does_a_dead_node_of_that_leaf_stop_the_cleaning() {
     (0..100).for_each(|_| write(&cluster, 1792..1840, NEW));
     cluster.world.run_for(200 * SECOND);
     assert!(cluster.extents().len() < 60, "the garbage stays");
+    (0..20).for_each(|nth| assert_eq!(read(&cluster, sound(nth).end - 1), Some(OLD)));
+}
+
+/// A write counts out the block's old place only once its leaf has been read.
+#[test]
+fn nor_does_it_keep_other_leaves_from_being_read_for_their_writes() {
+    let (cluster, holder) = with_lost_blocks_among_sound_ones();
+    cluster.process(Node(holder)).crash();
+    let ids = || Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
+    let older = ids();
+    write(&cluster, 1536..1792, OLD);
+    cluster.world.run_for(30 * SECOND);
+    restart_gateway(&cluster);
+    let written = Vec::from_iter(ids().into_iter().filter(|id| !older.contains(id)));
+    write(&cluster, 0..1, NEW);
+    cluster.world.run_for(SECOND);
+    write(&cluster, 1536..1792, NEW);
+    cluster.world.run_for(100 * SECOND);
+    let left = ids().iter().filter(|id| written.contains(id)).count();
+    assert!(left < written.len() / 2, "{left} of {} extents stay", written.len());
 }
 
 // P13: nothing replaces a lost page, and a trim needs its leaf.
