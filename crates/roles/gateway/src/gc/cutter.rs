@@ -205,6 +205,8 @@ impl Cutter {
             }
         };
         self.ownership.limits.learn(&info);
+        // The garbage has passed to the snapshot, and the collector may be in a pause.
+        self.checkpointer.accounting.measure();
         self.checkpointer.wakeup.wake();
         Ok(())
     }
