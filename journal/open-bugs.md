@@ -32,7 +32,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_do_they_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
 | M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
-| P20 | Why the last reserve runs out [is not known](bug-no-room-for-a-checkpoint.md). | [`a_small_full_cell_always_keeps_room_for_a_checkpoint`](../crates/testing/sim/tests/seeds.rs) |
 | P20 | [Another backup may need any piece](bug-trying-a-backup.md), and keeping the data comes first. | [`a_full_cell_takes_every_overwrite_before_the_word_is_given`](../crates/testing/sim/tests/scenarios/finished_restores.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.

@@ -12,7 +12,7 @@ is really accepted, and into refusals that never leave the cleaner without room.
 | Growth reserve, 6% of the bound, against F plus what is coming back | New blocks get ENOSPC |
 | GC reserve, 2%, against F | Client writes wait |
 | Last reserve, half of that | Trims wait. One volume at a time may clean and write a checkpoint |
-| An eighth of the GC reserve | Only that checkpoint is written |
+| An eighth of the GC reserve and 24 slots, but at most a quarter | Only that checkpoint is written |
 
 Reported free space is F less the growth reserve, the slots' own overhead, 1.5% for block maps, and 16 slots a volume for garbage that
 is too little to clean (at most an eighth of the reserve). The table below is from before that last deduction.

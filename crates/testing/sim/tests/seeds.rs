@@ -136,9 +136,17 @@ ranges! {
     seeds_from_175_keep_every_promise: 175..200,
 }
 
-// P20: no room is left for a checkpoint. A change that shifts the run may hide that without mending it.
 #[test]
-#[should_panic(expected = "NoSpace for a block that v1 has")]
 fn a_small_full_cell_always_keeps_room_for_a_checkpoint() {
     run_full(83500010);
+}
+
+#[test]
+fn no_new_blocks_are_admitted_against_garbage_that_has_passed_to_a_snapshot() {
+    [83500699, 83502552].into_iter().for_each(run_full);
+}
+
+#[test]
+fn nor_against_room_that_a_node_has_yet_to_give_back_when_it_stops_for_maintenance() {
+    [83501416, 83502317].into_iter().for_each(run_full);
 }

@@ -20,7 +20,7 @@ use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{NodeId, PieceId, Policy, Scheme, Stripe, VolumeId, slot};
 use weir_host::Instant;
-use weir_placement::{less_block_maps, less_copied_leaves};
+use weir_placement::{OWN_MAP_BYTES, less_block_maps, less_copied_leaves};
 use weir_wire::control::{Garbage, Space, WriteAdmission};
 
 use super::SpaceAccounts;
@@ -147,9 +147,10 @@ impl Level {
         (self.extent_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
     }
 
-    /// Returns the part of the last reserve that is kept for the checkpoint, without which nothing is ever freed.
+    /// Returns the part of the last reserve that is kept for the checkpoint, without which nothing is ever freed. Its
+    /// leaves grow with the cell, but its indexes and its summary take some slots however small that is.
     pub(super) fn checkpoint_bytes(&self) -> u64 {
-        self.gc_bytes / 8
+        (self.gc_bytes / 8 + OWN_MAP_BYTES).min(self.gc_bytes / 4)
     }
 
     pub(super) fn can_clean(&self, live_slots: u32) -> bool {
@@ -488,15 +489,15 @@ impl SpaceAccounts {
     }
 
     /// Returns the room that is about to be free on nodes that have plenty. It does not help, since the other nodes set
-    /// the level.
-    fn pending_frees_on_roomy_nodes(&self, nodes: &Membership) -> u64 {
+    /// the level. Nor is a node in maintenance counted on. If it has stopped, only its room piles up.
+    fn pending_frees_that_may_not_help(&self, nodes: &Membership) -> u64 {
         let free_bytes = |id| nodes[id].record.profile.usable_bytes.saturating_sub(self.map.used_bytes(id));
         let mut frees: Vec<u64> = nodes.ids().map(free_bytes).collect();
         let middle = frees.len() / 2;
         let ample_bytes = 2 * *frees.select_nth_unstable(middle).1;
         nodes
             .iter()
-            .filter(|&(id, _)| free_bytes(id) > ample_bytes)
+            .filter(|&(id, node)| free_bytes(id) > ample_bytes || node.record.maintenance.is_some())
             .map(|(id, _)| self.awaited_bytes_on(id))
             .sum()
     }
@@ -528,7 +529,7 @@ impl SpaceAccounts {
         let useless_bytes = if is_ample || self.pending_free_bytes == 0 {
             0
         } else {
-            self.pending_frees_on_roomy_nodes(nodes)
+            self.pending_frees_that_may_not_help(nodes)
         };
         let has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
         let has_domains = self.domains > copies.into();

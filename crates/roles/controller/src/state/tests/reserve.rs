@@ -1,4 +1,7 @@
+use std::time::Duration;
+
 use weir_core::{ExtentNumber, Policy};
+use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Garbage, Grade, Notification, Opened, Purpose, WriteAdmission};
 
 use super::rig::*;
@@ -81,6 +84,25 @@ fn a_flood_of_trims_leaves_room_to_clean_an_extent_and_to_commit() {
     let (output, _) = rig.open(first, CLEANING).unwrap();
     assert_eq!(slots(&output), SLOTS);
     assert!(rig.open(first, Purpose::Gc).is_some());
+}
+
+#[test]
+fn new_blocks_are_not_admitted_against_deletions_on_a_node_that_has_stopped_for_maintenance() {
+    let mut rig = Rig::new(&[512, 512, 128, 128]);
+    let owned = another_volume(&mut rig, "disk", copies(2));
+    let early = rig.write(owned, 100);
+    rig.fill(owned);
+    rig.cell.maintain_node(MaintainNode { name: "n0".into(), period: Duration::from_secs(600) }).unwrap();
+    rig.kill(0);
+    let on_it = early.iter().filter(|extent| extent.layout.nodes().any(|node| node.0 == 0));
+    rig.delete(owned, on_it.map(|extent| extent.number).take(40).collect());
+    rig.run(0.2);
+    rig.fill(owned);
+
+    rig.restart(0);
+    rig.run(3.0);
+    let level = rig.cell.space.level(2);
+    assert!(level.free_bytes >= level.gc_bytes.midpoint(level.growth_bytes), "{level:?}");
 }
 
 #[test]
