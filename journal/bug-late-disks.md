@@ -335,7 +335,9 @@ A disk whose mount has gone keeps its vote, and a change of identity closes the 
 The command is now refused there (`nor_does_it_take_a_file_beneath_that_mount_at_a_command`). So it is where the link to a block device in service leads to another, at which it had succeeded and done nothing.
 Such a disk must be drained and removed first. `a_block_device_whose_link_is_changed_is_drained_and_then_replaced` tries that on loop devices.
 
-**What is left.** By reading, `weir disk add` over a hidden flash device whose file system is full gives up its journal, and should drain it. That has not been reproduced.
+**It left another,** which that tester saw in the code and a test then proved. `weir disk add` over hidden flash whose file system was full gave up the journal, with the slots that were only there, since only a disk that took writes was drained.
+Any hidden flash that can be read is now drained, and is removed once it is empty (`flash_that_is_added_over_a_full_or_read_only_journal_does_not_cost_its_slots`). Until then the node takes no appends, as with flash that is added at another path.
+A full spindle counts as failed and its pieces are moved, so the command is rightly refused until it is empty (`a_spindle_is_added_over_a_full_one_once_that_has_been_emptied`).
 
 ## A running node wrote to a disk that its next start would not find
 
@@ -356,3 +358,20 @@ A link that changes to another port of the same disk counts too, until the node 
 
 **What was rejected.** To report the disk as failed needs no new field. But the controller would then no longer see a former stand-in in service, and would end the doubt about it.
 To stop the whole node would punish its other disks for one that was pulled.
+
+## A drained node lost its drain
+
+**How it showed.** An independent tester saw it in the code, and a test proved it. A drained node started once without its mounts. Back on its own disks it took data again, although the operator took it for empty.
+
+**The cause.** Any change of disks ended the drain of an empty node, since new disks are how such a node is put back to work.
+
+**The fix.** The node's record keeps the disks on which it was drained, and it is drained again if it returns on them. A resume ends that, and so does the drain of another node that has counted on this one.
+Nor does a return to disks that it was known only to have left end a drain.
+
+**The tests.** `a_drained_node_that_has_started_without_its_mounts_is_still_drained_on_its_own_disks` and the three after it.
+
+**The cost.** A node's record has a new field from version 9.
+
+**What was rejected.** To keep the drain on all blank disks needs no field, but every replacement of a node's disks would then need a resume.
+
+**What is left.** Until version 9 is on, only the leader remembers those disks, so a failover in between still ends the drain. `so_it_is_after_a_failover_before_an_upgrade_is_finished` is expected to fail.

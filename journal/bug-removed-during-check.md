@@ -24,3 +24,5 @@
 
 **`weir disk add` had the same fault,** as a third tester found on real processes. It closed such a spindle before it checked anything, so the moves stopped and reads hung, and with a new disk at the path the pieces were dropped.
 It is now refused for as long as the removal is. The same test shows it.
+
+**Status still advised both commands,** as a tester saw in the code. It now says to wait until the spindle is empty (`status_advises_no_command_that_a_read_only_spindle_would_refuse`).

@@ -25,6 +25,7 @@ Every piece that the store has not issued itself is now kept too, at no further 
 
 **Cleaning took the headroom.** The same tester found that a lost node of a full cell was then not rebuilt. Cleaners were still given the last reserve and, after a fault, the headroom, although their victims stayed.
 They now get neither while the restore keeps any piece (`cleaning_that_frees_nothing_leaves_the_room_for_a_rebuild`). The controller does not know the victims, so on a full cell this also holds up the cleaning of newer data.
+A tester saw in the code that status did not say why if those pieces were on nodes that are down. Both now go by one rule (`status_says_that_a_restore_is_unfinished_while_the_nodes_that_keep_its_pieces_are_down`).
 
 **What is left.** The last release's controller keeps nothing. And a trial is a term like any other, after which nodes may no longer [vouch for an empty extent](bug-restore-serves-old-bytes.md#what-is-left-of-p49).
 The later backup then needs `accept-loss`, which loses nothing.

@@ -26,6 +26,9 @@ pub enum DiskState {
     Missing,
 }
 
+/// The reason begins like this if a failed disk still serves what it holds.
+pub const READ_ONLY: &str = "it can be read but not written";
+
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 pub struct ErrorCounts {
     pub read: u64,

@@ -33,6 +33,8 @@ pub struct DiskSwap {
     left_disks: Option<DiskId>,
     /// When it left those, if that was in this term.
     returned_at: Instant,
+    /// This too is as in the record.
+    drained_disks: Option<DiskId>,
     is_one_of_many: bool,
     pub is_in_doubt: bool,
 }
@@ -40,7 +42,13 @@ pub struct DiskSwap {
 impl DiskSwap {
     pub(super) fn of(record: &NodeRecord) -> Self {
         let left_disks = record.left_disks.get().copied().flatten();
-        Self { up_to: record.swapped_up_to.get().copied().flatten(), left_disks, ..Self::default() }
+        let drained_disks = record.drained_disks.get().copied();
+        Self {
+            up_to: record.swapped_up_to.get().copied().flatten(),
+            left_disks,
+            drained_disks,
+            ..Self::default()
+        }
     }
 
     fn lacks(&self, piece: PieceId) -> bool {
@@ -55,6 +63,29 @@ impl Node {
         self.swap.up_to = self.pieces.keys().max().copied().filter(|_| !self.record.forgotten);
         self.swap.held = FxHashSet::default();
         self.record.swapped_up_to = Added::if_switched_on(version, self.swap.up_to);
+    }
+
+    /// New disks in a node that was retired are how that node is put back to work. But they may only stand in for its
+    /// own, on which it is drained again. Call this before the record or its trust knows of the new disks.
+    pub(super) fn review_drain(&mut self, version: ClusterVersion, new_disks: DiskId) {
+        if self.record.forgotten {
+            self.record.draining &= !self.pieces.is_empty();
+            self.forget_drained_disks();
+        } else if self.swap.drained_disks == Some(new_disks) {
+            self.record.draining = true;
+            self.forget_drained_disks();
+        } else if self.record.draining && self.pieces.is_empty() && !self.trust.awaits(new_disks) {
+            let awaited = self.swap.drained_disks.filter(|&disks| self.trust.awaits(disks));
+            let drained = *self.swap.drained_disks.insert(awaited.unwrap_or(self.record.disk));
+            (self.record.draining, self.record.drained_disks) =
+                (false, Added::if_switched_on(version, drained));
+        }
+    }
+
+    /// Returns whether there were any.
+    pub(super) fn forget_drained_disks(&mut self) -> bool {
+        self.record.drained_disks = Added::default();
+        self.swap.drained_disks.take().is_some()
     }
 
     fn forget_swap(&mut self) {
@@ -107,6 +138,7 @@ impl Membership {
         }
         node.end_trust();
         node.forget_swap();
+        node.forget_drained_disks();
         node.forget_blank_return();
         self.save_node(cx, id);
         Ok(())

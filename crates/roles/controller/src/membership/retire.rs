@@ -49,6 +49,12 @@ impl Membership {
             )));
         }
         space.check_can_drain(volumes, id, &self.others_in_doubt(id)).map_err(refusal)?;
+        // This drain has counted on the others, so an earlier drain of theirs must not come back.
+        for other in self.ids().filter(|&other| other != id) {
+            if !self[other].swap.is_in_doubt && self.node_mut(other).forget_drained_disks() {
+                self.save_node(cx, other);
+            }
+        }
         self.node_mut(id).record.draining = true;
         self.save_node(cx, id);
         Ok(Some(id))
@@ -77,6 +83,7 @@ impl Membership {
         if self[id].record.forgotten && is_empty {
             return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
         }
+        self.node_mut(id).forget_drained_disks();
         let record = &mut self.node_mut(id).record;
         (record.draining, record.maintenance, record.forgotten) = (false, None, false);
         self.save_node(cx, id);

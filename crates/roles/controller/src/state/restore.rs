@@ -65,9 +65,7 @@ impl ControllerState {
     }
 
     pub(super) fn unfinished_restore_warning(&self) -> Option<String> {
-        let keeps_any =
-            self.nodes.iter().any(|(id, node)| node.is_up() && self.space.foreign_bytes_on(id) > 0);
-        (keeps_any && self.cell.kept_below() > PieceId(0)).then(|| {
+        self.space.keeps_pieces_for_restore().then(|| {
             "The restore has not been finished, so every piece from before it is kept. Until then, overwriting, \
              trimming, deleting or moving that data gives no room back, and a full cell refuses writes."
                 .into()

@@ -155,9 +155,10 @@ impl Store {
 
     /// Removes the stand-ins that a mount has hidden, once they are empty.
     pub async fn remove_hidden_disks(&self) {
-        for disk in self.disks().iter().filter(|disk| disk.is_draining.get() && disk.is_working()) {
-            if self.disks_with_path(&disk.path).iter().any(|it| it.is_working() && !it.is_draining.get()) {
-                let _until_empty = self.remove_disk(&disk.path).await;
+        for disk in self.disks().into_iter().filter(|disk| disk.is_draining.get() && disk.is_loaded()) {
+            let is_successor = |other: &Rc<Disk>| other.is_working() && !other.is_draining.get();
+            if self.used_bytes(&disk) == 0 && self.disks_with_path(&disk.path).iter().any(is_successor) {
+                let _until_next_look = self.remove(disk).await;
             }
         }
     }
@@ -195,7 +196,7 @@ impl Store {
         Ok(())
     }
 
-    fn disks_with_path(&self, path: &str) -> Vec<Rc<Disk>> {
+    pub(super) fn disks_with_path(&self, path: &str) -> Vec<Rc<Disk>> {
         self.disks().into_iter().filter(|disk| disk.path == path).collect()
     }
 }

@@ -4,7 +4,7 @@ use weir_device::{DeviceConfig, LocalDisks, Tier};
 use weir_node::DiskError;
 use weir_wire::disk::{DiskAction, DiskState};
 use weir_wire::node::{NodeError, RecordMetadataVersion};
-use weir_world::Drive;
+use weir_world::{DiskFaults, Drive};
 
 use crate::disks::{
     FLASH, OTHER_FLASH, SPINDLE, add, command, state_of, whole_pieces, with_two_flash_devices,
@@ -268,6 +268,54 @@ fn a_hidden_disk_is_in_service_again_once_its_path_leads_to_it() {
         rig.restart();
         assert_eq!(whole_pieces(&rig), Vec::from_iter(0..6));
     }
+}
+
+fn full() -> DiskFaults {
+    DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() }
+}
+
+/// Some slots are only in the journal, since their spindle takes no writes for a while.
+#[test]
+fn flash_that_is_added_over_a_full_or_read_only_journal_does_not_cost_its_slots() {
+    let read_only = DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() };
+    for faults in [full(), read_only] {
+        let mut rig = Rig::small(1);
+        rig.set_faults(SPINDLE, read_only);
+        (0..6).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        rig.set_faults(FLASH, faults);
+        rig.append(6, 20, 0..10).unwrap_err();
+        rig.world.run_for(SECOND);
+
+        rig.drives.cover(FLASH);
+        let add = DiskAction::Add { tier: Tier::Flash, file_bytes: None, overwrite: false };
+        (0..2).for_each(|_| command(&rig, FLASH, add).unwrap());
+        rig.world.run_for(20 * SECOND);
+        rig.set_faults(SPINDLE, DiskFaults::default());
+        rig.world.run_for(30 * SECOND);
+        assert_eq!((whole_pieces(&rig), rig.next_heartbeat().trouble), (Vec::from_iter(0..6), None));
+        rig.append(7, 20, 0..10).unwrap();
+        rig.process.lose_power();
+        rig.restart();
+        assert_eq!(whole_pieces(&rig), [0, 1, 2, 3, 4, 5, 7]);
+        assert!(rig.next_heartbeat().disks.each.iter().all(|disk| disk.state == DiskState::Active));
+    }
+}
+
+#[test]
+fn a_spindle_is_added_over_a_full_one_once_that_has_been_emptied() {
+    let rig = Rig::small(1);
+    rig.set_faults(SPINDLE, full());
+    (0..6).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+    rig.world.run_for(5 * SECOND);
+    rig.drives.cover(SPINDLE);
+    let add =
+        || command(&rig, SPINDLE, DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false });
+    assert!(add().is_err_and(|why| why.contains("its pieces are being moved")));
+
+    let moved = Vec::from_iter(rig.next_heartbeat().disks.evacuating.iter().map(|piece| piece.0));
+    rig.seal_and_delete(&[], &moved);
+    add().unwrap();
+    assert_eq!(state_of(&rig, SPINDLE), DiskState::Active);
 }
 
 #[test]

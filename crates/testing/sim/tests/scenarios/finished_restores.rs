@@ -38,6 +38,16 @@ fn a_drain_ends_after_a_restore() {
     assert_eq!(node.used_bytes, 0, "bytes that the drain still waits for");
 }
 
+/// Cleaning gets less room for as long as any node keeps such pieces.
+#[test]
+fn status_says_that_a_restore_is_unfinished_while_the_nodes_that_keep_its_pieces_are_down() {
+    let (cluster, _) = restored_from_before_its_volume();
+    (0..5).for_each(|node| cluster.process(Node(node)).lose_power());
+    cluster.world.run_for(10 * SECOND);
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().any(|it| it.contains("The restore has not been finished")), "{warnings:?}");
+}
+
 pub fn word(cluster: &Cluster) -> FinishRestore {
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
     FinishRestore { gate, cell: Default::default(), term: cluster.status().term, no_more_nodes: false }

@@ -251,6 +251,64 @@ fn drained_nodes_that_come_back_on_their_own_disks_together_are_in_no_doubt() {
     assert_eq!(cluster.status().warnings, [""; 0]);
 }
 
+fn is_draining(cluster: &Cluster, node: usize) -> bool {
+    cluster.status().nodes.iter().any(|it| it.name == Node(node).to_string() && it.draining)
+}
+
+fn check_drain_outlasts_late_mounts(
+    (cluster, volume): &(Cluster, Rc<Volume>),
+    hide: fn(&Drive),
+    fails_over: bool,
+) {
+    assert!(cluster.drain(0));
+    cluster.wait_until_empty(0);
+    (0..2).for_each(|_| restart_with(cluster, &[0], hide));
+    write_all(cluster, volume);
+    if fails_over {
+        cluster.restart(cluster.active_controller());
+        cluster.world.run_for(30 * SECOND);
+    }
+    restart_with(cluster, &[0], Drive::revive);
+    assert!(is_draining(cluster, 0), "the drain has been lost");
+    cluster.wait_until_empty(0);
+    cluster.wait_until("full redundancy", || cluster.status().degraded_bytes == 0);
+    cluster.read_back(volume, 1);
+}
+
+#[test]
+fn a_drained_node_that_has_started_without_its_mounts_is_still_drained_on_its_own_disks() {
+    for hide in WAYS_TO_HIDE {
+        check_drain_outlasts_late_mounts(&cluster_with_data(1, 2, 256), hide, true);
+        check_drain_outlasts_late_mounts(&cluster_at_version_8(), hide, false);
+    }
+}
+
+// P25: version 8 has no place in the store for the disks on which a node was drained.
+#[test]
+#[should_panic(expected = "the drain has been lost")]
+fn so_it_is_after_a_failover_before_an_upgrade_is_finished() {
+    check_drain_outlasts_late_mounts(&cluster_at_version_8(), Drive::unmount, true);
+}
+
+#[test]
+fn a_drain_that_is_given_on_blank_files_outlasts_the_return_of_the_node_s_own_disks() {
+    let (cluster, _) = cluster_with_data(1, 2, 0);
+    restart_with(&cluster, &[0], Drive::unmount);
+    assert!(cluster.drain(0));
+    restart_with(&cluster, &[0], Drive::revive);
+    assert!(is_draining(&cluster, 0));
+}
+
+#[test]
+fn a_drain_does_not_come_back_once_another_has_counted_on_the_node() {
+    let (cluster, _) = cluster_with_data(1, 2, 0);
+    assert!(cluster.drain(0));
+    restart_with(&cluster, &[0], Drive::displace);
+    assert!(cluster.drain(1));
+    restart_with(&cluster, &[0], Drive::revive);
+    assert!(!is_draining(&cluster, 0));
+}
+
 #[test]
 fn the_disks_of_all_nodes_are_replaced_in_turn_and_only_new_file_systems_need_a_word() {
     for (replace, is_new) in [(Drive::wipe as fn(&Drive), false), (Drive::displace, true)] {

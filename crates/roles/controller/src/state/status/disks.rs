@@ -1,6 +1,6 @@
 //! Warnings about single disks.
 
-use weir_wire::disk::{DiskReport, DiskState, Tier};
+use weir_wire::disk::{DiskReport, DiskState, READ_ONLY, Tier};
 
 use crate::membership::Node;
 use crate::state::ControllerState;
@@ -57,6 +57,14 @@ fn warning(owner: &Node, disk: &DiskReport) -> Option<String> {
     let remedy =
         format!("Replace it with `weir disk add`, or give it up with `weir disk remove {node} {path}`");
     match &disk.state {
+        DiskState::Failed(why)
+            if disk.tier == Tier::Slow && disk.used_bytes > 0 && why.starts_with(READ_ONLY) =>
+        {
+            Some(format!(
+                "Disk {path} of {node} has failed: {why}. {effect}. Once it is empty, replace it with \
+             `weir disk add`, or give `weir disk remove {node} {path}`. To give them up before that, unplug it first."
+            ))
+        }
         DiskState::Failed(why) => {
             Some(format!("Disk {path} of {node} has failed: {why}. {effect}. {remedy}."))
         }

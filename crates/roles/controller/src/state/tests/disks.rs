@@ -2,7 +2,7 @@ use weir_core::compat::{Added, ClusterVersion};
 use weir_core::size::MIB;
 use weir_core::{NodeId, PieceId};
 use weir_wire::admin::CommandDisk;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, Tier};
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
 use weir_wire::status::NodeState;
 
 use super::rig::*;
@@ -51,6 +51,18 @@ fn the_pieces_of_a_failed_disk_are_rebuilt_at_once_and_its_node_stays_up() {
         assert_eq!((status.degraded_bytes, status.counters.pieces_rebuilt), (0, lost.len() as u64));
         assert!(status.free_bytes["2"] < free_before);
         assert!(rig.warns("Disk sda of n0 has failed: worn out"));
+    }
+}
+
+#[test]
+fn status_advises_no_command_that_a_read_only_spindle_would_refuse() {
+    let mut rig = Rig::new(&[256; 5]);
+    for used_bytes in [MIB, 0] {
+        let state = DiskState::Failed(format!("{READ_ONLY}: worn out"));
+        rig.nodes[0].beat.disks.each = vec![DiskReport { used_bytes, ..spindle(state, 128) }];
+        rig.hear(0);
+        assert!(rig.warns("Disk sda of n0 has failed"));
+        assert_eq!(rig.warns("Once it is empty"), used_bytes > 0);
     }
 }
 
