@@ -19,7 +19,7 @@ Where that breaks a promise, the old test is now an expected failure.
 | a shared volume cannot be attached | `an_attachment_of_a_shared_volume_cannot_be_made_to_end_the_others` | Stricter. It has the old assertion, under a true name |
 | a migration's first write ends all older attachments whatever its fencing token | `a_migration_s_first_write_ends_all_older_attachments_unless_it_may_be_stale`, for targets that refuse late writes | It had been dropped, though it still holds for a plain `--migrate`. It is back for those attachments, with all its assertions, and passes |
 | a leader that wakes waits for the suspect nodes that its lost successor wrote to | `a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_have_written_to` | As strict since 24b3a259. For a while before that it put no acknowledged write at risk |
-| an owner that restarted long ago costs a shared volume no connection | `an_owner_that_restarted_long_ago_costs_an_attachment_no_connection` | **Weaker**: the plain URI now loses that connection. The old test is back as an expected failure, P15 |
+| an owner that restarted long ago costs a shared volume no connection | `an_owner_that_restarted_long_ago_costs_an_attachment_no_connection` | **Weaker**: the plain URI now loses that connection, and so does a usual attachment. The old test is back as an expected failure, P15, beside `an_owner_that_restarted_long_ago_costs_a_usual_attachment_no_connection` |
 | an unconfirmed write does not land if its client outlasts the silence and then gives up unheard | `a_write_does_not_land_if_its_client_outlasts_the_silence_and_then_gives_up_unheard` | As strict. The other writer has an attachment |
 | unconfirmed writes of a client that is still there are all answered however many silences they follow | `the_writes_of_an_attachment_are_all_answered_however_many_silences_they_follow` | It asserted the bug: the gateway cannot tell those writes from abandoned ones. It holds only for attachments that accept late writes |
 | a client that writes seldom is not checked for ever after another has come and gone | `a_client_that_writes_seldom_is_not_held_up_after_another_has_come_and_gone` | The check is gone. The 200 ms are kept, for bytes that the other has not written |
@@ -97,7 +97,7 @@ Four further testers read these changes, none of which they had written. They di
 | The harsher seeds | Stricter |
 | The test of blocks that were read once, and the seeds' trial write, both above | Fair, but slightly narrower |
 | `a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_owner` has an attachment that accepts late writes | As strict on its own subject. The old test was right, and met P15, which `nor_does_it_cost_a_usual_attachment_its_connection` now shows |
-| Two scenarios of an owner's death have attachments that accept late writes | **Weaker**, for the same reason |
+| Two scenarios of an owner's death have attachments that accept late writes | **Weaker**, for the same reason. The old cases are back as expected failures, P15: `a_usual_attachment_keeps_its_connection_when_the_owner_dies_under_its_write`, and `a_usual_attachment_s_write_whose_owner_has_died_under_it_is_repeated_if_that_undoes_nothing`, whose clients connect again before they overwrite each other |
 | The audit's `apart` had such attachments for a while | It was **weaker**. It has usual ones again, and reports P15 |
 | `an_attachment_that_a_migration_s_first_write_has_ended_never_writes_again` connects its target first again, and the writers' unit tests say that they refuse late writes | As strict |
 | `a_repair_waits_while_its_sources_disagree…` stops both gateways | As strict, but nothing has taken the place of its old setting, in which a gateway now finds the liar |

@@ -470,6 +470,76 @@ fn nor_does_it_cost_a_usual_attachment_its_connection() {
     assert_eq!(guest.try_write(0..8), Outcome::Done, "an attachment was disconnected");
 }
 
+fn usual_sharer<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, gateway: usize) -> Guest<'a> {
+    cluster.connect(volume, &cluster.uri_of_sharer(volume, gateway)).unwrap()
+}
+
+// P15: this and the next two were kept by usual attachments, until those came to refuse late writes.
+#[test]
+#[should_panic(expected = "an attachment was disconnected")]
+fn an_owner_that_restarted_long_ago_costs_a_usual_attachment_no_connection() {
+    let (cluster, volume) = shared_volume(1);
+    let forwarded = usual_sharer(&cluster, &volume, 1);
+    forwarded.write(0..8);
+    cluster.process(Gateway(0)).lose_power();
+    cluster.heal();
+    cluster.settle();
+    assert_eq!(forwarded.try_write(0..8), Outcome::Done, "an attachment was disconnected");
+}
+
+// P15: the same.
+#[test]
+#[should_panic(expected = "an attachment was disconnected")]
+fn a_usual_attachment_keeps_its_connection_when_the_owner_dies_under_its_write() {
+    let (cluster, volume) = shared_volume(1);
+    let guest = usual_sharer(&cluster, &volume, 1);
+    guest.write(0..8);
+    cluster.process(Gateway(0)).pause();
+    let write = guest.begin_write(0..8);
+    cluster.world.run_for(10 * MILLISECOND);
+    cluster.process(Gateway(0)).crash();
+    assert_eq!(cluster.wait("the write", write), Outcome::Done, "an attachment was disconnected");
+}
+
+// P15: the same. Each write that replaces another's comes over a new connection, as it must now.
+#[test]
+#[should_panic(expected = "a client was disconnected needlessly")]
+fn a_usual_attachment_s_write_whose_owner_has_died_under_it_is_repeated_if_that_undoes_nothing() {
+    let mut outcomes = Vec::new();
+    for seed in 0..96 {
+        let (cluster, volume) = shared_volume(seed);
+        let second = usual_sharer(&cluster, &volume, 2);
+        second.write(0..8);
+        let first = usual_sharer(&cluster, &volume, 1);
+        first.write(0..8);
+        let write = first.begin_write(0..4);
+        cluster.world.run_for(seed as u32 / 3 * MILLISECOND / 20);
+        cluster.partition(Gateway(0), Gateway(1));
+        cluster.world.run_for(20 * MILLISECOND);
+        second.verify(0..8);
+        if seed % 3 == 1 {
+            usual_sharer(&cluster, &volume, 2).write(2..6);
+        }
+        cluster.process(Gateway(0)).lose_power();
+        if seed % 3 == 2 {
+            cluster.world.run_for(5 * SECOND);
+            cluster.process(Gateway(1)).pause();
+            usual_sharer(&cluster, &volume, 2).write(2..6);
+            cluster.process(Gateway(1)).resume();
+        }
+        outcomes.push((seed, cluster.wait("the write", write)));
+        cluster.read_back(&volume, 2);
+    }
+    // This comes last, so that the bytes are checked in every case although it fails.
+    for (seed, outcome) in &outcomes {
+        assert!(
+            *outcome == Outcome::Done || seed % 3 > 0,
+            "seed {seed}: a client was disconnected needlessly"
+        );
+    }
+    assert!(outcomes.iter().any(|(_, it)| *it == Outcome::Disconnected), "no repeat had to be refused");
+}
+
 // P15: what is left of it. The write never arrived, but the log cannot show that.
 #[test]
 #[should_panic(expected = "an attachment was disconnected")]
