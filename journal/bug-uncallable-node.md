@@ -14,10 +14,24 @@ after an inventory, and is lost after `rebuild_after`. If calls to half of the n
 **An independent review** found that `weir node forget` gave up such a node without `--lose-data` although it had the last copy. Any node whose heartbeats arrived vouched for its pieces, even for
 itself. Now only other nodes do, and only if they can be called (`a_node_that_cannot_be_called_is_not_forgotten_with_a_last_copy_and_vouches_for_no_other`).
 
-## What is left
+## A node that only the controller could call
 
 A node that gateways cannot call stays `up`. That is right while other nodes can call it: gateways go through those, and status warns. No request waits for a second, and its copies
 are read when they are the last (`a_node_that_no_gateway_can_call_holds_up_no_request`, and the test after it).
 
-It is wrong if only the controller can. Requests go on, but nothing counts as degraded and status has no warning. When one more node dies, data with 2 copies can be neither read nor rebuilt until the network is mended.
-An expected failure shows that. No fix has been tried. The leader could also ping each node through other nodes alone, and keep it suspect while that fails.
+It was wrong if only the controller could. Requests went on, but nothing counted as degraded and status had no warning. When one more node died, data with 2 copies could be neither read nor rebuilt.
+
+**The cause.** Only the leader's own calls showed whether a node could be called.
+
+**The fix.** The leader calls each node through other nodes every 3 minutes, and every 5 s while a gateway complains of it or the last check has failed (`controller/server/isolation`).
+A check fails only if none of up to 16 nodes gets through, two of them do get through to others, and the node takes a new connection from the leader. The leader then asks the gateways to try that node.
+After three such checks status warns. If a gateway cannot call it either, it is suspect for as long as both hold, and is lost in the end. Half of the nodes are never blamed in this way (`controller/membership/isolation`).
+
+So no one machine's word takes a node down, and nor does a node's firewall that lets gateways through.
+
+**The tests.** `a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt`, and the three after it.
+
+**What it cost.** A renewal has a field more, and there is a new notification, both from `weir upgrade finish` on. Each node is called over one new connection every 3 minutes.
+A new leader takes such a node for up until it has checked it again, and its time as a suspect then begins anew. If no other node can call a node, one gateway that cannot is enough, though other gateways may.
+
+**An attempt that failed** checked only the nodes of which a gateway had complained. A gateway that reads the other copy never calls the node, so it stayed up.

@@ -92,6 +92,7 @@ fuzz_target!(|steps: Vec<Step>| {
             activity: vec![Activity { volume, revision: 0, usage: Default::default() }],
             shut_outs: vec![],
             in_use: Default::default(),
+            unreached_nodes: Default::default(),
             latencies: Box::default(),
         }),
         model(&Claim {

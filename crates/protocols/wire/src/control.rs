@@ -247,6 +247,8 @@ pub struct Renew {
     pub shut_outs: Vec<ShutOuts>,
     /// The volumes that have clients at the gateway, whoever owns them.
     pub in_use: Added<9, Vec<VolumeId>>,
+    /// The nodes that the gateway calls in vain. The leader checks that before it acts on it.
+    pub unreached_nodes: Added<9, Vec<NodeId>>,
 }
 
 impl Renew {
@@ -264,6 +266,7 @@ impl Renew {
             activity: Vec::new(),
             shut_outs: Vec::new(),
             in_use: Added::default(),
+            unreached_nodes: Added::default(),
         }
     }
 }
@@ -405,6 +408,8 @@ pub enum Notification {
     /// The pieces of a sealed and signed extent disagree. It comes with its creator's identifier. The gateway reads them
     /// all, and answers with [`Examined`].
     Examine(Gate<9>, VolumeId, Extent),
+    /// Other nodes cannot call this one. The gateway tries, and names it in [`Renew::unreached_nodes`] for as long as it fails.
+    TryNode(Gate<9>, NodeId),
 }
 
 /// After this long a gateway reports what it has found so far.

@@ -28,6 +28,7 @@ pub enum NodeCommand {
     RecordMetadataVersion,
     SaveMetadataVersion(SaveTicket),
     Ping(Ping),
+    CheckIsolation,
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
     Fence { extent: ExtentId, round: u64, call: Fence, is_from_last_backup: bool },

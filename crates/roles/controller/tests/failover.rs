@@ -49,6 +49,7 @@ fn renew(session: SessionId) -> Renew {
         activity: vec![],
         shut_outs: vec![],
         in_use: Default::default(),
+        unreached_nodes: Default::default(),
     }
 }
 

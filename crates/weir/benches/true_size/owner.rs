@@ -52,6 +52,7 @@ impl Session {
                     activity,
                     shut_outs: Vec::new(),
                     in_use: Default::default(),
+                    unreached_nodes: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);

@@ -182,9 +182,9 @@ impl Membership {
         Some((piece_list.pieces, too_new))
     }
 
-    /// A node is up once its inventory has been compared, unless it can store nothing.
+    /// A node is up once its inventory has been compared, unless it can store nothing, or only the leader can call it.
     pub fn finish_inventory(&mut self, cx: &mut Context, id: NodeId) -> NodeChange {
-        if self[id].trouble.is_some() {
+        if self[id].trouble.is_some() || self[id].is_isolated() {
             return NodeChange::None;
         }
         self.clear_recorded_downtime(cx, id);

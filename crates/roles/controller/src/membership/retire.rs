@@ -18,7 +18,7 @@ use crate::space::SpaceAccounts;
 
 impl Node {
     fn can_vouch(&self, now: Instant) -> bool {
-        self.answers(now) && !self.cannot_be_called() && self.trouble.is_none()
+        self.answers(now) && !self.cannot_be_called() && !self.is_isolated() && self.trouble.is_none()
     }
 }
 

@@ -5,6 +5,7 @@ mod authorization;
 mod commands;
 mod control;
 mod evictions;
+mod isolation;
 mod leader;
 mod node_commands;
 mod reach;

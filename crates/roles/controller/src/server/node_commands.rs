@@ -10,6 +10,7 @@ use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_wire::node::{Announce, Inventory, JobError, PieceList, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
+use super::isolation::is_isolated;
 use super::leader::Leader;
 use crate::background::{Evidence, JobId};
 use crate::context::NodeCommand;
@@ -41,6 +42,10 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         NodeCommand::Ping(call) => {
             let is_answered = ask(&leader, node, &call, 0).await.is_some();
             leader.decide(|state| state.note_call(node, is_answered));
+        }
+        NodeCommand::CheckIsolation => {
+            let is_isolated = is_isolated(&leader, node).await;
+            leader.decide(|state| state.note_isolation(node, is_isolated));
         }
         NodeCommand::Inventory { serial } => {
             let answer = ask(&leader, node, &Inventory { metadata_version }, 0).await;

@@ -33,6 +33,9 @@ impl ControllerState {
             }
             self.sessions.end_unreported_uses(&mut self.cx, id);
         }
+        for &node in renew.unreached_nodes.get().into_iter().flatten() {
+            self.nodes.note_unreached(self.cx.now, node);
+        }
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
                 self.volumes.set_garbage(volume, garbage);

@@ -98,6 +98,10 @@ impl Nodes {
         self.host.timeout(IN_REACH_WITHIN, probes.any(|answer| ready(answer.is_ok()))).await.unwrap_or(false)
     }
 
+    pub fn unreached(&self) -> Vec<NodeId> {
+        self.known.borrow().values().filter(|node| node.is_unreached()).map(|node| node.id).collect()
+    }
+
     /// Returns a warning for status, if some nodes can be reached only through others.
     pub fn dead_link_warning(&self) -> Option<String> {
         let known = self.known.borrow();

@@ -23,12 +23,14 @@ impl Dispatcher {
     pub async fn report(&self, cell: CellId, renew: &mut Renew, everything: bool, metered: Option<Duration>) {
         // These come first, so that a client which is on its way to a shard is not missed.
         let mut in_use = self.handshakes.found_in(cell);
+        let mut unreached_nodes = BTreeSet::new();
         let mut blank = renew.clone();
         let parts = self.call_all(async move |shard| {
             shard.report(cell, &mut blank, everything, metered);
-            (blank, shard.in_use(cell))
+            (blank, shard.in_use(cell), shard.unreached_nodes(cell))
         });
-        for (part, used) in parts.await {
+        for (part, used, unreached) in parts.await {
+            unreached_nodes.extend(unreached);
             in_use.extend(used);
             let Renew {
                 garbage,
@@ -42,6 +44,7 @@ impl Dispatcher {
                 counters: _,
                 latencies: _,
                 in_use: _,
+                unreached_nodes: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);
@@ -56,6 +59,8 @@ impl Dispatcher {
         }
         if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
             renew.in_use = Added::if_switched_on(settings.cluster_version, in_use);
+            renew.unreached_nodes =
+                Added::if_switched_on(settings.cluster_version, Vec::from_iter(unreached_nodes));
         }
         renew.shut_outs.sort_by_key(|report| report.last_age);
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);

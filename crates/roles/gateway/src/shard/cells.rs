@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use weir_core::{CellId, VolumeId};
+use weir_core::{CellId, NodeId, VolumeId};
 use weir_host::Task;
 use weir_wire::control::{NodeView, Renew, Settings, Space};
 
@@ -87,6 +87,10 @@ impl Shard {
         renew
             .shut_outs
             .extend(self.routes.within(&cell).iter().filter_map(|route| route.shut_outs(self.host.now())));
+    }
+
+    pub fn unreached_nodes(&self, cell: CellId) -> Vec<NodeId> {
+        self.cell(cell).nodes.unreached()
     }
 
     pub fn in_use(&self, cell: CellId) -> Vec<VolumeId> {

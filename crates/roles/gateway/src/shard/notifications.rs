@@ -53,6 +53,7 @@ impl Shard {
                     cell.controllers.call(&Examined { gate, session, extent: id, version, findings }).await
                 });
             }
+            Notification::TryNode(_, id) => cell.nodes.get(id).suspect(),
             Notification::ListClients(..) => {
                 unreachable!("the main thread gathers the list from every shard")
             }

@@ -146,9 +146,95 @@ fn its_copies_count_since_other_nodes_can_fetch_them() {
     lose_another_node_long_after_one_was_hidden(false);
 }
 
-// R3: the leader's own calls are answered, so the node stays up, and its copies count although nobody can read them.
 #[test]
-#[should_panic(expected = "the data is out of reach")]
 fn a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt() {
     lose_another_node_long_after_one_was_hidden(true);
+}
+
+fn nodes_not_up(cluster: &Cluster) -> Vec<String> {
+    cluster
+        .status()
+        .nodes
+        .into_iter()
+        .filter(|node| node.state != NodeState::Up)
+        .map(|node| node.name)
+        .collect()
+}
+
+#[test]
+fn status_says_why_also_after_a_failover_and_the_node_is_up_again_once_the_network_is_mended() {
+    for seed in 0..4 {
+        let (cluster, volume, homes) = hide_a_node(seed, 2 + seed as u8 % 2, true);
+        let (guest, name) = (cluster.attach(&volume, 0), format!("n{}", homes[0]));
+        for _term in 0..2 {
+            assert!(longest_wait(&cluster, &guest, 0..8, 10 * SECOND) < SECOND, "seed {seed}");
+            cluster.world.run_for(50 * SECOND);
+            for _ in 0..60 {
+                cluster.world.run_for(SECOND);
+                assert_eq!(nodes_not_up(&cluster), [&*name], "seed {seed}");
+            }
+            assert!(is_warned_of(&cluster, &format!("{name} answers the controller, but")));
+            cluster.restart(Controller(0));
+            cluster.world.run_for(10 * SECOND);
+        }
+        cluster.world.run_for(60 * SECOND);
+        cluster.heal();
+        cluster.world.run_for(15 * SECOND);
+        assert_eq!(nodes_not_up(&cluster), [""; 0], "seed {seed}");
+        assert!(!is_warned_of(&cluster, "answers the controller, but"));
+        cluster.settle_and_scrub();
+        guest.verify(0..256);
+    }
+}
+
+#[test]
+fn no_node_is_blamed_for_the_network_of_a_gateway_or_for_what_only_gateways_or_only_nodes_cannot_call() {
+    let of_gateway = || (0..5).map(|node| (Gateway(1), Node(node)));
+    let of_node = |one| (0..5).filter(move |&other| other != one).map(move |other| (Node(one), Node(other)));
+    let between_halves = (0..2).flat_map(|one| (2..5).map(move |other| (Node(one), Node(other))));
+    let faults: [Vec<_>; 5] = [
+        of_gateway().collect(),
+        of_node(0).collect(),
+        of_gateway().chain((0..5).flat_map(of_node)).collect(),
+        of_gateway().chain(between_halves).collect(),
+        // The controller reaches no relay but the node that it asks about.
+        of_gateway().chain((1..5).map(|node| (Controller(0), Node(node)))).collect(),
+    ];
+    for (case, links) in faults.into_iter().enumerate() {
+        let cluster =
+            Cluster::new(1, Shape { controllers: 3, rebuild_after: 60 * SECOND, ..Shape::roomy(5) });
+        let guests = [0, 1].map(|gateway| {
+            let policy = Policy::new(3, None).unwrap();
+            cluster.attach(&cluster.create_volume(&format!("disk{gateway}"), 256, policy, false), gateway)
+        });
+        guests.iter().for_each(|guest| guest.write(0..256));
+        let leader = cluster.active_controller();
+        for (one, other) in links {
+            cluster.partition(if one == Controller(0) { leader } else { one }, other);
+        }
+        guests.iter().for_each(|guest| guest.leave_write(0..256));
+        cluster.world.run_for(10 * SECOND);
+        for _ in 0..300 {
+            cluster.world.run_for(SECOND);
+            assert_eq!(nodes_not_up(&cluster), [""; 0], "case {case}");
+        }
+        assert_eq!(is_warned_of(&cluster, "answers the controller, but"), case == 1, "case {case}");
+    }
+}
+
+#[test]
+fn a_hidden_node_is_rebuilt_also_if_no_gateway_has_had_a_reason_to_call_it() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(5) });
+    let volume = replicated(&cluster, 2, 256);
+    cluster.attach(&volume, 0).write(0..256);
+    let homes = cluster.first_extent_nodes();
+    cluster.stop_gateway(0);
+    cluster.world.run_for(120 * SECOND);
+    let others = cluster.shape.machines().into_iter();
+    let others = others.filter(|&other| !matches!(other, Controller(_)) && other != Node(homes[0]));
+    others.for_each(|other| cluster.partition(other, Node(homes[0])));
+    cluster.world.run_for(600 * SECOND);
+    cluster.process(Node(homes[1])).lose_power();
+    let read = cluster.world.try_block_on(600 * SECOND, cluster.attach(&volume, 1).begin_read(0..256));
+    assert_eq!(read, Some(Outcome::Done), "the data is out of reach");
 }

@@ -296,6 +296,14 @@ impl ControllerState {
                     node.record.profile.address
                 ));
             }
+            if node.is_hidden_from_nodes() {
+                warnings.push(format!(
+                    "{} answers the controller, but other nodes cannot call it at {}{}. Mend the network or its firewall.",
+                    node.name(),
+                    node.record.profile.address,
+                    if node.is_isolated() { ", and nor can a gateway" } else { "" }
+                ));
+            }
             // The warning about a disk that is lost says what follows from that.
             if let Some(trouble) = node.trouble.as_ref().filter(|_| !has_lost_every_slow_disk(node)) {
                 warnings.push(format!("{} can store nothing: {trouble}.", node.name()));

@@ -305,6 +305,7 @@ impl Rig {
             NodeCommand::RecordMetadataVersion => {}
             NodeCommand::SaveMetadataVersion(ticket) => self.cell.note_save(id, ticket, is_alive),
             NodeCommand::Ping(_) => self.cell.note_call(id, is_alive),
+            NodeCommand::CheckIsolation => self.cell.note_isolation(id, false),
             NodeCommand::Inventory { serial } => {
                 self.cell.note_call(id, is_alive);
                 let piece_list = self.piece_list(id.0 as usize);
@@ -418,6 +419,7 @@ impl Rig {
             activity: vec![],
             shut_outs: vec![],
             in_use: Default::default(),
+            unreached_nodes: Default::default(),
         }
     }
 
