@@ -86,3 +86,18 @@ vouched for less than was acknowledged. Each has a test in `tests/node/damage.rs
 | Is the first of the newest segment, and the receipt is torn | A scan of the first segment that looks empty |
 
 That costs some 30 bytes for each such record, and one more segment to read at a start.
+
+## A power cut during an upgrade
+
+**How it showed.** An independent tester of the operator's work found it on real processes. Nodes had each had a spindle replaced under 0.1.0, and ran on. The power failed after the new release had been installed.
+A volume that was written long after those replacements waited for `weir volume accept-loss`, although it had lost nothing. The gateway of 0.1.0 serves it.
+
+**The cause.** A node of 0.1.0 that gives up a disk clears its list of intact incarnations, and never puts the running one back. So nothing that it takes until its next start is intact after that start.
+
+**Why no fix is safe.** That empty list says neither when the loss was nor what was lost. The same disks result if the node has just given up its journal with the volume's last writes, or has found a disk that went back.
+
+- To trust copies on such disks would call a short copy intact.
+- To go on when all copies answer and agree would serve older bytes when each has lost the same tail. That is L7 itself.
+
+**What was done.** The guide has such nodes restarted before the upgrade. With that, the tester's case passed in three runs of three, where it had failed in four of five.
+`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that` is expected to fail. It uses the few seconds for which this release leaves its disks in the same state.

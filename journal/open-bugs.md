@@ -27,6 +27,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P20 | No good piece is moved to a node in maintenance, although only it [has room](bug-repair-takes-all-room.md). | [`they_go_on_too_while_that_node_is_back_and_not_yet_resumed`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 1 more there |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
+| P16 | The disks of release 0.1.0 do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/directory_witnesses.rs) |
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |

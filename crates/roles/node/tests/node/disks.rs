@@ -210,6 +210,24 @@ fn flash_that_is_drained_hands_the_journal_over_and_loses_nothing() {
     assert!(rig.fence(1, opened).unwrap().intact);
 }
 
+// P16: release 0.1.0 leaves its disks like this until its next start. This release does so for a few seconds.
+#[test]
+#[should_panic(expected = "a copy that has lost nothing is not intact")]
+fn a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that() {
+    let mut rig = with_nine_pieces(Rig::small(1));
+    let opened = rig.incarnation();
+    rig.drives(SPINDLE)[0].fail();
+    assert!((0..9).any(|piece| rig.read(piece, 0..10).is_err()));
+    rig.world.run_for(5 * SECOND);
+    command(&rig, SPINDLE, DiskAction::Remove).unwrap();
+    rig.append(10, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    let copy = rig.fence(10, opened).unwrap();
+    assert_eq!(copy.slots, 10);
+    assert!(copy.intact, "a copy that has lost nothing is not intact");
+}
+
 #[test]
 fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_after_a_restart() {
     let mut rig = Rig::small(1);
