@@ -1,13 +1,15 @@
-//! A gateway whose link to a node is dead, and another node that relays. All have credentials.
+//! A gateway whose link to a node is dead, and another node that relays, and then the many links between two gateways. All
+//! have credentials.
 
 use std::time::Duration;
 
 use bytes::Bytes;
+use futures::future::join_all;
 use serde::{Deserialize, Serialize};
-use weir_core::Identity;
+use weir_core::{Identity, StoreId};
 use weir_host::Host;
 use weir_tls::{Authority, secure};
-use weir_wire::rpc::{Link, LinkError, Relays, Role, serve};
+use weir_wire::rpc::{Addressee, Link, LinkError, Relays, Role, serve};
 use weir_world::{Process, World};
 
 const SECOND: Duration = Duration::from_secs(1);
@@ -17,6 +19,12 @@ const SECOND: Duration = Duration::from_secs(1);
 pub struct WhoAmI;
 
 weir_wire::service!(Mirror at Node { 1: WhoAmI by Gateway => (String, bool), });
+
+/// Returns whether the call was relayed.
+#[derive(Serialize, Deserialize)]
+pub struct Take;
+
+weir_wire::service!(Sink at Gateway { 2: Take by Gateway => bool, });
 
 struct Rig {
     world: World,
@@ -54,6 +62,24 @@ impl Rig {
     fn link(&self, role: Role, address: &str) -> Link {
         let relays = Relays::new(Role::Node, || vec!["relay:1".into()]);
         Link::new(&self.host(&self.world.start("client"), role), address).with_relays(relays)
+    }
+
+    /// Starts a gateway named `owner`, whose network carries 1 Gbit/s.
+    fn start_owner(&self) {
+        let owner = self.world.start("owner");
+        let host = self.host(&owner, Role::Gateway);
+        let listener = host.listen("owner:1").unwrap();
+        owner.spawn(serve(host, listener, |Sink::Take(_, to), _| {
+            let is_relayed = to.is_relayed();
+            to.reply(is_relayed);
+        }));
+        self.world.narrow("owner", 125_000_000);
+    }
+
+    fn links_to_owner(&self, count: usize) -> Vec<Link> {
+        let host = self.host(&self.world.start("client"), Role::Gateway);
+        let relays = || Relays::new(Role::Node, || vec!["relay:1".into()]);
+        Vec::from_iter((0..count).map(|_| Link::new(&host, "owner:1").with_relays(relays())))
     }
 
     fn ask(&self, link: &Link) -> Result<(String, bool), LinkError> {
@@ -103,4 +129,42 @@ fn a_relay_lends_no_rights_and_leads_only_to_servers_of_the_expected_role() {
     assert!(matches!(rig.ask(&rig.link(Role::Tenant, "server:1")), Err(LinkError::Unreachable(_))));
     // It is let through, since it could be a relay itself, and the server then refuses its call.
     assert!(matches!(rig.ask(&rig.link(Role::Node, "server:1")), Err(LinkError::Rejected(_))));
+}
+
+#[test]
+fn large_calls_that_wait_for_their_turn_do_not_take_the_path_for_dead() {
+    let rig = Rig::new();
+    rig.start_owner();
+    let (links, payload) = (rig.links_to_owner(12), Bytes::from(vec![7; 16 << 20]));
+    let calls = links.iter().map(|link| link.call_with(&Take, payload.clone()));
+    for outcome in rig.world.block_on(join_all(calls)) {
+        assert_eq!(outcome, Ok((false, Bytes::new())));
+    }
+}
+
+#[test]
+fn large_calls_that_a_dead_link_has_cut_short_give_their_turns_to_those_that_go_around_it() {
+    let rig = Rig::new();
+    rig.start_owner();
+    let (links, payload) = (rig.links_to_owner(8), Bytes::from(vec![7; 8 << 20]));
+    let call_all = || join_all(links.iter().map(|link| link.call_with(&Take, payload.clone())));
+    let cut_short = call_all();
+    rig.world.run_for(SECOND / 10);
+    rig.world.partition("client", "owner");
+    assert!(rig.world.block_on(cut_short).iter().all(|outcome| *outcome == Err(LinkError::Rerouted)));
+    let outcomes = rig.world.try_block_on(10 * SECOND, call_all()).expect("the calls end");
+    assert_eq!(outcomes, vec![Ok((true, Bytes::new())); 8]);
+}
+
+#[test]
+fn a_gateway_may_have_a_link_to_another_for_each_thread_and_cell_but_no_more_than_64_for_one_cell() {
+    let rig = Rig::new();
+    rig.start_owner();
+    let cells = (0..8).flat_map(|cell| [cell; 24]).chain([0; 41]);
+    let links = rig.links_to_owner(8 * 24 + 41).into_iter().zip(cells);
+    let links =
+        Vec::from_iter(links.map(|(link, cell)| link.meant_for(Addressee::in_cell_of(StoreId(cell)))));
+    let (last, others) = links.split_last().unwrap();
+    others.iter().for_each(|link| assert_eq!(rig.world.block_on(link.call(&Take)), Ok(false)));
+    assert!(rig.world.block_on(last.call(&Take)).unwrap_err().to_string().contains("64 connections"));
 }
