@@ -56,7 +56,11 @@ impl Volumes {
         self.alter_volume(cx, cell, sessions, &name, |info| {
             info.caps = caps;
             Ok(())
-        })
+        })?;
+        for id in Vec::from_iter(self.snapshots_of(&name).filter(|&id| self[id].record.info.caps != caps)) {
+            self.revise(cx, sessions, id, |info| info.caps = caps);
+        }
+        Ok(())
     }
 
     pub fn alter_volume(

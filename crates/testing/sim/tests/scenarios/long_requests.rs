@@ -91,6 +91,25 @@ fn a_cap_holds_back_requests_for_block_status() {
 }
 
 #[test]
+fn a_cap_and_its_end_hold_for_the_snapshots_that_were_taken_before() {
+    let cluster = Cluster::new(1, Shape::roomy(4));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.snapshot(&volume, "before");
+    let client = plain_client(&cluster, 0, "disk@before");
+    cluster.wait("a read", client.read(0, 4096)).unwrap();
+    for (ops, answers) in [(10, 1..=30), (0, 100..=100)] {
+        let caps = Caps { ops_per_second: NonZeroU64::new(ops), bytes_per_second: None };
+        cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+        cluster.world.run_for(20 * SECOND);
+        let reads = Vec::from_iter((0..100).map(|_| client.read(0, 4096)));
+        cluster.world.run_for(SECOND);
+        let answered = reads.into_iter().filter_map(|read| read.now_or_never()?.ok()).count();
+        assert!(answers.contains(&answered), "a cap of {ops} lets through {answered} reads in a second");
+    }
+}
+
+#[test]
 fn a_cap_holds_back_the_shortest_requests_for_block_status_through_another_gateway() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     cluster.attach(&replicated(&cluster, 2, 8), 0).write(0..1);
