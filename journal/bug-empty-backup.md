@@ -11,3 +11,11 @@
 **Cost.** A backup reads the file that it replaces. A backup of such a store to a new file still succeeds, because that is how a rollback is accepted.
 
 **An independent review** replaced a backup that the last release had made, after a failover to this one. That is allowed, as it should be.
+
+## While an older backup was being tried
+
+An independent tester of the operator's tools found this on real processes. An older backup had been restored, and the restore was not finished, so the pieces of the latest backup were all kept.
+The regular backup then replaced the latest one, since a restore moves the revision past that of every backup. A volume that only it knew was lost.
+
+Until a restore has been finished, a backup now replaces only the very backup that was restored, or one that has been taken since. The test is `nor_does_it_replace_a_later_one_while_an_older_one_is_being_tried`.
+The cost is that backups to other, older files fail for that long. A restore that 0.1.0 made has left no record, and is not covered.

@@ -13,7 +13,7 @@ mod leadership;
 mod rounds;
 pub mod store;
 
-pub use backup::{Backup, Overwrite, Records, RestoreError, backup, restore};
+pub use backup::{Backup, Overwrite, Records, RestoreError, backup, last_restore, restore};
 pub use election::{Fitness, Replica};
 pub use history::{Damage, Follower, ReadError};
 pub use leadership::{Deposed, Leadership, WritePosition};

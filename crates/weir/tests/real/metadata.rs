@@ -211,6 +211,28 @@ fn a_backup_does_not_replace_one_of_a_store_that_has_been_lost_or_has_gone_back(
 }
 
 #[test]
+fn nor_does_it_replace_a_later_one_while_an_older_one_is_being_tried() {
+    let cluster = start("");
+    let [older, latest] = ["older", "latest"].map(|name| cluster.path(name).display().to_string());
+    cluster.run(&format!("metadata backup {older}"));
+    cluster.run("volume create late --size 8MiB --copies 2");
+    cluster.run("down");
+    cluster.run(&format!("metadata backup {latest}"));
+    let good = fs::read(&latest).unwrap();
+
+    cluster.run(&format!("metadata restore {older} --overwrite --yes"));
+    cluster.ensure_running();
+    let back_up = || cluster.command(&format!("metadata backup {latest}"));
+    assert!(refuse(&mut back_up()).contains("a restore that has not been finished"));
+    assert_eq!(fs::read(&latest).unwrap(), good);
+    (0..2).for_each(|_| _ = cluster.run(&format!("metadata backup {older}")));
+
+    cluster.await_redundancy(&[]);
+    cluster.run("metadata finish-restore --yes");
+    succeed(&mut back_up());
+}
+
+#[test]
 fn a_backup_of_another_cell_or_cluster_is_not_restored_over_a_store() {
     let (cluster, other) = (start(""), start(""));
     let backup = other.path("backup");
