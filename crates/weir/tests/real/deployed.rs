@@ -8,6 +8,7 @@ use std::fs::{self, File};
 use std::os::unix::fs::{FileExt, symlink};
 use std::path::PathBuf;
 use std::process::{Child, Command};
+use std::sync::atomic::{AtomicU8, Ordering};
 
 use serde_json::{Value, json};
 use weir_core::size::MIB;
@@ -68,7 +69,10 @@ struct Site {
 
 impl Site {
     fn build() -> Self {
+        // The guide fixes the ports, so each site needs addresses of its own, even beside another in this process.
+        static SITES: AtomicU8 = AtomicU8::new(0);
         let [b, a, ..] = std::process::id().to_le_bytes();
+        let a = a.wrapping_add(SITES.fetch_add(101, Ordering::Relaxed));
         let (running, disks) = Default::default();
         let mut site = Self {
             running,
