@@ -289,7 +289,9 @@ What a node has saved no longer counts once it is on other disks.
 
 **The test.** `a_term_that_has_been_validated_is_not_reported_again_after_a_start`.
 
-**The cost.** Flash that once had the journal is recognised by the node's list of intact incarnations. Once that has been cleared or has run over, such a restore may again need `accept-loss`, as `nor_is_it_after_many_starts` shows, which is expected to fail.
+**The cost.** Flash that once had the journal was at first recognised only by the node's list of intact incarnations, which is cleared or runs over.
+From version 9 on the membership also says which incarnation moved the journal off it, in up to 11 bytes, and `nor_is_it_after_many_starts` shows that. The flash is left out only if that incarnation wrote it last.
+Version 8 can record nothing, so after a move at that version such a restore may again need `accept-loss`. `nor_is_it_if_the_journal_has_moved_at_version_8` is expected to fail.
 To leave out all flash without the journal is not safe: a journal that was given up while it was late may have the only copy of a version, and an error is better than a rollback that goes unnoticed.
 
 ## Spare flash was formatted

@@ -43,14 +43,27 @@ An independent review found that a node whose flash was late after the restore w
 (`nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late`). No older bytes were seen in a simulated cell. A node that starts without its latest records now begins its account afresh, so it may need the command too.
 The review also read the fix against races of heartbeats with deletions, deletions at version 8 and the smallest journals, and found no fault there.
 
+## An empty extent that was given up (P49)
+
+A busy machine showed this in the real test of a backup of etcd. A gateway gives up an empty extent when one of its nodes is slow, or when the log comes to rest. Its nodes then counted that as a deletion, and vouched for nothing.
+
+A node no longer counts the deletion of a piece that it does not have, has not lost, and cannot have on a disk that is away. That leaves it as it would be if the call had never come.
+This was tried once before and dropped, because the real test failed as often. The reason was the third case below.
+`nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since`, `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` and `only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching` show it.
+
+Thinking that through showed a way to be wrong that had been there before. A node that had lost a disk with a sealed piece, and had restarted, vouched that it had never had the piece.
+Two such nodes could have made a written extent look empty. A loss now begins the account of deletions afresh (`so_does_the_loss_of_a_disk_with_sealed_pieces`).
+
+**What it cost.** A node that has lost a disk since the backup vouches for no empty extent once it has restarted. No format has changed.
+
 ## What is left of P49
 
 `a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_do_two_restores_in_a_row` are expected to fail. Both give errors and no wrong answer, and accepting loses nothing. No fix has been tried.
 At version 8 a node may neither save its account of deletions nor be asked for it. For two restores, each node would have to keep a verdict on every restore that an open extent has been through, including those that no controller ever ran on.
 
-A busy machine showed a third case, in the real test of a backup of etcd. A gateway gives up an empty extent on a node that is slow, so its nodes have deleted something since the backup
-(`nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since`). An attempt failed: a node did not count the deletion of a piece that it had never got. With one node paused again and again,
-7 runs of 24 still asked for an acceptance, against 5 of 18 before, so it was not kept. Each node would probably have to save which of the pieces that it has deleted were empty.
+The third case is any deletion since the backup, whichever volume it is for (`nor_does_it_if_pieces_of_another_volume_have_been_deleted_since`). A slow node is enough, if a gateway gives up an extent that it has begun to write.
+With one node paused again and again, 3 runs of 16 asked for an acceptance after the fix above, and in each a node had deleted such pieces.
+A node would have to save which pieces it has deleted. A list that fits a journal frame's header runs over within moments in a busy cell, so none was built.
 
 The check of the promises also got errors from a volume that no client had changed since the backup. The cleaner merges a volume's extents seconds after its last write, and deletes those that the backup names.
-`a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.
+`so_is_one_whose_extents_are_small` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.

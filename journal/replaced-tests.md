@@ -113,3 +113,12 @@ Four further testers read these changes, none of which they had written. They di
 
 That tester also read the last changes to other tests. Two tests of drains after a restore were wrong to expect a plain `finish-restore` to delete stripes that unknown nodes could complete, and are stricter now.
 Two that give `--no-more-nodes` are as strict, but no longer try the plain command. The test of a write that is on its way at an eviction has kept its cases, and has gained some.
+
+## The same two tests, made strict again
+
+| Change | Why |
+|---|---|
+| The two tests of a backup of a running store allow no acceptance again. Their backup has an open extent with a write, and no empty one | An empty extent together with a deletion is [still open](bug-restore-serves-old-bytes.md#what-is-left-of-p49), and a slow node can bring a deletion about in any write. Two new tests have the empty extent, write nothing after the backup, and allow no acceptance either |
+| `nor_is_it_after_many_starts` lost its mark, and switches version 9 on | The fix needs a field. The old test is kept as `nor_is_it_if_the_journal_has_moved_at_version_8` |
+| `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` lost its mark | It had failed for an empty extent, and not for a merge. `so_is_one_whose_extents_are_small` shows the merge |
+| `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume…` accepts no loss in its old case, and has a second with a trim, which does | It had waited for an acceptance that only an empty extent asked for |

@@ -5,7 +5,6 @@ use std::path::Path;
 use std::process::Command;
 use std::time::Duration;
 
-use rustix::process::Signal;
 use serde_json::Value;
 use weir_nbd::Client;
 
@@ -89,18 +88,8 @@ fn a_rolled_back_store_is_refused_and_deletes_nothing() {
     cluster.verify("g0", "late");
 }
 
-fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
-    let backup = cluster.path("backup").display().to_string();
-    let extents = || Vec::from_iter(items(&cluster.json("extents")).iter().map(|it| it["id"].clone()));
-    let known = extents();
-    cluster.run(&format!("metadata backup {backup}"));
-    let known = [known, extents()].concat();
-    cluster.store("late", 8, "--copies 2");
-    cluster.signal("g0", Signal::TERM);
-    eventually("the gateway has stopped", || !cluster.is_alive("g0"));
-    // P49: a gateway gives up an empty extent on a node that is slow, and a restore cannot tell that it was empty.
-    let left = extents();
-    let has_lost_an_extent = known.iter().any(|id| !left.contains(id));
+/// Stops the cluster, erases the store of these `holders`, and starts it again on the backup. No loss is accepted.
+fn restore_lost_store(cluster: &Cluster, holders: &[&str], backup: &str) {
     cluster.run("down");
     holders.iter().for_each(|name| fs::remove_dir_all(cluster.directory(name)).unwrap());
     if holders != ["c0"] {
@@ -113,18 +102,35 @@ fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
         refuse(&mut cluster.command(&format!("metadata restore {backup} --yes"))).contains("--overwrite")
     );
     cluster.ensure_running();
-    if has_lost_an_extent {
-        cluster.await_status("the loss has been accepted, if that is asked for", |status| {
-            if status["warnings"].to_string().contains("accept-loss early") {
-                cluster.command("volume accept-loss early --yes").output().unwrap();
-            }
-            status["degraded_bytes"] == 0 && items(&status["nodes"]).iter().all(|node| node["state"] == "up")
-        });
-    }
     cluster.await_redundancy(&[]);
+}
+
+/// Nodes delete what a slow one has made the gateway give up, and can then vouch for no empty extent (P49). So this
+/// backup has an open extent and no empty one, and [the other](survives_it_with_an_empty_extent) sees no deletion.
+fn survives_the_loss_of_its_store(cluster: Cluster, holders: &[&str]) {
+    let backup = cluster.path("backup").display().to_string();
+    let opened = || cluster.json("status")["counters"]["extents_opened"].as_u64().unwrap();
+    let mut busy = Vec::new();
+    eventually("a backup has just one open extent", || {
+        cluster.run("restart g0");
+        let (before, name) = (opened(), format!("busy{}", busy.len()));
+        cluster.run(&format!("volume create {name} --size 1MiB --copies 2"));
+        cluster.attach("g0", &name, async |client| client.write(0, vec![7; 4096].into()).await).unwrap();
+        busy.push(name);
+        cluster.run(&format!("metadata backup {backup}"));
+        opened() == before + 1
+    });
+    cluster.store("late", 8, "--copies 2");
+    restore_lost_store(&cluster, holders, &backup);
 
     cluster.verify("g0", "early");
-    assert_eq!(items(&cluster.json("volume list")).len(), 1);
+    for name in &busy {
+        assert_eq!(
+            cluster.attach("g0", name, async |client| client.read(0, 4096).await).unwrap(),
+            vec![7; 4096]
+        );
+    }
+    assert_eq!(items(&cluster.json("volume list")).len(), 1 + busy.len());
     // Its pieces must not be mistaken for those of the volume that the backup never knew.
     cluster.store("later", 8, "--copies 2");
     cluster.verify("g0", "later");
@@ -138,6 +144,36 @@ fn a_backup_of_a_running_embedded_store_brings_back_what_it_knew() {
 #[test]
 fn a_backup_of_etcd_brings_back_what_it_knew() {
     survives_the_loss_of_its_store(start("metadata = \"etcd\""), &["e0", "e1", "e2"]);
+}
+
+/// A log that has just been written has opened an extent in advance, and nothing has been checkpointed.
+fn survives_it_with_an_empty_extent(settings: &str, holders: &[&str]) {
+    let cluster = Cluster::start(&spec(settings, &[64; 3]));
+    cluster.store("early", 8, "--copies 2");
+    cluster.await_status("the nodes have nothing left to delete", |status| {
+        let used = items(&status["nodes"]).iter().map(|node| node["used_bytes"].as_u64().unwrap());
+        let extents = cluster.json("extents");
+        let named = items(&extents).iter().map(|extent| 2 * extent["piece_bytes"].as_u64().unwrap());
+        used.sum::<u64>() == named.sum::<u64>()
+    });
+    let backup = cluster.path("backup").display().to_string();
+    cluster.run(&format!("metadata backup {backup}"));
+    cluster.run("volume create late --size 8MiB --copies 2");
+    cluster.kill(&["g0"]);
+    restore_lost_store(&cluster, holders, &backup);
+
+    cluster.verify("g0", "early");
+    assert_eq!(items(&cluster.json("volume list")).len(), 1);
+}
+
+#[test]
+fn so_does_a_backup_of_an_embedded_store_in_which_an_extent_is_empty() {
+    survives_it_with_an_empty_extent("", &["c0"]);
+}
+
+#[test]
+fn so_does_such_a_backup_of_etcd() {
+    survives_it_with_an_empty_extent("metadata = \"etcd\"", &["e0", "e1", "e2"]);
 }
 
 #[test]

@@ -119,6 +119,10 @@ impl Catalog {
         !may_be_cut && !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
     }
 
+    pub fn has_or_has_lost(&self, id: PieceId) -> bool {
+        self.pieces.contains_key(&id) || self.lost.contains(&id)
+    }
+
     /// Whether this incarnation would know if it had deleted the piece.
     pub fn recalls_deletion(&self, id: PieceId) -> bool {
         !self.deleted.may_have_forgotten(id)

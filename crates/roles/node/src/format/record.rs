@@ -108,4 +108,6 @@ pub struct Member {
     pub covered_sequence: u64,
     /// For a file, the mount on which it was last found.
     pub mount: Added<9, Mount>,
+    /// For flash, the incarnation that had read its journal and moved that away.
+    pub left_by: Added<9, Incarnation>,
 }

@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, Gate};
 use weir_device::Tier;
 use weir_wire::node::Class;
 
@@ -105,15 +105,20 @@ impl Store {
             spare.as_ref().and_then(|disk| disk.flash_geometry()).map(|it| Segments::new(it, |_| false));
         self.catalog.borrow_mut().replace_journal(segments, &mut deferred_frees);
         let journal = spare.map(|disk| disk.id);
+        let left = self.journal().filter(|disk| disk.is_loaded()).map(|disk| disk.id);
         self.membership.borrow_mut().journal = journal;
         self.membership.borrow_mut().revision += REVISIONS_PER_MOVE;
         self.unconfirmed_slots.take();
         self.commits.forget_journal();
         // The tables will be ahead of the new journal until its first frame, which must not look like a rollback.
-        let is_recorded = Gate::<9>::open(self.metadata_versions().cluster_version).is_ok();
+        let cluster_version = self.metadata_versions().cluster_version;
+        let is_recorded = Gate::<9>::open(cluster_version).is_ok();
         self.change_members(|members| {
             for member in members.iter_mut().filter(|member| is_recorded && Some(member.device) == journal) {
                 member.covered_sequence = self.commits.durable_sequence();
+            }
+            for member in members.iter_mut().filter(|member| Some(member.device) == left) {
+                member.left_by = Added::if_switched_on(cluster_version, self.incarnation);
             }
         });
         self.commit_to_tables().await;

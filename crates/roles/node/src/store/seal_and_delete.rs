@@ -33,7 +33,7 @@ impl Store {
     ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
         let (store, allowed) =
             (self.clone(), self.see(call.metadata_version).and_then(|()| self.check_recovered()));
-        if allowed.is_ok() && !call.delete.is_empty() {
+        if allowed.is_ok() && call.delete.iter().any(|&piece| self.may_have_had(piece)) {
             self.change_metadata_versions(|it| it.note_deletions(call.metadata_version, call.restoration));
         }
         async move {
@@ -45,6 +45,12 @@ impl Store {
             }
             store.apply_seals_and_deletions(call).await
         }
+    }
+
+    /// If not, to delete the piece changes nothing that a restore could miss, just as if the call had never come.
+    fn may_have_had(&self, piece: PieceId) -> bool {
+        let is_member_away = self.disks().iter().any(|disk| self.is_member(disk) && !disk.is_loaded());
+        is_member_away || self.catalog.borrow().has_or_has_lost(piece)
     }
 
     /// Drops what is kept in memory for a piece that has gone.

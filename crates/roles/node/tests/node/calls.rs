@@ -4,8 +4,10 @@ use std::time::Duration;
 
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, Restoration, StoreId, slot};
+use weir_wire::disk::DiskAction;
 use weir_wire::node::*;
 
+use crate::disks::{SPINDLE, command};
 use crate::rig::*;
 
 #[test]
@@ -294,6 +296,48 @@ fn nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
     let restoration = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, restoration);
     let fenced = rig.call(&Fence { piece: PieceId(1), incarnation, restoration }).unwrap();
     assert_eq!((fenced.slots, fenced.intact, fenced.recalls_deletion.get()), (0, true, Some(&false)));
+}
+
+/// Returns whether a restarted node vouches that the piece has not gone since a backup of the first revision.
+fn vouches_for_absence(rig: &mut Rig, piece: u64, incarnation: Incarnation) -> bool {
+    rig.restart();
+    let restoration = Restoration { backup: metadata_version(1), first: metadata_version(100) };
+    let restoration = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, restoration);
+    let fenced = rig.call(&Fence { piece: PieceId(piece), incarnation, restoration }).unwrap();
+    fenced.slots == 0 && fenced.intact && fenced.recalls_deletion.get() == Some(&true)
+}
+
+#[test]
+fn only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching() {
+    for (deleted, vouches) in [([2, 2], true), ([1, 1], false), ([1, 2], false)] {
+        let mut rig = Rig::small(1);
+        rig.switch_on_this_version();
+        let incarnation = rig.incarnation();
+        rig.append(1, 10, 0..4).unwrap();
+        for piece in deleted {
+            let (seal, restoration, provenances) = Default::default();
+            let (metadata_version, delete) = (metadata_version(2), vec![PieceId(piece)]);
+            rig.call(&SealAndDelete { metadata_version, seal, delete, restoration, provenances }).unwrap();
+        }
+        rig.controller.changes.set(5);
+        assert_eq!(vouches_for_absence(&mut rig, deleted[0], incarnation), vouches, "{deleted:?}");
+    }
+}
+
+#[test]
+fn so_does_the_loss_of_a_disk_with_sealed_pieces() {
+    let mut rig = Rig::small(1);
+    rig.switch_on_this_version();
+    let incarnation = rig.incarnation();
+    (0..9).for_each(|piece| rig.append(piece, 10, 0..4).unwrap());
+    rig.seal_and_delete(&Vec::from_iter((0..9).map(|piece| (piece, 4))), &[]);
+    rig.controller.changes.set(5);
+    rig.world.run_for(10 * SECOND);
+    rig.drives(SPINDLE)[0].unplug();
+    rig.world.run_for(20 * SECOND);
+    command(&rig, SPINDLE, DiskAction::Remove).unwrap();
+    rig.world.run_for(10 * SECOND);
+    assert!((0..9).all(|piece| !vouches_for_absence(&mut rig, piece, incarnation)));
 }
 
 #[test]

@@ -473,19 +473,25 @@ fn a_version_that_was_saved_while_the_journal_was_late_is_still_reported() {
 #[test]
 fn a_term_that_has_been_validated_is_not_reported_again_after_a_start() {
     for has_journal_moved in [false, true] {
-        check_reports_no_old_term(has_journal_moved, 2);
+        check_reports_no_old_term(with_two_flash_devices(), has_journal_moved, 2);
     }
 }
 
-// P49: flash that the journal has left is known by the list of intact incarnations, which runs over or is cleared.
 #[test]
-#[should_panic(expected = "an old term is reported")]
 fn nor_is_it_after_many_starts() {
-    check_reports_no_old_term(true, 130);
+    let rig = with_two_flash_devices();
+    rig.switch_on_this_version();
+    check_reports_no_old_term(rig, true, 130);
 }
 
-fn check_reports_no_old_term(has_journal_moved: bool, starts: usize) {
-    let mut rig = with_two_flash_devices();
+// P49: at version 8 nothing records who has moved the journal, and the list of intact incarnations runs over.
+#[test]
+#[should_panic(expected = "an old term is reported")]
+fn nor_is_it_if_the_journal_has_moved_at_version_8() {
+    check_reports_no_old_term(with_two_flash_devices(), true, 130);
+}
+
+fn check_reports_no_old_term(mut rig: Rig, has_journal_moved: bool, starts: usize) {
     rig.world.run_for(10 * SECOND);
     rig.restart();
     if has_journal_moved {

@@ -219,9 +219,12 @@ fn a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_
 /// The takeover looks those blocks up, to write them again.
 #[test]
 fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away() {
-    for seed in 0..4 {
+    for (seed, trims) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut away = 0;
         let cluster = restored_without_a_leaf(seed, |cluster| {
+            if trims {
+                cluster.wait("a trim", connect(cluster).trim(0, BLOCK_BYTES as u32)).unwrap();
+            }
             write(cluster, 0..8, NEW);
             // Any node of an extent that has gone would be waited for.
             let extents = cluster.extents();
@@ -232,7 +235,10 @@ fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copi
         cluster.heal();
         cluster.process(Node(away)).crash();
         cluster.world.run_for(60 * SECOND);
-        accept_loss(&cluster);
+        // Unlike a trim, the writes need no leaf.
+        if trims {
+            accept_loss(&cluster);
+        }
         cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
         assert_eq!([0, 512].map(|block| read(&cluster, block)), [Some(NEW), Some(OLD)], "seed {seed}");
     }
@@ -438,9 +444,8 @@ fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
 
-// P49: what is left of it. The gateway gives the empty extent up, and its nodes then cannot vouch for it.
+/// The gateway gives the empty extent up, and its nodes are told to delete pieces that they never had.
 #[test]
-#[should_panic(expected = "nothing has been written since the backup")]
 fn nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since() {
     let cluster = settled_volume(1);
     (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
@@ -452,6 +457,20 @@ fn nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since() {
         cluster.world.run_for(SECOND);
     });
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has been written since the backup");
+}
+
+// P49: a node knows when it last deleted a piece, but not which.
+#[test]
+#[should_panic(expected = "nothing of this volume has gone")]
+fn nor_does_it_if_pieces_of_another_volume_have_been_deleted_since() {
+    let cluster = busy_volume(1);
+    restore_after_doing(&cluster, true, || {
+        let other = cluster.create_volume("other", 256, Policy::new(3, None).unwrap(), false);
+        let guest = cluster.attach(&other, 1);
+        (0..40).for_each(|_| _ = cluster.wait("a write", guest.begin_write(0..48)));
+        cluster.world.run_for(6 * SECOND);
+    });
+    assert_eq!(read(&cluster, 0), Some(NEW), "nothing of this volume has gone");
 }
 
 #[test]
@@ -622,21 +641,33 @@ fn nor_do_two_restores_in_a_row() {
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
 
-fn is_whole_after_a_restore(idle_before_backup: Duration) -> bool {
+/// Each `burst` of blocks begins a new extent.
+fn is_whole_after_a_restore(burst: u64, blocks: u64, idle_before_backup: Duration) -> bool {
     let cluster = Cluster::new(1, Shape::roomy(5));
     cluster.create_volume("disk", 256, Policy::new(3, None).unwrap(), false);
-    (0..256).for_each(|block| write(&cluster, block..block + 1, NEW));
+    for block in 0..blocks {
+        if block > 0 && block % burst == 0 {
+            restart_gateway(&cluster);
+        }
+        write(&cluster, block..block + 1, NEW);
+    }
     cluster.world.run_for(idle_before_backup);
     restore_after(&cluster, 60 * SECOND, true);
-    (0..256).all(|block| read(&cluster, block).inspect(|&byte| assert_eq!(byte, NEW)).is_some())
+    (0..blocks).all(|block| read(&cluster, block).inspect(|&byte| assert_eq!(byte, NEW)).is_some())
+}
+
+#[test]
+fn a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore() {
+    assert!(is_whole_after_a_restore(256, 256, 120 * SECOND));
+    assert!(is_whole_after_a_restore(256, 256, Duration::ZERO), "no client has changed it since the backup");
 }
 
 // P49: the cleaner merges the extents of a volume that has fallen idle, and deletes those that the backup names.
 #[test]
 #[should_panic(expected = "no client has changed it since the backup")]
-fn a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore() {
-    assert!(is_whole_after_a_restore(120 * SECOND));
-    assert!(is_whole_after_a_restore(Duration::ZERO), "no client has changed it since the backup");
+fn so_is_one_whose_extents_are_small() {
+    assert!(is_whole_after_a_restore(2, 8, 120 * SECOND));
+    assert!(is_whole_after_a_restore(2, 8, Duration::ZERO), "no client has changed it since the backup");
 }
 
 /// Each write has a higher byte than the last.

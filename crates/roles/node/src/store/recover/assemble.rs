@@ -198,9 +198,11 @@ impl DiskSet {
             let is_later =
                 |other: &&Metadata| other.metadata_versions().revision > copy.metadata_versions().revision;
             // The incarnation that moved the journal away had read it.
+            let was_left = |member: &Member| member.device == id && member.left_by.get() == Some(&writer);
             let is_former_journal = matches!(copy, Metadata::Journal(_))
                 && self.membership.journal != Some(id)
-                && self.membership.intact_incarnations.contains(&writer);
+                && (self.membership.intact_incarnations.contains(&writer)
+                    || self.membership.members.iter().any(was_left));
             self.metadata
                 .values()
                 .filter(is_later)
