@@ -30,8 +30,12 @@ Status has no bound while such nodes are suspect, though they may come back. `Sp
   While trims lack room, such moves now go by the bare room alone.
 
 The tests are `trims_go_on_when_two_nodes_are_lost_a_moment_apart` and `trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance`. The cost is that on a full cell, the last pieces of a lost node
-may stay degraded for as long as another node is away. Those moves begin only when repair has ended and the node has left maintenance, and a trim can be refused in between.
-`they_go_on_too_while_that_node_is_back_and_not_yet_resumed` shows that, and is expected to fail. A node in maintenance has been told that it may stop, so good pieces must not be moved to it.
+may stay degraded for as long as another node is away.
+
+**Trims were still refused while that node was back and not yet resumed.** It has been told that it may stop, so good pieces must not be moved to it. But it was repair that had filled the others, since it used that node last of all.
+While the headroom is broken, repair now gives lost pieces to a node that takes only repairs before it takes the room that trims need on the others. That is only an order of preference, so no piece goes without a target for it.
+The test is `they_go_on_too_while_that_node_is_back_and_not_yet_resumed`, and 40 more runs on four shapes passed too. The cost is that a few more pieces are rebuilt on a node that may stop again.
+Pieces that have a sibling on that node can still take the others' room, as can those that are planned together with a drain's. No run has had a trim refused for that, and `weir node resume` would end it.
 
 **What is not promised.** Progress is argued and not proved. Cleaning can stop if its victims give their room back on other nodes than those that have run out, and then only extents that die whole make room.
 Each volume that trims keeps up to 24 slots, so very many of them in a small cell can still use up the room, and are then refused.

@@ -32,7 +32,7 @@ pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, PieceMove};
-pub use repair::{Damage, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
+pub use repair::{Damage, Leave, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};
 pub use reserves::{OWN_MAP_BYTES, Reserves, less_block_maps, less_copied_leaves, shared_trim_bytes};
 pub use shares::Share;
 pub use space::Breakdown;

@@ -9,14 +9,14 @@ use std::collections::VecDeque;
 
 use weir_core::NodeId;
 
-use super::Damage;
+use super::{Damage, Leave};
 use crate::bound::water_level;
 use crate::draw::cap_by_spindles;
 use crate::space_map::demand::{Domain, DomainSet};
 use crate::{Availability, Nodes, SpaceMap};
 
-pub(super) fn assign(space_map: &SpaceMap, left_bytes: u64, damage: &[Damage]) -> Vec<Nodes> {
-    let mut assignment = Assignment::new(space_map, left_bytes, damage);
+pub(super) fn assign(space_map: &SpaceMap, leave: Leave, damage: &[Damage]) -> Vec<Nodes> {
+    let mut assignment = Assignment::new(space_map, leave, damage);
     for (extent, Damage { missing, .. }) in damage.iter().enumerate() {
         for _ in 0..*missing {
             if !assignment.assign_one_piece(extent) {
@@ -66,6 +66,8 @@ struct Assignment<'a> {
     damage: &'a [Damage],
     largest_piece_bytes: u64,
     held_back_bytes: u64,
+    /// A node that takes only repairs is used before this much of the others' room.
+    spared_bytes: u64,
     targets: Vec<Target>,
     /// There is one for each domain.
     bins: Vec<Bin>,
@@ -73,7 +75,7 @@ struct Assignment<'a> {
 }
 
 impl<'a> Assignment<'a> {
-    fn new(space_map: &'a SpaceMap, left_bytes: u64, damage: &'a [Damage]) -> Self {
+    fn new(space_map: &'a SpaceMap, leave: Leave, damage: &'a [Damage]) -> Self {
         let accepting: Vec<_> = space_map
             .members()
             .filter(|(_, account)| {
@@ -88,8 +90,11 @@ impl<'a> Assignment<'a> {
         let mut targets = Vec::new();
         for ((node, account), share) in accepting.into_iter().zip(shares) {
             bins[account.domain].targets.push(targets.len());
-            let (domain, free_bytes, free_entries) =
-                (account.domain, account.free_bytes().saturating_sub(left_bytes), account.free_entries());
+            let (domain, free_bytes, free_entries) = (
+                account.domain,
+                account.free_bytes().saturating_sub(leave.always_bytes),
+                account.free_entries(),
+            );
             targets.push(Target {
                 node,
                 domain,
@@ -111,11 +116,13 @@ impl<'a> Assignment<'a> {
             bins.iter_mut().zip(frees).for_each(|(bin, free)| bin.surplus_bytes = free.saturating_sub(level));
         }
 
+        let has_last_resort = targets.iter().any(|target| target.is_last_resort);
         Self {
             space_map,
             damage,
             largest_piece_bytes: damage.iter().map(|extent| extent.piece_bytes).max().unwrap_or(0),
             held_back_bytes: space_map.held_back_bytes(),
+            spared_bytes: if has_last_resort { leave.if_possible_bytes } else { 0 },
             targets,
             bins,
             assigned: vec![Nodes::new(); damage.len()],
@@ -142,7 +149,7 @@ impl<'a> Assignment<'a> {
         nodes.map(|&node| self.space_map.domain_of(node)).collect()
     }
 
-    /// Chooses a node, using stranded room first, and last the held-back room and then the nodes that take only repairs. Otherwise it takes the node that is
+    /// Chooses a node, using stranded room first, and last the held-back room, the nodes that take only repairs and the spared room. Otherwise it takes the node that is
     /// furthest behind its share.
     fn best_target(&self, piece_bytes: u64, taken: &[Domain]) -> Option<usize> {
         let cost = |target: &Target| {
@@ -150,7 +157,8 @@ impl<'a> Assignment<'a> {
             let uses_good_room = self.bins[target.domain].surplus_bytes < piece_bytes;
             // Non-negative floats order as their bits do.
             let load = ((target.given_bytes + piece_bytes) as f64 / target.share).to_bits();
-            (target.is_last_resort, uses_held_back, uses_good_room, load)
+            let uses_spared = !target.is_last_resort && target.free_bytes - piece_bytes < self.spared_bytes;
+            (uses_spared, target.is_last_resort, uses_held_back, uses_good_room, load)
         };
         let fits = |target: &Target| target.room_bytes() >= piece_bytes && !taken.contains(&target.domain);
         let able = self.targets.iter().enumerate().filter(|(_, target)| fits(target));

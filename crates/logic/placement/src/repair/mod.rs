@@ -21,6 +21,15 @@ pub struct Damage {
     pub missing: usize,
 }
 
+/// The room that a plan leaves on each node.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Leave {
+    /// It leaves this even if pieces then get no target.
+    pub always_bytes: u64,
+    /// It leaves this much more on the nodes that accept pieces, as far as those that take only repairs can stand in.
+    pub if_possible_bytes: u64,
+}
+
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct RepairPlan {
     /// The targets that were found for each damaged extent, in the order given.
@@ -38,12 +47,11 @@ impl SpaceMap {
     /// cannot take the room that the plan counts on. Or else check [`Self::can_take`] before each, and plan
     /// again if it fails.
     pub fn plan_repair(&self, damage: &[Damage]) -> RepairPlan {
-        self.plan_repair_leaving(0, damage)
+        self.plan_repair_leaving(Leave::default(), damage)
     }
 
-    /// Plans as if each node had `left_bytes` less room.
-    pub fn plan_repair_leaving(&self, left_bytes: u64, damage: &[Damage]) -> RepairPlan {
-        let targets = assign::assign(self, left_bytes, damage);
+    pub fn plan_repair_leaving(&self, leave: Leave, damage: &[Damage]) -> RepairPlan {
+        let targets = assign::assign(self, leave, damage);
         let stranded = (0..damage.len()).filter(|&at| targets[at].len() < damage[at].missing).collect();
         RepairPlan { targets, stranded }
     }

@@ -26,7 +26,7 @@ pub type Nodes = SmallVec<[NodeId; 6]>;
 pub enum Availability {
     /// A member that takes new pieces.
     Accepting,
-    /// A member that runs without flash, or in maintenance. Its room counts, so a repair uses it if there is no other.
+    /// A member that runs without flash, or in maintenance. Its room counts, so a repair uses it as a last resort.
     OnlyRepairs,
     /// A member that is away, or cannot be trusted with data yet. Its room counts, but it gets no new pieces.
     Paused,

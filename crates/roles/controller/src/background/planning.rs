@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_core::size::GIB;
 use weir_core::{ExtentId, NodeId, Piece};
-use weir_placement::{Damage, Nodes};
+use weir_placement::{Damage, Leave, Nodes};
 
 use super::pending::{Moves, Rank};
 use super::{Move, Repairs, Resources, planned_node};
@@ -87,8 +87,13 @@ impl Repairs {
             siblings.extend(self.pending[id].avoided.iter().copied());
             Damage { piece_bytes: piece_bytes(extent), siblings, missing: unplaced.len() }
         });
-        let left_bytes = env.space.bytes_left_by_repair(env.volumes);
-        let plan = env.space.map().plan_repair_leaving(left_bytes, &damage.collect::<Vec<_>>());
+        // A good piece cannot go to a node in maintenance instead, so it would get no target at all.
+        let are_all_lost = needs.iter().flat_map(|(_, unplaced)| unplaced).all(|&it| !env.nodes.is_good(it));
+        let leave = Leave {
+            always_bytes: env.space.bytes_left_by_repair(env.volumes),
+            if_possible_bytes: if are_all_lost { env.space.bytes_spared_by_repair(env.volumes) } else { 0 },
+        };
+        let plan = env.space.map().plan_repair_leaving(leave, &damage.collect::<Vec<_>>());
 
         for ((id, (mut moves, mut unplaced)), mut targets) in ids.into_iter().zip(needs).zip(plan.targets) {
             // A target in the domain of a lost piece replaces that very piece, which may yet come back.

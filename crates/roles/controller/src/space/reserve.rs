@@ -115,6 +115,11 @@ impl SpaceAccounts {
         if self.is_overfilled() { self.bare_room_for_trims(volumes) } else { 0 }
     }
 
+    /// Returns the room on each node before which repair uses a node that takes only repairs, since no trim can use that one.
+    pub fn bytes_spared_by_repair(&self, volumes: &Volumes) -> u64 {
+        if self.deficit_bytes > 0 && !self.is_overfilled() { self.bare_room_for_trims(volumes) } else { 0 }
+    }
+
     /// Whether not all pieces fit on the nodes that repair can use. One that is away may be the next to be lost.
     pub(super) fn is_overfilled(&self) -> bool {
         self.map.is_overfilled_without(&self.map.paused_nodes())

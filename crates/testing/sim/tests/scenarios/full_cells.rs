@@ -209,9 +209,7 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
     }
 }
 
-// P20: pieces are moved to make room for trims only once the node has left maintenance.
 #[test]
-#[should_panic(expected = "a Trim failed: no space")]
 fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
     for seed in 0..8 {
         let cluster = Cluster::new(seed, shape(&[8, 8, 4, 4, 4, 4], 32));
@@ -223,6 +221,7 @@ fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
         cluster.world.run_for(60 * SECOND);
         cluster.ensure_running(Node(1));
         cluster.world.run_for(30 * SECOND);
+        assert_eq!(cluster.status().degraded_bytes, 0);
         check_takes_every_other_trim(&cluster, &guests);
     }
 }
