@@ -202,7 +202,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-late-first-write](bug-late-first-write.md): after a takeover, a volume's first write waited behind the others' backlogs
 - [bug-drained-flash-vouches-for-nothing](bug-drained-flash-vouches-for-nothing.md): a node whose only flash had been drained vouched for nothing after a restart
 - [bug-stopping-gateway-denies-volumes](bug-stopping-gateway-denies-volumes.md): a gateway that was stopping said that a volume did not exist
-- [bug-running-node-blamed](bug-running-node-blamed.md): after a blackout, status asked for a node that was running to be brought back
+- [bug-running-node-blamed](bug-running-node-blamed.md): status asked for nodes that were running to be brought back, and other wrong advice
 - [bug-drain-vouches](bug-drain-vouches.md): a drain vouched for blank files beneath a late mount
 - [bug-drain-counts-doubted](bug-drain-counts-doubted.md): a drain counted nodes in doubt as room
 - [bug-removed-during-check](bug-removed-during-check.md): a disk was removed with its pieces while it was being checked

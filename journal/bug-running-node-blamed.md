@@ -9,3 +9,15 @@
 **The test** is `status_blames_no_node_that_runs_for_that_wait`.
 
 **The cost.** None. The table of nodes still shows such a node as not up, which the runbook says.
+
+## More wrong advice
+
+An independent tester of operations found these on real processes. Only messages have changed.
+
+| What was said | Now | Test |
+|---|---|---|
+| Beside the warning of a rollback, status advised starting or forgetting the nodes that had refused the store | It does not | `status_does_not_advise_forgetting_the_nodes_that_refuse_an_old_store` |
+| Nothing, while a conversion waited for a gateway to seal an extent | Status asks for a gateway | `status_asks_for_a_gateway_if_a_conversion_waits_for_one` |
+| `weir disk add` called a drained disk "in service" | It says that the disk is draining | `a_drained_disk_that_is_added_again_is_not_said_to_be_in_service` |
+| A node that had just started was "not node n5" | The message says to try again | None |
+| Status advised `accept-loss` for a deleted volume, which has no name | It says to undelete it first | None |

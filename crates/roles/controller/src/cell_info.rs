@@ -180,7 +180,7 @@ impl CellInfo {
         self.save(cx);
     }
 
-    fn objectors(&self) -> impl Iterator<Item = &String> {
+    pub fn objectors(&self) -> impl Iterator<Item = &String> {
         self.record.rolled_back.iter().chain(listed(&self.record.other_objectors))
     }
 

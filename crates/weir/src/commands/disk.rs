@@ -77,7 +77,10 @@ impl Command {
                 let disk = NodeDisk { cell: client.cell_of_node(node).await?, node, path: path.clone() };
                 let tier = if *flash { Tier::Flash } else { Tier::Slow };
                 disk.add(tier, size.map(|size| size.0), *overwrite).await?;
-                (disk, "in service", "")
+                match disk.stays_draining().await? {
+                    true => (disk, "draining", " `weir disk resume` puts it back in service."),
+                    false => (disk, "in service", ""),
+                }
             }
             Self::Drain { which, wait } => {
                 let (disk, _) = NodeDisk::find(client, &which.node, &which.disk).await?;
@@ -143,6 +146,18 @@ impl<'a> NodeDisk<'a> {
     pub async fn add(&self, tier: Tier, file_bytes: Option<u64>, overwrite: bool) -> Result<()> {
         self.order(DiskAction::Add { tier, file_bytes, overwrite }).await?;
         self.until_reported(|disk| !disk.state.is_lost()).await.map(drop)
+    }
+
+    /// The last report may be of the disk that had this path before, so a few heartbeats are waited for.
+    async fn stays_draining(&self) -> Result<bool> {
+        for _ in 0..MAX_POLLS / 5 {
+            let status = self.cell.next_status().await?;
+            let mut disks = find(&status, self.node)?.disks.iter();
+            if disks.any(|disk| disk.path == self.path && disk.state == DiskState::Active) {
+                return Ok(false);
+            }
+        }
+        Ok(self.until_reported(|disk| !disk.state.is_lost()).await?.0.state == DiskState::Draining)
     }
 
     pub async fn until_empty(&self) -> Result<()> {

@@ -37,6 +37,16 @@ fn a_disk_is_not_denied_just_after_a_failover() {
     assert!(!said.contains("has no disk"), "a disk that exists is denied: {said}");
 }
 
+#[test]
+fn a_drained_disk_that_is_added_again_is_not_said_to_be_in_service() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let path = cluster.path("second").display().to_string();
+    let add = || succeed(&mut cluster.command(&format!("disk add n0 {path} --size 32MiB")));
+    assert!(add().contains("is in service"));
+    cluster.run(&format!("disk drain n0 {path} --wait"));
+    assert!(add().contains("is draining"));
+}
+
 /// Some RAID sets have their only signature there.
 #[test]
 fn a_disk_with_something_at_its_end_is_not_formatted_although_a_smaller_size_is_given() {

@@ -74,11 +74,14 @@ impl Loss {
             self.occurred.set(self.occurred.get().or(gate));
         } else {
             let first = if gate.is_some() { "" } else { "finish the upgrade and " };
+            let next =
+                if ownership.info.is_deleted { "undelete it if it is still deleted, and " } else { "" };
             let hope = match self.is_from_backup(extent) {
                 true => "The restored backup names pieces that have gone since. To go on without them",
                 false => "It goes on if the disks that had them return. If they never will",
             };
-            ownership.report_wait(format!("{why}. {hope}, {first}run `weir volume accept-loss {volume}`"));
+            ownership
+                .report_wait(format!("{why}. {hope}, {first}{next}run `weir volume accept-loss {volume}`"));
         }
         ownership.fail_early_requests(!is_accepted && self.is_from_backup(extent));
         is_accepted

@@ -126,6 +126,18 @@ fn assert_next_write_has_three_copies(cluster: &Cluster, volume: &Rc<Volume>, gu
 }
 
 #[test]
+fn status_asks_for_a_gateway_if_a_conversion_waits_for_one() {
+    let cluster = Cluster::new(1, Shape::roomy(6));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    let gateways = cluster.shape.machines().into_iter().filter(|machine| matches!(machine, Gateway(_)));
+    gateways.for_each(|gateway| cluster.process(gateway).lose_power());
+    cluster.try_ask(&to_three_copies(&volume));
+    cluster.world.run_for(20 * SECOND);
+    assert!(cluster.status().warnings.iter().any(|it| it.contains("Start a gateway")));
+}
+
+#[test]
 fn the_very_first_write_after_the_change_has_three_copies() {
     for seed in 0..4 {
         let cluster = cell_that_converts_nothing(seed);

@@ -65,6 +65,22 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
 }
 
 #[test]
+fn status_does_not_advise_forgetting_the_nodes_that_refuse_an_old_store() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 5 * SECOND, ..Shape::roomy(7) });
+    let volume = replicated(&cluster, 2, 8);
+    let old = cluster.stores[0].image();
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    cluster.black_out();
+    cluster.stores[0].replace(old);
+    cluster.heal();
+    cluster.world.run_for(15 * SECOND);
+    let warnings = cluster.status().warnings;
+    assert!(warnings[0].contains("store is older"));
+    assert!(!warnings.iter().any(|it| it.contains("Forget") || it.contains("vanished")), "{warnings:?}");
+}
+
+#[test]
 fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
     for are_holders_late in [false, true] {
         let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(7) });

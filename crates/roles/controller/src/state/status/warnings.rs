@@ -133,7 +133,7 @@ impl ControllerState {
                 "This controller has just taken over. Until it has checked {unchecked}, the data there counts as degraded."
             ));
         }
-        if let Some(until) = repairs.held_off_until() {
+        if let Some(until) = repairs.held_off_until().filter(|_| self.check_store().is_ok()) {
             warnings.push(format!(
                 "Many nodes vanished at once, which is probably the network. \
                  For {} s more, only data with no redundancy left is repaired.",
@@ -168,6 +168,12 @@ impl ControllerState {
         warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| format!("{gateway}: {wait}")));
         if live().next().is_none() {
             self.warn_of_open_extents(warnings);
+            let unconverted = self.volumes_of(self.rewrites.conversions().open_extents());
+            if !unconverted.is_empty() {
+                warnings.push(format!(
+                    "Open extents of {unconverted} get their new policy only once a gateway seals them. Start a gateway."
+                ));
+            }
         }
     }
 

@@ -39,6 +39,10 @@ impl ControllerState {
     }
 
     fn validation_warning(&self) -> Option<String> {
+        // Nodes that refuse the store are unheard too, and must not be forgotten for that.
+        if self.cell.objectors().next().is_some() {
+            return None;
+        }
         let waiting =
             self.volumes.copies_in_use().filter(|&copies| !self.nodes.has_heard_enough_nodes(copies));
         let what = match self.is_validated() {
