@@ -16,6 +16,8 @@ const MAX_RANGES: usize = 1 << 16;
 const MAX_ENCLOSED: usize = 16;
 /// Nor may they be further apart than this many times the distance that nine in ten ranges keep from the next.
 const MAX_SPACINGS: u64 = 16;
+/// That distance is taken among this many neighbours, since one part of a volume may be written far more thinly than another.
+const SPACINGS_COMPARED: usize = 256;
 
 #[derive(Default)]
 pub struct LastWriters {
@@ -168,11 +170,13 @@ impl LastWriters {
     fn join_neighbours(&mut self, count: usize) {
         let ranges: Vec<(u64, Written)> = std::mem::take(&mut self.ranges).into_iter().collect();
         let mut spacings = Vec::from_iter(ranges.windows(2).map(|pair| pair[1].0 - pair[0].0));
-        let max_distance = MAX_SPACINGS * *spacings.select_nth_unstable((ranges.len() - 1) * 9 / 10).1;
+        let usual = |spacings: &mut [u64]| *spacings.select_nth_unstable((spacings.len() - 1) * 9 / 10).1;
+        let usual_spacings = Vec::from_iter(spacings.chunks_mut(SPACINGS_COMPARED).map(usual));
         let harm = |border: usize| {
             let ((_, left), (start, right)) = (ranges[border - 1], ranges[border]);
             let age = (left.by != right.by).then(|| {
                 let (before, after) = ranges.split_at(border);
+                let max_distance = MAX_SPACINGS * usual_spacings[(border - 1) / SPACINGS_COMPARED];
                 let is_near = |(other, _): &&(u64, Written)| other.abs_diff(start) <= max_distance;
                 let enclosed = [
                     last_enclosed(left.by, after.iter().take_while(is_near)),
@@ -297,6 +301,21 @@ mod tests {
             }
             assert!(writers.are_untouched(&(side..side + region), OTHER, opened), "{region} bytes");
         }
+    }
+
+    #[test]
+    fn nor_if_a_third_writes_thinly_far_away() {
+        const GIB: u64 = 1 << 30;
+        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+        writers.note(&(0..4200 * GIB), FencingToken(9), None);
+        let opened = writers.sequence();
+        for _ in 0..2 * MAX_RANGES {
+            let areas = [(ONE, 0, 16), (ONE, 18, 16), (FencingToken(3), 100, 4096)];
+            let (by, first, size) = areas[rng.random_range(0..3)];
+            let start = first * GIB + rng.random_range(0..size * GIB / 4096) * 4096;
+            writers.note(&(start..start + 4096), by, None);
+        }
+        assert!(writers.are_untouched(&(16 * GIB..18 * GIB), OTHER, opened));
     }
 
     #[test]
