@@ -9,3 +9,9 @@
 **The test.** `a_cap_and_its_end_hold_for_the_snapshots_that_were_taken_before`.
 
 **What it cost.** The command saves a record for each snapshot. Snapshots that 0.1.0 took keep their caps until the command is next given.
+
+## A gateway that forwarded never heard of a new cap (P14)
+
+The same tester capped a volume that a backup was reading through another gateway. That gateway went on giving those connections the room of uncapped ones, so their waiting requests filled the tenant's share, and its other volume waited 19 s for each read.
+Only the owner was told of a change. Now every gateway that has clients of the volume is told too (`a_gateway_that_only_forwards_a_volume_is_told_of_its_cap_too`).
+If a failover loses that news, the owner still keeps the cap, and the other gateway learns of it from its next lookup or when the command is repeated.

@@ -57,8 +57,17 @@ impl Volumes {
             info.caps = caps;
             Ok(())
         })?;
-        for id in Vec::from_iter(self.snapshots_of(&name).filter(|&id| self[id].record.info.caps != caps)) {
+        let snapshots =
+            Vec::from_iter(self.snapshots_of(&name).filter(|&id| self[id].record.info.caps != caps));
+        for &id in &snapshots {
             self.revise(cx, sessions, id, |info| info.caps = caps);
+        }
+        // A gateway that forwards must keep the requests that wait for a cap from filling the room of other volumes.
+        for id in snapshots.into_iter().chain([self.find(&name)?]) {
+            let owner = self.owner_of(sessions, id);
+            for user in Vec::from_iter(sessions.users_of(id).filter(|&user| Some(user) != owner)) {
+                sessions.tell(cx, user, Notification::Altered(self[id].record.info.clone()));
+            }
         }
         Ok(())
     }

@@ -115,6 +115,10 @@ impl Sessions {
         }
     }
 
+    pub(super) fn users_of(&self, volume: VolumeId) -> impl Iterator<Item = SessionId> {
+        self.uses.iter().filter(move |(_, uses)| uses.volumes.contains_key(&volume)).map(|(&id, _)| id)
+    }
+
     /// Returns the missing gateways that were serving the volume.
     pub fn missing_gateways_of(&self, now: Instant, volume: VolumeId) -> impl Iterator<Item = &String> {
         let is_missing = move |id| self.all.get(id).is_none_or(|session| session.lease.has_run_out(now));

@@ -4,11 +4,13 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::size::{GIB, MIB};
 use weir_core::{NodeId, Scheme};
-use weir_wire::admin::{GrowVolume, MaintainNode};
+use weir_wire::admin::{CapVolume, GrowVolume, MaintainNode};
 use weir_wire::control::{Activity, Notification, Renew};
 use weir_wire::status::NodeState;
+use weir_wire::usage::Caps;
 
 use super::rig::*;
 
@@ -167,4 +169,18 @@ fn an_owner_that_has_missed_a_change_in_a_failover_is_told_again() {
     assert!(
         matches!(&rig.gateways[&session].1[..], [Notification::Altered(info)] if info.size_bytes == 2 * GIB)
     );
+}
+
+#[test]
+fn a_gateway_that_only_forwards_a_volume_is_told_of_its_cap_too() {
+    let mut rig = Rig::new(&[64; 3]);
+    let (_, owned) = rig.attach(copies(2));
+    let [forwarder, bystander] = ["forwarder", "bystander"].map(|name| rig.join(name));
+    let in_use = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, vec![owned.volume]);
+    rig.cell.renew(Renew { in_use, ..rig.renewal_call(forwarder) }).unwrap();
+    let caps = Caps { ops_per_second: 10.try_into().ok(), bytes_per_second: None };
+    rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();
+    rig.run(1.0);
+    assert!(matches!(&rig.gateways[&forwarder].1[..], [Notification::Altered(info)] if info.caps == caps));
+    assert!(rig.gateways[&bystander].1.is_empty());
 }
