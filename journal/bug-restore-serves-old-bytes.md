@@ -67,3 +67,8 @@ A node would have to save which pieces it has deleted. A list that fits a journa
 
 The check of the promises also got errors from a volume that no client had changed since the backup. The cleaner merges a volume's extents seconds after its last write, and deletes those that the backup names.
 `so_is_one_whose_extents_are_small` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.
+
+## A volume that was deleted just before an orderly stop
+
+An independent tester of the operator's tools found this case of P49 on real processes. A deletion leaves a volume's extents open until a gateway adopts it, about 10 s later, so an orderly stop in that time does not seal them.
+The volume then meets the cases above: a restore at version 8, or two in a row. That is still open, and no fix was tried. Status advised `weir volume accept-loss`, which knows no deleted volume, and now says to undelete it first (`status_does_not_advise_to_accept_the_loss_of_a_volume_that_is_still_deleted`).

@@ -15,6 +15,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8 or after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 2 more there |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`so_is_one_whose_extents_are_small`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P49 | Flash that the journal left at version 8 [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_if_the_journal_has_moved_at_version_8`](../crates/roles/node/tests/node/late_disks.rs) |
+| P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`nor_do_they_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P25 | What is left of it: stand-ins are taken in time only from version 9. See [why](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
 | P25 | Version 8 has no place in the store for the disks on which a node was drained. See [the rest](bug-late-disks.md#a-drained-node-lost-its-drain). | [`so_it_is_after_a_failover_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |
 | P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/unmounted_nodes.rs) |

@@ -641,6 +641,35 @@ fn nor_do_two_restores_in_a_row() {
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
 
+/// Returns the warnings after two restores of a cell that was stopped just after a volume had been deleted.
+fn warnings_about_a_deleted_volume() -> String {
+    let cluster = Cluster::new(1, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(5) });
+    let volume = cluster.create_volume("disk", 256, Policy::new(3, None).unwrap(), false);
+    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
+    cluster.delete_volume(&volume);
+    cluster.world.run_for(SECOND / 2);
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.stop_gateway(gateway));
+    (0..2).for_each(|_| restore(&cluster, back_up(&cluster)));
+    run_all_for(&cluster, 60 * SECOND);
+    cluster.status().warnings.concat()
+}
+
+// P49: a deletion leaves the volume's extents open until a gateway adopts it, and an orderly stop does not seal them.
+#[test]
+#[should_panic(expected = "nothing has changed since the backup")]
+fn nor_do_they_for_a_volume_that_was_deleted_just_before_an_orderly_stop() {
+    assert!(
+        !warnings_about_a_deleted_volume().contains("accept-loss"),
+        "nothing has changed since the backup"
+    );
+}
+
+#[test]
+fn status_does_not_advise_to_accept_the_loss_of_a_volume_that_is_still_deleted() {
+    let warnings = warnings_about_a_deleted_volume();
+    assert!(!warnings.contains("accept-loss") || warnings.contains("undelete it"), "{warnings}");
+}
+
 /// Each `burst` of blocks begins a new extent.
 fn is_whole_after_a_restore(burst: u64, blocks: u64, idle_before_backup: Duration) -> bool {
     let cluster = Cluster::new(1, Shape::roomy(5));
