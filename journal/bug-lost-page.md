@@ -23,11 +23,15 @@ That destroys nothing, because an extent is deleted only when the map counts no 
 Once a round has met a lost page, the cleaner now counts a victim's survivors first, and copies nothing out of it unless they are all that is live there.
 `copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell` shows it.
 
+**And that one caused another,** which an independent tester of plain use found on real processes. The cleaner took the old slot of any deferred block for one that a lost page keeps alive.
+On a sound volume whose map was larger than the cache, it read every victim twice and dropped most, until garbage had taken all writable room.
+It now reads the leaf for such a slot, as it did before these fixes, and doubts a victim only if that fails. `blocks_that_are_only_deferred_keep_no_victim_from_being_cleaned` shows it.
+
 ## Cost
 
 A volume with a lost page has its victims read twice. Each new owner may copy one extent's worth in vain before it knows.
 
-No format has changed. On a sound volume, the old place of a deferred block now becomes garbage only when its leaf is read for a request or in the background. The cleaner no longer hastens that.
+No format has changed. A round that meets the old slot of a block under a lost page takes about a second to find the page lost again.
 
 ## A dead node of that page stopped the cleaning
 

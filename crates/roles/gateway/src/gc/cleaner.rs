@@ -260,10 +260,12 @@ impl Cleaner {
         self.extents.refresh(victim).await.map_or_else(Stop::from, |()| Stop::Failed)
     }
 
-    /// Leaves out the deferred blocks, which are moved without their leaves, since those may be lost.
-    fn needing_leaves(&self, blocks: impl Iterator<Item = u64>) -> Vec<Range<u64>> {
+    /// Takes blocks with their slots. It leaves out those that are deferred to that very slot, which are moved without
+    /// their leaves, since those may be lost. An older slot of a deferred block counts as live until its leaf is read.
+    fn needing_leaves(&self, blocks: impl Iterator<Item = (u64, Location)>) -> Vec<Range<u64>> {
         let map = self.map.borrow();
-        blocks.filter(|&block| !map.is_deferred(block)).map(|block| block..block + 1).collect()
+        let is_deferred_to = |block, at| map.is_deferred(block) && map.locate_for_read(block) == Ok(Some(at));
+        blocks.filter(|&(block, at)| !is_deferred_to(block, at)).map(|(block, _)| block..block + 1).collect()
     }
 
     async fn make_way_after(&self, nth_slot: u32) {
@@ -364,11 +366,14 @@ impl Round<'_> {
         let cleaner = self.cleaner;
         let (creator, own) = (cleaner.extents.creator_of(victim), cleaner.ownership.info.id);
         let records: Vec<_> = slots.iter().map(|(_, slot)| Record::of(slot, creator)).collect();
-        let blocks = records.iter().flatten().filter(|record| matches!(record, Record::Block(_)));
+        let blocks = slots.iter().zip(&records).filter_map(|(&(at, _), record)| match record {
+            Some(Record::Block(block)) => Some((*block, at)),
+            _ => None,
+        });
         if self.heat.as_ref().is_none_or(|(extent, _)| *extent != victim) {
             self.heat = Some((victim, cleaner.extent_reader.heat_of_extent(victim).await));
         }
-        let blocks = cleaner.needing_leaves(blocks.map(|record| record.blocks().start));
+        let blocks = cleaner.needing_leaves(blocks);
         let _pins =
             cleaner.map.pin_what_is_left(blocks.into_iter(), &self.lost_pages, OutOfReach::PassOver).await?;
         for (nth, (&(from, ref slot), record)) in (0..).zip(slots.iter().zip(records)) {
@@ -380,7 +385,7 @@ impl Round<'_> {
                     // The slot is copied, so that a few survivors do not keep whole slices in memory.
                     self.batch.push(Survivor { block, from, slot: Record::copy_for(slot, own), heat });
                 }
-                Some(Record::Block(block)) if cleaner.map.borrow().locate(block).is_err() => {
+                Some(Record::Block(block)) if self.is_under_lost_page(block) => {
                     self.in_doubt.insert(victim);
                 }
                 Some(Record::Pages) => self.evacuate_pages(from, &slot[..BLOCK_BYTES]).await?,
@@ -389,6 +394,11 @@ impl Round<'_> {
             cleaner.make_way_after(nth).await;
         }
         Ok(())
+    }
+
+    fn is_under_lost_page(&self, block: u64) -> bool {
+        let found = self.cleaner.map.borrow().locate(block);
+        found.is_err_and(|missing| self.lost_pages.borrow().contains(&missing.location))
     }
 
     /// Returns the heat with which to write a block. A block keeps its place on flash, and gets one if the rest of
@@ -479,7 +489,9 @@ impl Round<'_> {
             if nth > 0 {
                 cleaner.checkpointer.checkpoint_if_due().await?;
             }
-            let blocks = cleaner.needing_leaves(moves.iter().map(|(moved, _)| moved.block));
+            // The summary says where a deferred block is, even if it has been written again since it was copied.
+            let blocks = moves.iter().map(|(moved, _)| moved.block..moved.block + 1);
+            let blocks = Vec::from_iter(blocks.filter(|it| !cleaner.map.borrow().is_deferred(it.start)));
             let _pins = cleaner.unless_cut(cleaner.map.pin_each(blocks.into_iter())).await??;
             for &(moved, may_be_on_flash) in moves {
                 let adopted = cleaner.map.borrow_mut().adopt(moved);

@@ -387,6 +387,37 @@ fn nor_does_it_keep_other_leaves_from_being_read_for_their_writes() {
     assert!(left < written.len() / 2, "{left} of {} extents stay", written.len());
 }
 
+/// No page is lost here. The first leaf is out of reach for a moment, so the merger leaves it alone for 10 s.
+#[test]
+fn blocks_that_are_only_deferred_keep_no_victim_from_being_cleaned() {
+    let cluster = Cluster::new(0, Shape { map_cache_bytes: 1, ..Shape::roomy(8) });
+    cluster.create_volume("disk", 2048, Policy::new(2, None).unwrap(), false);
+    for blocks in (0..20).flat_map(|nth| [nth..nth + 1, sound(nth)]) {
+        write(&cluster, blocks, OLD);
+    }
+    let victims = Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id).take(12));
+    restart_gateway(&cluster);
+    // The leaf is stored again, among blocks that stay.
+    read(&cluster, 100);
+    write(&cluster, 100..140, OLD);
+    restart_gateway(&cluster);
+    let holders = cluster.extents().pop().unwrap().nodes;
+    read(&cluster, 2000);
+    write(&cluster, 2000..2040, OLD);
+    restart_gateway(&cluster);
+    read(&cluster, 2000);
+    holders.iter().for_each(|name| cluster.process(Node(name[1..].parse().unwrap())).crash());
+    write(&cluster, 0..20, NEW);
+    cluster.world.run_for(3 * SECOND);
+    run_all_for(&cluster, SECOND);
+    let trimmed = 20 * 48 * BLOCK_BYTES as u32;
+    cluster.wait("a trim", connect(&cluster).trim(sound(0).start * BLOCK_BYTES as u64, trimmed)).unwrap();
+    cluster.world.run_for(4 * SECOND);
+    let left = cluster.extents().iter().filter(|extent| victims.contains(&extent.id)).count();
+    assert_eq!(left, 0, "victims wait for the merger");
+    (0..20).for_each(|block| assert_eq!(read(&cluster, block), Some(NEW)));
+}
+
 // P13: nothing replaces a lost page, and a trim needs its leaf.
 #[test]
 #[should_panic(expected = "the trim is refused")]
