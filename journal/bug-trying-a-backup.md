@@ -27,5 +27,11 @@ Every piece that the store has not issued itself is now kept too, at no further 
 They now get neither while the restore keeps any piece (`cleaning_that_frees_nothing_leaves_the_room_for_a_rebuild`). The controller does not know the victims, so on a full cell this also holds up the cleaning of newer data.
 A tester saw in the code that status did not say why if those pieces were on nodes that are down. Both now go by one rule (`status_says_that_a_restore_is_unfinished_while_the_nodes_that_keep_its_pieces_are_down`).
 
+**A node never vouched again.** An independent tester of the operator's work found it on real processes. A spindle with open pieces from after the backup was replaced while the restore was unfinished.
+Its node lists such pieces as empty and damaged, and vouches for nothing that it takes until they are deleted, which the restore forbade. So a power cut stopped new volumes that had lost nothing (P16).
+Those empty entries are now deleted, as they already were for pieces that the store had issued. A later backup cannot take such a copy for unwritten, since the node no longer says that it has deleted nothing since that backup.
+The tests are `a_new_volume_outlasts_a_blackout_although_spindles_were_replaced_during_an_unfinished_restore` and the one after it. It cost nothing.
+To let the node pass over the pieces of its earlier incarnations was rejected, since nodes need not restart at a restore.
+
 **What is left.** The last release's controller keeps nothing. And a trial is a term like any other, after which nodes may no longer [vouch for an empty extent](bug-restore-serves-old-bytes.md#what-is-left-of-p49).
 The later backup then needs `accept-loss`, which loses nothing.

@@ -2,6 +2,7 @@
 
 use std::time::Duration;
 
+use weir_core::Policy;
 use weir_core::compat::{ClusterVersion, Gate, VERSION};
 use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
@@ -167,6 +168,70 @@ fn the_word_deletes_nothing_that_is_on_record_or_is_being_written() {
     run_all_for(&cluster, 60 * SECOND);
     cluster.attach(&volume, 0).verify(0..1024);
     assert_eq!(cluster.status().counters.pieces_rebuilt, 0);
+}
+
+/// Replaces every spindle, one node at a time, during the trial of an older backup. Returns a later one, in which the
+/// extent with the last write is open.
+fn lose_open_pieces_during_a_trial(cluster: &Cluster, restarts_nodes: bool, is_named: bool) -> Backup {
+    cluster.create_volume("disk", 256, Policy::new(2, None).unwrap(), false);
+    write(cluster, 0..8, OLD);
+    restart_gateway(cluster);
+    if is_named {
+        write(cluster, 0..8, NEW);
+    }
+    let mut later = None;
+    restore_after_doing(cluster, restarts_nodes, || {
+        write(cluster, 0..8, NEW);
+        later = Some(back_up(cluster));
+    });
+    cluster.world.run_for(10 * SECOND);
+    if is_named {
+        assert_eq!(read(cluster, 0), Some(NEW));
+    }
+    for node in 0..cluster.shape.nodes() {
+        for disk in cluster.disks_of(node).into_iter().filter(|disk| disk.path.starts_with("slow/")) {
+            cluster.command_disk(node, &disk.path, DiskAction::InjectFailure).unwrap();
+            let is_removed = || cluster.command_disk(node, &disk.path, DiskAction::Remove).is_ok();
+            cluster.wait_until("the spindle to be removed", is_removed);
+            cluster.add_disk(node, &disk.path, disk.size_bytes).unwrap();
+            cluster.world.run_for(30 * SECOND);
+        }
+    }
+    later.unwrap()
+}
+
+#[test]
+fn a_new_volume_outlasts_a_blackout_although_spindles_were_replaced_during_an_unfinished_restore() {
+    for (restarts_nodes, is_named) in [(true, false), (false, false), (true, true), (false, true)] {
+        let cluster = Cluster::new(1, Shape::roomy(3));
+        lose_open_pieces_during_a_trial(&cluster, restarts_nodes, is_named);
+        let volumes =
+            ["a", "b", "c"].map(|name| cluster.create_volume(name, 8, Policy::new(2, None).unwrap(), false));
+        volumes.iter().for_each(|volume| cluster.attach(volume, 0).write(0..8));
+        cluster.black_out();
+        run_all_for(&cluster, 10 * SECOND);
+        volumes.iter().for_each(|volume| cluster.read_back(volume, 0));
+    }
+}
+
+/// The nodes vouch again by then, and have no trace of the pieces that they have lost.
+#[test]
+fn a_later_backup_does_not_take_what_went_with_those_spindles_for_unwritten() {
+    for (restarts_nodes, has_blackout) in [(true, true), (false, true), (false, false)] {
+        let cluster = Cluster::new(1, Shape::roomy(3));
+        let later = lose_open_pieces_during_a_trial(&cluster, restarts_nodes, false);
+        if has_blackout {
+            cluster.black_out();
+        }
+        restore(&cluster, later);
+        for _ in 0..2 {
+            run_all_for(&cluster, 60 * SECOND);
+            assert_eq!(read(&cluster, 0), None);
+            let warnings = cluster.status().warnings;
+            assert!(warnings.iter().any(|it| it.contains("may have lost its last writes")), "{warnings:?}");
+            restore(&cluster, back_up(&cluster));
+        }
+    }
 }
 
 fn warns_of_kept_pieces(cluster: &Cluster) -> bool {
