@@ -331,11 +331,15 @@ A disk whose mount has gone keeps its vote, and a change of identity closes the 
 
 **The tests.** `a_disk_that_is_added_over_a_file_in_service_takes_its_place` and `a_node_keeps_its_own_disks_when_their_mount_goes`.
 
-**The cost.** No other disk can be added to a node while the path of an active one leads elsewhere.
+**The cost.** No other disk can be added to a node while a mount hides an active one.
 
 **That fix caused a bug,** which the next tester found on real processes. After a disk's mount had gone, `weir disk add` made a file beneath the mount point, and drained the healthy disk into it.
 The command is now refused there (`nor_does_it_take_a_file_beneath_that_mount_at_a_command`). So it is where the link to a block device in service leads to another, at which it had succeeded and done nothing.
 Such a disk must be drained and removed first. `a_block_device_whose_link_is_changed_is_drained_and_then_replaced` tries that on loop devices.
+
+**That refusal was a dead end** in a small or full cell, as an independent tester of the core found on real processes. The drain needed a new disk first, and every other path was refused too.
+A disk whose mount or link has gone now bars no path that is new to the node (`a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path`). That is safe since such a disk is drained and gets no new data.
+To allow its own path if another file system is mounted there was rejected, since that may be a blank one that lay beneath the real one. So a disk that has just failed is still refused there for the seconds until its node has noticed.
 
 **It left another,** which that tester saw in the code and a test then proved. `weir disk add` over hidden flash whose file system was full gave up the journal, with the slots that were only there, since only a disk that took writes was drained.
 Any hidden flash that can be read is now drained, and is removed once it is empty (`flash_that_is_added_over_a_full_or_read_only_journal_does_not_cost_its_slots`). Until then the node takes no appends, as with flash that is added at another path.

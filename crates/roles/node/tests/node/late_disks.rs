@@ -183,6 +183,23 @@ fn nor_does_it_take_a_file_beneath_that_mount_at_a_command() {
     assert!(command(&rig, &path, add).is_err_and(|why| why.contains("bring its mount or link back")));
 }
 
+#[test]
+fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
+    for (old, new, tier) in [(FLASH, OTHER_FLASH, Tier::Flash), (SPINDLE, "slow/other", Tier::Slow)] {
+        let mut rig = Rig::small(1);
+        let drive = rig.drives(old).remove(0);
+        drive.lift();
+        add(&rig, new, tier, drive.size_bytes());
+        rig.world.run_for(20 * SECOND);
+        command(&rig, old, DiskAction::Remove).unwrap();
+        assert_eq!(state_of(&rig, new), DiskState::Active);
+        (3..9).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
+        rig.process.lose_power();
+        rig.restart();
+        (3..9).for_each(|piece| rig.read(piece, 0..10).unwrap());
+    }
+}
+
 /// Returns a node that has started on a stray file for its dead spindle, and the path at which a blank disk now hides that.
 fn with_hidden_spindle() -> (Rig, String) {
     let mut rig = with_stray_files();

@@ -61,7 +61,7 @@ pub enum DiskError {
     Astray { path: String },
     #[error(
         "{path} no longer leads to the disk that is in service there: bring its mount or link back, or drain and \
-         remove it first"
+         remove it first. If its drain needs a new disk, add that at a new path"
     )]
     Unmounted { path: String },
     #[error("{path} is in service: drain it first, and wait until it is empty")]
