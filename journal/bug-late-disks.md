@@ -381,3 +381,13 @@ Nor does a return to disks that it was known only to have left end a drain.
 **What was rejected.** To keep the drain on all blank disks needs no field, but every replacement of a node's disks would then need a resume.
 
 **What is left.** Until version 9 is on, only the leader remembers those disks, so a failover in between still ends the drain. `so_it_is_after_a_failover_before_an_upgrade_is_finished` is expected to fail.
+
+## A replaced disk held up other drains
+
+**How it showed.** An independent tester of the operator's work found it on real processes. An empty disk was drained, removed and replaced between two heartbeats. For 15 s the controller refused other drains and maintenance.
+
+**The cause.** It waited for a heartbeat in which no disk was active at that path, and the new disk was.
+
+**The fix.** It waits for the disk with that identity. The test is `a_disk_that_is_replaced_between_two_heartbeats_holds_up_no_other_drain`, and it cost nothing.
+
+**What stays.** A drain whose call to the node has failed still holds up others for 15 s, or until it is repeated or resumed. The node may have begun it, so its room cannot be counted on.

@@ -203,6 +203,20 @@ fn fail_for_a_while(cluster: &Cluster, volume: &Rc<Volume>, paths: &[&str]) {
     drives.iter().for_each(Drive::revive);
 }
 
+#[test]
+fn a_disk_that_is_replaced_between_two_heartbeats_holds_up_no_other_drain() {
+    let cluster = Cluster::new(1, Shape { spindles: 3, ..Shape::roomy(5) });
+    let size_bytes = disk(&cluster, SPINDLE).size_bytes;
+    for _ in 0..4 {
+        cluster.command_disk(0, SPINDLE, DiskAction::Drain).unwrap();
+        cluster.command_disk(0, SPINDLE, DiskAction::Remove).unwrap();
+        cluster.add_disk(0, SPINDLE, size_bytes).unwrap();
+        assert_eq!(cluster.command_disk(1, SPINDLE, DiskAction::Drain), Ok(()));
+        cluster.command_disk(1, SPINDLE, DiskAction::Resume).unwrap();
+        cluster.world.run_for(3 * SECOND);
+    }
+}
+
 fn addition(tier: Tier) -> DiskAction {
     DiskAction::Add { tier, file_bytes: None, overwrite: false }
 }
