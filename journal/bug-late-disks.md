@@ -360,6 +360,8 @@ Its pieces are moved, or its journal is emptied and left. Nothing about it is sa
 **The cost.** A heartbeat has a new field from version 9. Before that, status only shows the disk as draining, and the node's log says why. Writes wait if too many nodes have their only spindle or flash astray, and so can a takeover.
 A link that changes to another port of the same disk counts too, until the node is restarted.
 
+**What the next tester found.** A mount that the node's user may not enter was missed, since only "no such file" counted. Now so does each error that says that a path cannot be followed (`and_when_its_path_can_no_longer_be_followed`).
+
 **What this does not cover.** What a disk took before the node looked is as safe as what it held already: it is moved if there is room, and is otherwise out of reach after a start until the path is back.
 
 **What was rejected.** To report the disk as failed needs no new field. But the controller would then no longer see a former stand-in in service, and would end the doubt about it.

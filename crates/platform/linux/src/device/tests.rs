@@ -127,3 +127,18 @@ fn a_device_knows_when_its_path_leads_to_another() {
         assert!(device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
     });
 }
+
+/// A folder that may not be entered is like these, but that cannot be shown to root.
+#[test]
+fn and_when_its_path_can_no_longer_be_followed() {
+    with_each_engine(async |devices, scratch| {
+        let (device, folder) = (create(&*devices, scratch).await.unwrap(), scratch.join("made/on"));
+        let path = folder.join("demand").display().to_string();
+        std::fs::rename(&folder, scratch.join("aside")).unwrap();
+        std::fs::write(&folder, "").unwrap();
+        assert_eq!(device.reach_from(&path).await.unwrap(), Reach::Hidden);
+        std::fs::remove_file(&folder).unwrap();
+        std::os::unix::fs::symlink(&folder, &folder).unwrap();
+        assert_eq!(device.reach_from(&path).await.unwrap(), Reach::Hidden);
+    });
+}
