@@ -13,10 +13,13 @@ const MAX_RELAYS: usize = 16;
 /// One node may refuse to relay out of malice, or have a dead link of its own.
 const WORKING_RELAYS_NEEDED: usize = 2;
 
-/// Whether the node takes new connections from the leader, and none through nodes that do reach others.
+/// Whether the node takes new connections from the leader, and none through nodes of other failure domains that do
+/// reach others.
 pub async fn is_isolated(leader: &Rc<Leader>, node: NodeId) -> bool {
     let mut relays = leader.look(|state| {
-        let others = state.nodes().iter().filter(|&(id, other)| id != node && other.is_up());
+        // The nodes behind one rack's firewall still reach each other.
+        let domain = &state.nodes()[node].domain;
+        let others = state.nodes().iter().filter(|(_, other)| other.domain != *domain && other.is_up());
         let others = others.map(|(id, other)| (id, other.record.profile.address.clone()));
         others.choose_multiple(&mut leader.host.rng(), MAX_RELAYS)
     });

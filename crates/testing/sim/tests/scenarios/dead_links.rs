@@ -151,6 +151,27 @@ fn a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt() {
     lose_another_node_long_after_one_was_hidden(true);
 }
 
+#[test]
+fn so_has_a_failure_domain_whose_nodes_can_also_call_each_other() {
+    for seed in 0..4 {
+        let shape = Shape { nodes_per_machine: 2, rebuild_after: 60 * SECOND, ..Shape::roomy(8) };
+        let cluster = Cluster::new(seed, shape);
+        let volume = replicated(&cluster, 2, 256);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..256);
+        let homes = cluster.first_extent_nodes();
+        let rack = [homes[0], homes[0] ^ 1].map(Node);
+        let others = cluster.shape.machines().into_iter().filter(|it| matches!(it, Gateway(_) | Node(_)));
+        for other in others.filter(|other| !rack.contains(other)) {
+            rack.iter().for_each(|&node| cluster.partition(other, node));
+        }
+        cluster.world.run_for(600 * SECOND);
+        cluster.process(Node(homes[1])).lose_power();
+        let read = cluster.world.try_block_on(600 * SECOND, guest.begin_read(0..256));
+        assert_eq!(read, Some(Outcome::Done), "seed {seed}");
+    }
+}
+
 fn nodes_not_up(cluster: &Cluster) -> Vec<String> {
     cluster
         .status()
