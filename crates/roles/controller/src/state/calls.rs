@@ -206,7 +206,11 @@ impl ControllerState {
     }
 
     pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), String> {
-        self.volumes.cap_volume(&mut self.cx, &self.cell, &mut self.sessions, call)
+        let name = call.name.clone();
+        self.volumes.cap_volume(&mut self.cx, &self.cell, &mut self.sessions, call)?;
+        // A snapshot that has been taken and is not listed yet would keep the old caps.
+        self.versions.cancel_snapshots_of(&mut self.cx, self.volumes.find(&name)?);
+        Ok(())
     }
 
     pub fn stop_flattening(&mut self, name: &str) -> Result<(), String> {

@@ -4,8 +4,10 @@ use std::mem::take;
 
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, SessionId, VolumeId};
+use weir_wire::admin::CapVolume;
 use weir_wire::control::*;
 use weir_wire::snapshots::*;
+use weir_wire::usage::Caps;
 use weir_wire::versions::*;
 
 use super::rig::{Owned, Rig, SLOTS, copies, striped};
@@ -238,6 +240,24 @@ fn the_snapshots_of_one_call_appear_at_once_and_a_failover_leaves_none_of_them_b
     rig.fail_over();
     assert_eq!(rig.cell.create_snapshots(&call), Ok(Creation::Done));
     assert_eq!(rig.snapshot_names(), ["v@a", "v@b", "w@a"]);
+}
+
+#[test]
+fn a_snapshot_that_is_under_way_gets_a_new_cap_too() {
+    let mut rig = rig();
+    let (gateway, v, w) = rig.two_volumes();
+    let call = request(1, &["v@a", "w@a"]);
+    rig.cell.create_snapshots(&call).unwrap();
+    let first = rig.orders(gateway)[0].id;
+    rig.cut(v, first, &[]);
+    let caps = Caps { ops_per_second: 10.try_into().ok(), bytes_per_second: None };
+    rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();
+    rig.cut(w, first, &[]);
+    if rig.cell.create_snapshots(&call) == Ok(Creation::Pending) {
+        let second = rig.orders(gateway)[0].id;
+        [v, w].into_iter().for_each(|head| rig.cut(head, second, &[]));
+    }
+    assert_eq!(rig.cell.volumes.named("v@a").unwrap().record.info.caps, caps);
 }
 
 #[test]
