@@ -103,6 +103,19 @@ fn a_large_call_that_is_still_crossing_a_slow_network_is_not_taken_for_silence()
 }
 
 #[test]
+fn nor_do_those_of_a_machine_with_a_slow_link_hold_up_the_large_calls_of_another() {
+    let (world, _server, link) = linked(1);
+    let (slow, payload) = (world.start("slow").host(), Bytes::from(vec![7; 8 << 20]));
+    world.narrow("slow", 1_250_000);
+    let links = Vec::from_iter((0..8).map(|_| Link::new(&slow, ADDRESS)));
+    let _crossing =
+        Vec::from_iter(links.iter().map(|it| it.call_with(&Echo { delay_ms: 0 }, payload.clone())));
+    world.run_for(3 * SECOND);
+    let reply = world.try_block_on(SECOND, link.call_with(&Echo { delay_ms: 0 }, payload));
+    assert!(reply.is_some_and(|reply| reply.is_ok()));
+}
+
+#[test]
 fn dropping_a_link_fails_its_calls() {
     let (world, _server, link) = linked(1);
     let call = link.call(&Echo { delay_ms: 0 });

@@ -2,7 +2,9 @@
 
 use std::cell::RefCell;
 use std::collections::VecDeque;
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io::{self, IoSlice};
+use std::net::{IpAddr, Ipv4Addr};
 use std::rc::Rc;
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
@@ -215,6 +217,13 @@ struct Socket {
 }
 
 impl Stream for Socket {
+    /// Each process has a machine of its own.
+    fn origin(&self) -> Option<IpAddr> {
+        let mut hasher = DefaultHasher::new();
+        self.connection.owners[self.side.other() as usize].name.hash(&mut hasher);
+        Some(Ipv4Addr::from(hasher.finish() as u32).into())
+    }
+
     fn poll_read(
         &self,
         cx: &mut Context<'_>,
