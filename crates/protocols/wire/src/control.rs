@@ -119,9 +119,17 @@ impl ReportExpiries {
 
 /// A node sends this to every controller, active or not, once in each [`HEARTBEAT_INTERVAL`], and never through a
 /// relay. From it the controllers learn which of them the nodes can reach.
+///
+/// One with a payload does not count. It only tries whether the path carries large packets, and its reply has
+/// [`Hello::PADDING`] too.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Hello {
     pub name: String,
+}
+
+impl Hello {
+    /// This is more than one packet holds, even with jumbo frames.
+    pub const PADDING: &[u8] = &[0; 10 << 10];
 }
 
 /// A node sends this to the active controller once in each [`HEARTBEAT_INTERVAL`]. The first one registers the node.

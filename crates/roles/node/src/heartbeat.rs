@@ -1,10 +1,11 @@
 //! Tells the controller that the node is alive, and how it is doing.
 
+use std::cell::Cell;
 use std::pin::pin;
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{pending, select};
 use weir_core::Incarnation;
 use weir_core::compat::{Added, Software};
 use weir_host::{Host, Instant};
@@ -53,14 +54,33 @@ pub fn health_report(node: &Node) -> HealthReport {
 
 /// Greets a controller periodically. A new connection now and then shows that the controller still accepts
 /// one, since its clock may have left the period in which certificates are valid.
+///
+/// Each connection also tries a large message both ways. If that has no answer while the connection lasts, the greetings
+/// stop until one has. A controller that only small packets reach or leave could not serve, and so counts as cut off.
 async fn say_hello_for_ever(host: Host, controller: String, name: String) {
-    let hello = Hello { name };
+    let (hello, mut did_carry_large) = (Hello { name }, true);
     loop {
-        let link = Link::new(&host, &controller);
-        for _ in 0..HELLOS_PER_CONNECTION {
-            drop(link.call(&hello));
-            host.sleep(HEARTBEAT_INTERVAL).await;
-        }
+        let (link, carries_large) = (Link::new(&host, &controller), Cell::new(false));
+        let greet = async {
+            for _ in 0..HELLOS_PER_CONNECTION {
+                if did_carry_large || carries_large.get() {
+                    drop(link.call(&hello));
+                }
+                host.sleep(HEARTBEAT_INTERVAL).await;
+            }
+        };
+        let try_large = async {
+            while link.call_with(&hello, Hello::PADDING.into()).await.is_err() {
+                host.sleep(HEARTBEAT_INTERVAL).await;
+            }
+            carries_large.set(true);
+            if !did_carry_large {
+                drop(link.call(&hello));
+            }
+            pending::<()>().await;
+        };
+        select(pin!(greet), pin!(try_large)).await;
+        did_carry_large = carries_large.get();
     }
 }
 

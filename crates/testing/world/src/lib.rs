@@ -140,6 +140,11 @@ impl World {
         self.net.slow_down(from, to, gap);
     }
 
+    /// Has a link drop large packets in one direction, as a wrong MTU does, until [`World::heal`].
+    pub fn drop_large_packets(&self, from: &str, to: &str) {
+        self.net.drop_large_packets(from, to);
+    }
+
     /// Partitions a machine from all others.
     pub fn isolate(&self, name: &str) {
         self.net.cut(Some(name), None);

@@ -8,8 +8,8 @@ use futures::FutureExt;
 use futures::future::ready;
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
-    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Join, LeaseGrant,
-    NotActive, Open, Opened, Refusal, Renew, Renewal,
+    Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
+    LeaseGrant, NotActive, Open, Opened, Refusal, Renew, Renewal,
 };
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
@@ -31,7 +31,7 @@ const HOLD_MEETING: Duration = Duration::from_millis(250);
 /// A node that is kept waiting for longer would miss its next heartbeat.
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
 
-pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
+pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
     let Some(call) = authorization::authorize(dispatcher, call) else { return };
     match call {
         ControlCall::Ping(_, to) => dispatcher.answer(to, |_| ready(Ok(()))),
@@ -39,6 +39,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall) {
             leader.decide(|state| state.note_expiries(call));
             ready(Ok(()))
         }),
+        ControlCall::Hello(_, to) if !payload.is_empty() => to.reply_with((), Hello::PADDING.into()),
         ControlCall::Hello(call, to) => {
             dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());
             to.reply(());

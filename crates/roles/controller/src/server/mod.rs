@@ -68,8 +68,10 @@ pub async fn run_monitored(
         callers: Rc::default(),
     });
     let serving = dispatcher.clone();
-    let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _payload| match call {
-        Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => control::serve(&serving, call),
+    let _server = host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, payload| match call {
+        Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => {
+            control::serve(&serving, call, &payload)
+        }
         Either::Right(Either::Left(call)) => admin::serve(&Commands(&serving), call),
         Either::Right(Either::Right(call)) => admin::serve_directory(&Commands(&serving), call),
     }));

@@ -259,3 +259,47 @@ fn a_hidden_node_is_rebuilt_also_if_no_gateway_has_had_a_reason_to_call_it() {
     let read = cluster.world.try_block_on(600 * SECOND, cluster.attach(&volume, 1).begin_read(0..256));
     assert_eq!(read, Some(Outcome::Done), "the data is out of reach");
 }
+
+/// Has the links of that machine to the other roles drop large packets, either those that it sends or those that it is sent.
+fn give_a_wrong_mtu(cluster: &Cluster, machine: Machine, is_sender: bool) {
+    let others = cluster.shape.machines().into_iter().filter(|&other| other != machine);
+    for other in others.filter(|other| matches!(other, Controller(_) | Gateway(_) | Node(_))) {
+        let (from, to) = if is_sender { (machine, other) } else { (other, machine) };
+        cluster.world.drop_large_packets(&from.to_string(), &to.to_string());
+    }
+}
+
+#[test]
+fn a_leader_whose_link_drops_large_packets_gives_way_once() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, max_extent_slots: 16, ..Shape::roomy(6) });
+        let volume = replicated(&cluster, 2, 2048);
+        cluster.attach(&volume, 0).write(0..2048);
+        cluster.stop_gateway(0);
+        let (leader, term) = (cluster.active_controller(), cluster.status().term);
+        give_a_wrong_mtu(&cluster, leader, seed % 2 == 0);
+        cluster.world.run_for(15 * SECOND);
+        assert_ne!(cluster.active_controller(), leader, "seed {seed}");
+        cluster.attach(&volume, 1).verify(0..2048);
+        cluster.world.run_for(60 * SECOND);
+        cluster.heal();
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(cluster.status().term.0, term.0 + 1, "seed {seed}");
+    }
+}
+
+#[test]
+fn a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover() {
+    for seed in 0..8 {
+        let (cluster, _) = with_standbys(seed);
+        let (Controller(leader), term) = (cluster.active_controller(), cluster.status().term) else {
+            unreachable!()
+        };
+        let machines = if seed < 2 { vec![Controller((leader + 1) % 3)] } else { vec![Node(0), Node(1)] };
+        machines.into_iter().for_each(|machine| give_a_wrong_mtu(&cluster, machine, seed % 2 == 0));
+        cluster.world.run_for(60 * SECOND + SECOND / 2 * seed as u32);
+        cluster.heal();
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(cluster.status().term, term, "seed {seed}");
+    }
+}

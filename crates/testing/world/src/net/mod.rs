@@ -28,6 +28,9 @@ const SYN_TIMEOUTS: Backoff = Backoff { first: Duration::from_secs(1), ..DATA_TI
 /// What a segment costs a bottleneck beyond its bytes, in headers and in handling.
 const SEGMENT_OVERHEAD_BYTES: usize = 1024;
 
+/// A link with a wrong MTU carries no larger segment.
+const SMALL_SEGMENT_BYTES: usize = 1400;
+
 /// A machine, or any machine.
 type MachineFilter = Option<Rc<str>>;
 
@@ -39,6 +42,8 @@ pub struct Net {
     severed: RefCell<Vec<(MachineFilter, MachineFilter)>>,
     /// Each segment between these machines follows the last on its connection by up to this long.
     slow_links: RefCell<BTreeMap<(String, String), Duration>>,
+    /// A large segment between these machines never arrives, and so nothing behind it on its connection does.
+    wrong_mtus: RefCell<BTreeSet<(String, String)>>,
     powered_off: RefCell<BTreeSet<String>>,
     bottlenecks: RefCell<BTreeMap<String, Bottleneck>>,
     /// Deliveries to try again when a partition heals or a machine starts.
@@ -86,6 +91,7 @@ impl Net {
             cuts: RefCell::default(),
             severed: RefCell::default(),
             slow_links: RefCell::default(),
+            wrong_mtus: RefCell::default(),
             powered_off: RefCell::default(),
             bottlenecks: RefCell::default(),
             held_up: RefCell::default(),
@@ -132,6 +138,7 @@ impl Net {
     pub fn heal(&self) {
         tracing::info!("healing the network");
         self.cuts.take();
+        self.wrong_mtus.take();
         for (from, to) in self.slow_links.take().into_keys() {
             self.open_connections().iter().for_each(|connection| connection.hurry(&from, &to));
         }
@@ -148,6 +155,15 @@ impl Net {
         let slow_links = self.slow_links.borrow();
         let (_, &gap) = slow_links.iter().find(|(link, _)| link.0 == from && link.1 == to)?;
         Some(self.kernel.delay(Latency::between(Duration::ZERO, gap)))
+    }
+
+    pub fn drop_large_packets(&self, from: &str, to: &str) {
+        tracing::info!("dropping large packets {from} -> {to}");
+        self.wrong_mtus.borrow_mut().insert((from.into(), to.into()));
+    }
+
+    fn has_wrong_mtu(&self, from: &str, to: &str) -> bool {
+        self.wrong_mtus.borrow().iter().any(|link| link.0 == from && link.1 == to)
     }
 
     pub fn sever(&self, from: &str, to: &str) {

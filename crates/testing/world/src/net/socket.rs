@@ -14,7 +14,7 @@ use send_wrapper::SendWrapper;
 use weir_host::Instant;
 use weir_host::net::{Detached, Stream, sole_owner};
 
-use super::{DATA_TIMEOUTS, Net, RETRANSMISSION};
+use super::{DATA_TIMEOUTS, Net, RETRANSMISSION, SMALL_SEGMENT_BYTES};
 use crate::kernel::{Group, RunState};
 
 #[derive(Clone, Copy)]
@@ -179,14 +179,20 @@ impl Connection {
 
     fn deliver(self: Rc<Self>, to: Side) {
         let mut end = self.end(to).borrow_mut();
-        if self.net.is_blocked(&self.owner(to.other()).name, &self.owner(to).name) {
+        let (now, sender, receiver) =
+            (self.net.kernel.now(), &self.owner(to.other()).name, &self.owner(to).name);
+        let is_large_and_due = |(at, segment): &(Instant, Segment)| {
+            *at <= now && matches!(segment, Segment::Data(data) if data.len() > SMALL_SEGMENT_BYTES)
+        };
+        if self.net.is_blocked(sender, receiver)
+            || (self.net.has_wrong_mtu(sender, receiver) && end.incoming.iter().any(is_large_and_due))
+        {
             if !std::mem::replace(&mut end.is_held_up, true) {
                 let connection = self.clone();
                 self.net.hold_up(DATA_TIMEOUTS, move || connection.send_again(to));
             }
             return;
         }
-        let now = self.net.kernel.now();
         while let Some((_, segment)) = end.incoming.pop_front_if(|(at, _)| *at <= now) {
             match segment {
                 _ if end.heard_reset => {}
