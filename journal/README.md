@@ -125,6 +125,8 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-write-after-eviction](bug-write-after-eviction.md) (P47): an evicted client's write landed after the command had returned
 - [bug-revoked-after-goodbye](bug-revoked-after-goodbye.md) (P56): a revoked tenant that had said goodbye went on wiping its volume
 - [bug-congested-forwarding](bug-congested-forwarding.md) (P14): large forwarded writes made a gateway tear down its link to the owner
+- [bug-repeated-appends](bug-repeated-appends.md) (P14, P15): a gateway filled a slow link with appends that it had given up on
+- [bug-wrong-mtu](bug-wrong-mtu.md) (P15): a leader whose link dropped large packets kept leading
 - [bug-large-frames-wait](bug-large-frames-wait.md) (P14): large forwarded writes hung while they waited for their turn
 - [bug-caps-of-snapshots](bug-caps-of-snapshots.md) (P46): a snapshot kept for ever the cap that it was taken under
 - [bug-claim-granted-twice](bug-claim-granted-twice.md) (P50): a short pause of the controller disconnected a shared volume's only client

@@ -12,7 +12,7 @@ five seconds of silence, and the writes that were waiting are then not in doubt.
 **Another victim** was found by trying the same on the links to nodes. Each volume may have 16 MiB of appends in flight, and nothing bounded their sum. With 16 ordinary volumes and
 1 Gbit/s to the nodes, no write was answered in 30 s, and the gateway connected to one node 55 times. A node's window now counts as full while over 16 MiB are queued on a link to it.
 The same run then kept its connections, and the longest wait was 26 s, where a fair queue would give 14 s.
-That wait breaks no promise, since every request ends and there is no fault. Nor does the simulator show it: with writes of 32 MiB, the second test below ends after 14.2 s, of which the link needs 12. So it has no test, and its cause is not known.
+That wait breaks no promise, since every request ends and there is no fault. Nor does the simulator show it: with writes of 32 MiB, the second test below ends after 14.2 s, of which the link needs 12. Its cause was probably that of [the repeated appends](bug-repeated-appends.md).
 
 **The tests** are `forwarded_writes_that_are_more_than_a_link_may_queue_take_turns` and `so_do_the_appends_of_many_volumes_to_one_node`.
 

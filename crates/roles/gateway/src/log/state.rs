@@ -5,6 +5,7 @@
 //! unacknowledged records ends at its acknowledged length, and those records go first into the next.
 
 use std::collections::VecDeque;
+use std::time::Duration;
 
 use weir_core::{ExtentNumber, Heat, NodeId};
 use weir_host::Instant;
@@ -22,6 +23,11 @@ const MAX_SHARED_APPEND_SLOTS: u32 = 32;
 /// A volume may have this much in flight to a node whose window is full. Quiet volumes need no more, so they do not
 /// queue behind the busy ones.
 const MIN_WINDOW_SLOTS: u32 = 8;
+/// Appends that are abandoned still take their turn on the network, and their repeats queue behind them. So the window
+/// shrinks to this, or a slow link would carry little else.
+const WINDOW_SLOTS_AFTER_FAILURE: u32 = 32;
+/// It grows again by each append that has spent less than this on the network, which is far from being late.
+const PROMPT: Duration = Duration::from_millis(200);
 
 /// Consecutive records that have been given their place in the log.
 pub struct Sent {
@@ -58,6 +64,8 @@ pub struct LogState<C> {
     extents: VecDeque<OpenExtent<C>>,
     in_flight: VecDeque<Sent>,
     unacknowledged_slots: u32,
+    /// No more slots than this may be unacknowledged.
+    window_slots: u32,
     /// When records were last acknowledged.
     progressed_at: Instant,
     /// How many times appends have been abandoned since the last acknowledgement.
@@ -76,6 +84,7 @@ impl<C> Default for LogState<C> {
             extents: VecDeque::new(),
             in_flight: VecDeque::new(),
             unacknowledged_slots: 0,
+            window_slots: WINDOW_SLOTS,
             progressed_at: Instant::default(),
             failures: 0,
             refusals: 0,
@@ -211,6 +220,9 @@ impl<C: Copies> LogState<C> {
         let most = match extent.copies.is_window_full(now) {
             // More than this may have been sent before the node's window filled.
             true => MIN_WINDOW_SLOTS.saturating_sub(unacknowledged),
+            false if self.window_slots < WINDOW_SLOTS => {
+                self.window_slots.saturating_sub(unacknowledged).min(MAX_APPEND_SLOTS)
+            }
             false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
             false => 0,
         };
@@ -231,9 +243,12 @@ impl<C: Copies> LogState<C> {
         current.filter(|_| is_worthwhile).map(OpenExtent::close).is_some()
     }
 
-    /// Acknowledges the oldest entry in flight, which every copy must have by now.
-    pub fn acknowledge(&mut self, now: Instant) -> Acknowledgement {
+    /// Acknowledges the oldest entry in flight, which every copy must have by now. The slowest node took `at_node` over it.
+    pub fn acknowledge(&mut self, now: Instant, at_node: Duration) -> Acknowledgement {
         let sent = self.in_flight.pop_front().expect("only an append in flight is answered");
+        if (now - sent.sent_at).saturating_sub(at_node) < PROMPT {
+            self.window_slots = WINDOW_SLOTS.min(self.window_slots + sent.entry.count());
+        }
         let index = self.index_of(&sent);
         self.extents[index].acknowledge(sent.entry.count());
         self.unacknowledged_slots -= sent.entry.count();
@@ -247,7 +262,7 @@ impl<C: Copies> LogState<C> {
         self.extents.iter_mut().for_each(OpenExtent::abandon_appends);
         self.close_where(|extent| extent.uses_any(&failed_nodes));
         queue.put_back(self.in_flight.drain(..).map(|sent| sent.entry));
-        self.unacknowledged_slots = 0;
+        (self.unacknowledged_slots, self.window_slots) = (0, WINDOW_SLOTS_AFTER_FAILURE);
         self.failures += 1;
         self.failed_nodes = failed_nodes;
     }
@@ -326,9 +341,9 @@ mod tests {
     fn a_write_goes_on_in_the_next_extent_and_a_full_one_ends_once_it_is_acknowledged() {
         let (mut log, mut queue) = log_with(&[[0, 1], [2, 3]], &[3, 2]);
         assert_eq!(send_all(&mut log, &mut queue), [(1, 0, 3), (1, 3, 1), (2, 0, 1)]);
-        assert_eq!(log.acknowledge(NOW).first(), Location::new(ExtentNumber(1), 0));
+        assert_eq!(log.acknowledge(NOW, Duration::ZERO).first(), Location::new(ExtentNumber(1), 0));
         assert!(log.take_finished().is_none());
-        log.acknowledge(NOW);
+        log.acknowledge(NOW, Duration::ZERO);
         assert_eq!(log.take_finished().map(|extent| extent.acknowledged()), Some(4));
         assert_eq!(log.unacknowledged_slots(), 1);
     }
@@ -382,11 +397,25 @@ mod tests {
     fn abandoned_records_go_first_into_an_extent_without_the_failed_node() {
         let (mut log, mut queue) = log_with(&[[0, 1], [1, 2], [2, 3]], &[1, 2, 1]);
         send_all(&mut log, &mut queue);
-        log.acknowledge(NOW);
+        log.acknowledge(NOW, Duration::ZERO);
         log.abandon_appends(&mut queue, vec![NodeId(1)]);
         assert_eq!(send_all(&mut log, &mut queue), [(3, 0, 2), (3, 2, 1)]);
         let ends = std::iter::from_fn(|| log.take_finished()).map(|extent| extent.acknowledged());
         assert_eq!(ends.collect::<Vec<_>>(), [1, 0]);
+    }
+
+    #[test]
+    fn little_is_sent_after_a_failure_until_the_network_is_prompt_however_slow_the_nodes_are() {
+        let (mut log, mut queue) = log_with(&[], &[1000]);
+        log.add_extent(OpenExtent::new(ExtentNumber(1), Grade::NewBlocks, 1000, [0, 1], NOW));
+        send_all(&mut log, &mut queue);
+        log.abandon_appends(&mut queue, vec![NodeId(1)]);
+        log.add_extent(OpenExtent::new(ExtentNumber(2), Grade::NewBlocks, 1000, [2, 3], NOW));
+        assert_eq!(send_all(&mut log, &mut queue), [(2, 0, 32)]);
+        log.acknowledge(NOW + PROMPT, Duration::ZERO);
+        assert_eq!(send_all(&mut log, &mut queue), [(2, 32, 32)]);
+        log.acknowledge(NOW + PROMPT, PROMPT);
+        assert_eq!(send_all(&mut log, &mut queue), [(2, 64, 64)]);
     }
 
     /// While it is open, its volume keeps the last reserve from the cleaners for whom its next write waits.
@@ -397,8 +426,8 @@ mod tests {
         log.abandon_appends(&mut queue, vec![NodeId(1)]);
         log.add_extent(OpenExtent::new(ExtentNumber(2), Grade::Trims, 4, [2, 3], NOW));
         assert_eq!(send_all(&mut log, &mut queue), [(2, 0, 1)]);
-        log.acknowledge(NOW);
-        assert!(log.extents()[1].is_idle_reservation(NOW + std::time::Duration::from_secs(1)));
+        log.acknowledge(NOW, Duration::ZERO);
+        assert!(log.extents()[1].is_idle_reservation(NOW + Duration::from_secs(1)));
     }
 
     #[test]
@@ -408,7 +437,7 @@ mod tests {
         log.fix_cut(ExtentNumber(2));
         assert_eq!(send_all(&mut log, &mut queue), [(2, 0, 1)]);
         assert!(log.pass_cut().is_none());
-        log.acknowledge(NOW);
+        log.acknowledge(NOW, Duration::ZERO);
         let (_, below) = log.pass_cut().unwrap();
         assert_eq!(below.iter().map(OpenExtent::room).collect::<Vec<_>>(), [3]);
     }

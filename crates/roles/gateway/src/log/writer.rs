@@ -161,7 +161,7 @@ impl Writer {
                 self.timer = None;
             }
             for _ in 0..entries {
-                let records = self.state.acknowledge(now);
+                let records = self.state.acknowledge(now, longest_at_node);
                 let Acknowledgement(sent) = &records;
                 sent.entry.submission.last_append.set((sent.sent_at, longest_at_node));
                 self.log.applied.set(sent.first.plus(sent.entry.count()));

@@ -4,11 +4,14 @@ use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
+use bytes::Bytes;
 use futures::future::{join, join_all};
 use weir_core::Policy;
+use weir_core::size::MIB;
+use weir_nbd::Client;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
 
-use crate::{MILLISECOND, SECOND};
+use crate::{MILLISECOND, SECOND, plain_client};
 
 const BLOCKS: u32 = 512;
 
@@ -73,6 +76,39 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
         (0..12).for_each(|node| cluster.world.narrow(&Machine::Node(node).to_string(), 2 << 20));
         let [short, long] = [2, 64].map(|depth| carried(&cluster, &guests, depth));
         assert!(4 * long > 3 * short, "seed {seed}: {short} requests, then {long}");
+    }
+}
+
+/// The volumes used to give up on all that they had in flight and send it again, behind what they had given up on.
+#[test]
+fn a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends() {
+    for seed in 1..=2 {
+        let shape = Shape {
+            throttle: false,
+            flash_bytes: 128 * MIB,
+            max_extent_slots: 8192,
+            gateway_threads: "4".parse().unwrap(),
+            ..Shape::of_mebibytes(&[1024; 5])
+        };
+        let cluster = Cluster::new(seed, shape);
+        let clients = Vec::from_iter((0..4).map(|number| {
+            let name = format!("disk{number}");
+            cluster.create_volume(&name, 4096, Policy::new(3, None).unwrap(), false);
+            plain_client(&cluster, 0, &name)
+        }));
+        // The queue is then in the gateway, and probes get past it.
+        cluster.world.adjust(|conditions| conditions.socket_buffer_bytes = 32 << 10);
+        cluster.world.narrow(&Machine::Gateway(0).to_string(), 24 << 20);
+        let data = Bytes::from(vec![7; 4 << 20]);
+        let writer = async |client: &Client, nth: u64| {
+            for _ in 0..2 {
+                client.write(nth * 4 * MIB, data.clone()).await.unwrap();
+            }
+        };
+        let writers = clients.iter().flat_map(|client| (0..4).map(move |nth| writer(client, nth)));
+        // The link takes 16 s to carry three copies of them.
+        let done = cluster.world.try_block_on(120 * SECOND, join_all(writers));
+        assert!(done.is_some(), "seed {seed}: a write has no answer");
     }
 }
 

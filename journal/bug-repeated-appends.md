@@ -1,0 +1,26 @@
+# A gateway filled a slow link with appends that it had given up on (P14, P15)
+
+**How it showed.** An independent tester of the clients found it on real processes. A gateway had 100 Mbit/s to the nodes, and four volumes each kept 16 MiB of writes in flight.
+Nine tenths of what it sent was waste, and a volume had no answer for 123 s.
+
+**The cause.** A volume could have 16 MiB in flight, whatever the link carried. Probes take another connection and got past that queue, so the nodes seemed to be at fault. The volume
+abandoned all its appends, and sent them to another extent. But the abandoned ones still took their turn on the link, so the repeats were later still.
+
+**The fix.** A volume that abandons appends shrinks its window to 128 KiB. The window grows again by each append that has spent under 0.2 s on the network, so it settles at what the
+link carries, and a further move wastes little. Time at the node does not count, so slow disks do not keep it small. The rules for leaving a node are as they were.
+
+| Four volumes at 100 Mbit/s | Sent for each byte answered | Longest time without an answer |
+|---|---|---|
+| 3 copies, writes of 4 MiB | 22 before, and 4.2 now | 123 s before, and 39 s now |
+| 3 copies, writes of 1 MiB | 19 before, and 4.1 now | 97 s before, and 27 s now |
+| 2 copies, writes of 4 MiB | Nothing was answered before, and 2.8 now | The whole run before, and 19 s now |
+
+**What is left.** Those longest waits are all for a volume's first answers. What is in flight when the link turns out to be slow is still abandoned once, and the link needs 16 s to carry it here.
+After that, nine tenths of the link are useful, and no volume with writes of 4 MiB went over 7 s without an answer. Status does not warn of a slow link.
+
+**The tests** are `a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends`, whose load took about 400 s before and takes 30 s now, and
+`little_is_sent_after_a_failure_until_the_network_is_prompt_however_slow_the_nodes_are`. The first needs small socket buffers: with large ones the simulator's probes are late too, and the nodes are not blamed.
+
+**The cost.** After any move of its log, a busy volume needs seven round trips to have its whole window again. While the network takes over 0.2 s, the window does not grow. No format has changed.
+
+**Not tried.** Waiting for a node whose link is still making progress would save the first round too, but would keep a log on a node whose own link is slow.
