@@ -7,11 +7,12 @@ use std::time::Duration;
 
 use futures::future::{join_all, select};
 use rand::Rng;
+use rand::seq::{IndexedRandom, SliceRandom};
 use weir_core::Policy;
 use weir_nbd::{Client, ClientError, Errno};
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
-use weir_wire::admin::{MaintainNode, ResumeNode};
+use weir_wire::admin::{GrowVolume, MaintainNode, ResumeNode};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::status::NodeState;
 
@@ -224,6 +225,43 @@ fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
         assert_eq!(cluster.status().degraded_bytes, 0);
         check_takes_every_other_trim(&cluster, &guests);
     }
+}
+
+/// Fills a cell with blocks at random multiples of `stride_bytes`, and then overwrites them.
+fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
+    const PLACES: u64 = 131_072;
+    const AT_ONCE: usize = 32;
+    let cluster = Cluster::new(1, shape(&[96; 6], 256));
+    cluster.create_volume("thin", 1, Policy::with_usual_stripe(2).unwrap(), false);
+    let grow =
+        GrowVolume { name: "thin".into(), size_bytes: PLACES * stride_bytes, seen: Default::default() };
+    cluster.ask(&grow).unwrap();
+    let (client, mut rng) = (plain_client(&cluster, 0, "thin"), cluster.world.host().rng());
+    let are_taken = |places: &[u64]| {
+        let writes = places.iter().map(|place| client.write(place * stride_bytes, vec![1; 4096].into()));
+        let answers = cluster.world.try_block_on(75 * SECOND, join_all(writes));
+        answers.is_some_and(|answers| answers.iter().all(Result::is_ok))
+    };
+    let mut places = Vec::from_iter(0..PLACES);
+    places.shuffle(&mut rng);
+    let written = places.chunks(AT_ONCE).take_while(|places| are_taken(places)).count() * AT_ONCE;
+    assert!((places.len() / 4..places.len()).contains(&written), "the cell took {written} blocks");
+    for _ in 0..60 {
+        let chosen = Vec::from_iter(places[..written].choose_multiple(&mut rng, AT_ONCE).copied());
+        assert!(are_taken(&chosen), "an overwrite was refused or had no answer");
+    }
+}
+
+#[test]
+fn a_full_cell_takes_overwrites_of_a_volume_that_was_written_at_random() {
+    check_takes_overwrites_of_blocks_at(4096);
+}
+
+// P20: the cleaner stores the map's pages again and again, and hardly gets to the blocks.
+#[test]
+#[should_panic(expected = "an overwrite was refused or had no answer")]
+fn it_takes_them_too_if_that_has_one_block_in_each_leaf() {
+    check_takes_overwrites_of_blocks_at(16 << 20);
 }
 
 fn trim_after(fault: impl Fn(&Cluster)) {

@@ -1,0 +1,25 @@
+# A very sparse volume stops the overwrites of a full cell (P20)
+
+**How it showed.** An independent tester found it on real processes, with no fault. Six nodes of 96 MiB were filled with blocks at random places of a thin volume of 128 GiB, and only those blocks were then overwritten.
+After about 3,000 overwrites, the next waited for 194 s and got ENOSPC. The cell wrote 4 MiB a second meanwhile, and its garbage stayed at 15 MiB. Reads and trims worked, and no data was lost.
+Version 8 has it too. With three blocks in each leaf, or with such a volume in only a fifth of the cell, overwrites waited for some 12 s and were taken.
+
+**The causes.** A trace of each round showed that nearly all victims held only pages of the map.
+
+- A slot counts at most 255 pages. Leaves of one block fill half of it, and the other half looks like garbage wherever they are stored.
+- Those 255 leaves lie under as many index pages, which the checkpoint must then store again. That makes real garbage in other extents of pages, which hold leaves too. A victim's price leaves this out.
+
+So extents of pages always look best, and those with the guests' dead blocks hardly get a turn. The wait is so long because each extent that a cleaner opens counts as progress, for up to two minutes.
+
+**The test.** `it_takes_them_too_if_that_has_one_block_in_each_leaf` is expected to fail. The test before it has the same load on a dense volume, and passes.
+On nodes of 12 MiB with extents of 32 slots, the dense volume has overwrites refused too, in 6 seeds of 6. That has not been traced. It passes with 24 MiB and 64 slots, and by default extents have at least 256.
+
+**Attempts that failed.** None was kept.
+
+| Attempt | Outcome |
+|---|---|
+| A round goes on for 2, 3 or 8 extents, until its dead slots pay for the last checkpoint's pages | At best a dozen overwrites a second, with waits of 27 s that were still growing |
+| The unused half of such slots counts as live | Overwrites still stood still, because of the second cause |
+| Both | With 3 extents, 6 overwrites a second. With 8, the room fell to 2 MiB, no more extents were opened, and overwrites were refused. The checkpoint had probably outgrown its reserve, which would stop trims too |
+
+**What to try next.** Keep leaves and index pages in different extents, and price the move of a leaf with its index page. The room for a checkpoint would have to follow the real size of the map, which the controller does not know.
