@@ -16,4 +16,4 @@ The padding is a payload, which release 0.1.0 ignores. Its controllers answer wi
 **The cost.** In a cell with several controllers, each exchanges 2.5 KiB/s more with each node, each way. A leader also gives way if only the large packets to it are dropped, or those between it and a single node.
 After a dead link of over 4 s, a node's first greeting takes one round trip more.
 
-**What it does not cover.** Only the paths between nodes and controllers are tried. A cell with one controller has nobody to take over, and status does not name the MTU as the reason.
+**What it does not cover.** Only the paths between nodes and controllers are tried, though in the simulator a gateway finds its own way around such a link. A cell with one controller has nobody to take over, and status does not name the MTU as the reason.

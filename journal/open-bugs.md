@@ -22,6 +22,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. In such an extent one node can also cut off the last append. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/false_slots.rs), [`nor_of_an_extent_from_before_version_9`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | With one piece to spare, [nothing tells](bug-false-piece-believed.md#what-is-left) which piece of an unsigned stripe is wrong. | [`a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree`](../crates/testing/sim/tests/scenarios/false_slots.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |
+| P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`nor_does_it_waste_the_first_of_them`](../crates/testing/sim/tests/scenarios/overload.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, so a new owner does not know what the last one did. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 6 more there |
 | P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | To trim a part of a shared block takes a new block, and frees none. Taking all such trims [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |

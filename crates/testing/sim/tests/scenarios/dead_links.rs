@@ -303,3 +303,14 @@ fn a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover() {
         assert_eq!(cluster.status().term, term, "seed {seed}");
     }
 }
+
+#[test]
+fn a_volume_is_opened_although_the_leader_s_large_packets_do_not_reach_its_gateway() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, max_extent_slots: 16, ..Shape::roomy(6) });
+    let volume = replicated(&cluster, 2, 2048);
+    cluster.attach(&volume, 0).write(0..2048);
+    cluster.stop_gateway(0);
+    cluster.world.drop_large_packets(&cluster.active_controller().to_string(), &Gateway(1).to_string());
+    let read = cluster.world.try_block_on(60 * SECOND, cluster.attach(&volume, 1).begin_read(0..1));
+    assert_eq!(read, Some(Outcome::Done), "the volume is not opened");
+}

@@ -82,6 +82,17 @@ fn nodes_whose_networks_are_full_carry_as_much_with_a_long_queue_as_with_a_short
 /// The volumes used to give up on all that they had in flight and send it again, behind what they had given up on.
 #[test]
 fn a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends() {
+    write_over_a_slow_link(120 * SECOND);
+}
+
+// P14: what is in flight when the link turns out to be slow is still abandoned once, and carried in vain.
+#[test]
+#[should_panic(expected = "a write has no answer")]
+fn nor_does_it_waste_the_first_of_them() {
+    write_over_a_slow_link(20 * SECOND);
+}
+
+fn write_over_a_slow_link(limit: Duration) {
     for seed in 1..=2 {
         let shape = Shape {
             throttle: false,
@@ -107,7 +118,7 @@ fn a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends() {
         };
         let writers = clients.iter().flat_map(|client| (0..4).map(move |nth| writer(client, nth)));
         // The link takes 16 s to carry three copies of them.
-        let done = cluster.world.try_block_on(120 * SECOND, join_all(writers));
+        let done = cluster.world.try_block_on(limit, join_all(writers));
         assert!(done.is_some(), "seed {seed}: a write has no answer");
     }
 }
