@@ -357,7 +357,8 @@ Its pieces are moved, or its journal is emptied and left. Nothing about it is sa
 
 **The tests.** `running_nodes_acknowledge_nothing_on_disks_that_blank_ones_are_mounted_over` and the one after it, and `a_hidden_disk_takes_nothing_that_the_next_start_will_miss` and those beside it.
 
-**The cost.** A heartbeat has a new field from version 9. Before that, status only shows the disk as draining, and the node's log says why. Writes wait if too many nodes have their only spindle or flash astray, and so can a takeover.
+**The cost.** A heartbeat has a new field from version 9. Before that, status only shows the disk as draining, and the node's log says why. Writes wait if too many nodes have their only flash astray, and so can a takeover.
+If the cell lacks its headroom without the spindles that are astray, writes [wait and then get ENOSPC](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds).
 A link that changes to another port of the same disk counts too, until the node is restarted.
 
 **What the next tester found.** A mount that the node's user may not enter was missed, since only "no such file" counted. Now so does each error that says that a path cannot be followed (`and_when_its_path_can_no_longer_be_followed`).
@@ -381,6 +382,10 @@ Nor does a return to disks that it was known only to have left end a drain.
 **The cost.** A node's record has a new field from version 9.
 
 **What was rejected.** To keep the drain on all blank disks needs no field, but every replacement of a node's disks would then need a resume.
+
+**That fix was incomplete,** as the next tester found on real processes. A node that still had pieces started on blank files on its own file system, and its drain ended there. Its own disks then counted as new ones, since they had not been recorded and no trust awaited them.
+They are now recorded whether or not the node is empty, and no return to disks that it has had before ends a drain (`so_does_one_that_ends_on_blank_files_on_the_node_s_own_file_system`).
+A further set of blank files on the same file system still counts as a replacement, and ends the drain.
 
 **What is left.** Until version 9 is on, only the leader remembers those disks, so a failover in between still ends the drain. `so_it_is_after_a_failover_before_an_upgrade_is_finished` is expected to fail.
 

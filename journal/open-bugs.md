@@ -26,6 +26,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P15 | What is left of it: the log does not say who wrote a slot, so a new owner does not know what the last one did. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/sharing.rs), and 6 more there |
 | P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | To trim a part of a shared block takes a new block, and frees none. Taking all such trims [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| P20 | The fix for L3 writes nothing to a disk that the next start would not find, so [it is no room](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds). | [`so_they_do_if_the_paths_are_away_for_minutes`](../crates/testing/sim/tests/scenarios/disks.rs) |
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 1 more there |
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`it_takes_them_too_if_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |

@@ -122,3 +122,9 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 | `nor_is_it_after_many_starts` lost its mark, and switches version 9 on | The fix needs a field. The old test is kept as `nor_is_it_if_the_journal_has_moved_at_version_8` |
 | `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` lost its mark | It had failed for an empty extent, and not for a merge. `so_is_one_whose_extents_are_small` shows the merge |
 | `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume…` accepts no loss in its old case, and has a second with a trim, which does | It had waited for an acceptance that only an empty extent asked for |
+
+## A write that had no headroom
+
+| Change | Why |
+|---|---|
+| `the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start` expects its write to be refused on four nodes, and has a second case with five, where it must be taken | Two nodes that are left have no headroom for 2 copies. The write was taken only because [the other two still counted as room](bug-last-spindle.md). Both cases move and read back everything as before |

@@ -68,17 +68,18 @@ impl Node {
     /// New disks in a node that was retired are how that node is put back to work. But they may only stand in for its
     /// own, on which it is drained again. Call this before the record or its trust knows of the new disks.
     pub(super) fn review_drain(&mut self, version: ClusterVersion, new_disks: DiskId) {
+        let has_had_them = self.record.former_disks.get().is_some_and(|former| former.contains(&new_disks));
         if self.record.forgotten {
             self.record.draining &= !self.pieces.is_empty();
             self.forget_drained_disks();
         } else if self.swap.drained_disks == Some(new_disks) {
             self.record.draining = true;
             self.forget_drained_disks();
-        } else if self.record.draining && self.pieces.is_empty() && !self.trust.awaits(new_disks) {
+        } else if self.record.draining && !self.trust.awaits(new_disks) {
             let awaited = self.swap.drained_disks.filter(|&disks| self.trust.awaits(disks));
             let drained = *self.swap.drained_disks.insert(awaited.unwrap_or(self.record.disk));
-            (self.record.draining, self.record.drained_disks) =
-                (false, Added::if_switched_on(version, drained));
+            self.record.drained_disks = Added::if_switched_on(version, drained);
+            self.record.draining = has_had_them || !self.pieces.is_empty();
         }
     }
 

@@ -38,17 +38,8 @@ impl Membership {
         }
         self.check_knows_of_drains(cx.now, None)
             .map_err(|why| format!("{name} cannot be drained yet: {why}"))?;
-        let refusal = |why: String| format!("{name} cannot be drained: {}", self.with_doubts(id, why));
-        let staying =
-            self.iter().filter(|&(other, node)| other != id && !node.is_leaving() && !node.swap.is_in_doubt);
-        let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
-        if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
-            let needed = copies + 1;
-            return Err(refusal(format!(
-                "{copies} copies need {needed} failure domains, and {domains} would be left"
-            )));
-        }
-        space.check_can_drain(volumes, id, &self.others_in_doubt(id)).map_err(refusal)?;
+        self.check_can_do_without(volumes, space, id)
+            .map_err(|why| format!("{name} cannot be drained: {why}"))?;
         // This drain has counted on the others, so an earlier drain of theirs must not come back.
         for other in self.ids().filter(|&other| other != id) {
             if !self[other].swap.is_in_doubt && self.node_mut(other).forget_drained_disks() {
@@ -58,6 +49,27 @@ impl Membership {
         self.node_mut(id).record.draining = true;
         self.save_node(cx, id);
         Ok(Some(id))
+    }
+
+    /// Fails unless the other nodes could hold everything, with headroom.
+    pub(super) fn check_can_do_without(
+        &self,
+        volumes: &Volumes,
+        space: &SpaceAccounts,
+        id: NodeId,
+    ) -> Result<(), String> {
+        let refusal = |why: String| self.with_doubts(id, why);
+        let staying = self
+            .iter()
+            .filter(|&(other, node)| other != id && node.counts_as_room() && !node.swap.is_in_doubt);
+        let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
+        if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
+            let needed = copies + 1;
+            return Err(refusal(format!(
+                "{copies} copies need {needed} failure domains, and {domains} would be left"
+            )));
+        }
+        space.check_can_drain(volumes, id, &self.others_in_doubt(id)).map_err(refusal)
     }
 
     /// Nodes in doubt take no data until an operator acts, so a drain must do without them.

@@ -34,7 +34,7 @@ use crate::versions::Versions;
 
 /// Writes wait this long before they are refused, in case the shortage is only brief.
 pub(super) const TIMEOUT: Duration = Duration::from_secs(3);
-/// They wait this long after the last progress, if cleaning or encoding could make up the shortage.
+/// They wait this long after the last progress, if cleaning, encoding or a path's return could make up the shortage.
 pub(super) const TIMEOUT_WHILE_RECOVERING: Duration = Duration::from_secs(60);
 /// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
 const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
@@ -568,7 +568,8 @@ impl SpaceAccounts {
             }
             shortage => shortage.unwrap_or((now, deficit_bytes)),
         };
-        let is_recoverable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
+        let is_recoverable =
+            has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes) || nodes.have_spindles_astray();
         let may_wait = now - since < if is_recoverable { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
         let must_wait = may_wait || backlog.awaits_nodes || backlog.is_halted;
         level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };

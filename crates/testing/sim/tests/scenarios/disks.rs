@@ -1,10 +1,12 @@
 //! Single disks fail, and are drained, added and replaced while their node runs.
 
 use std::rc::Rc;
+use std::time::Duration;
 
 use weir_core::size::MIB;
 use weir_sim::Machine::{Gateway, Node};
-use weir_sim::{Cluster, Shape, Volume};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::admin::ResumeNode;
 use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState};
 use weir_world::Drive;
@@ -140,6 +142,91 @@ fn a_disk_is_drained_and_removed_with_no_dip_in_redundancy() {
         cluster.restart(Node(0));
         verify_without_two_others(&cluster, &volume);
     }
+}
+
+fn cluster_with_spindles(nodes: usize, spindles: u32, blocks: u32) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(1, Shape { spindles, ..Shape::roomy(nodes) });
+    let volume = replicated(&cluster, 3, 4 * BLOCKS);
+    cluster.attach(&volume, 0).fill(blocks);
+    cluster.world.run_for(60 * SECOND);
+    (cluster, volume)
+}
+
+fn first_spindle(cluster: &Cluster, node: usize) -> String {
+    cluster.disks_of(node).into_iter().find(|disk| disk.tier == Tier::Slow).unwrap().path
+}
+
+fn drain_first_spindle(cluster: &Cluster, node: usize) -> Result<(), String> {
+    let outcome = cluster.command_disk(node, &first_spindle(cluster, node), DiskAction::Drain);
+    cluster.world.run_for(60 * SECOND);
+    outcome
+}
+
+#[test]
+fn a_node_whose_last_spindle_is_draining_or_astray_counts_as_no_room() {
+    for is_astray in [false, true] {
+        let (cluster, volume) = cluster_with_spindles(5, 1, 256);
+        let (free_bytes, path) = (|| cluster.status().free_bytes["3"], first_spindle(&cluster, 0));
+        let with_five = free_bytes();
+        assert!(cluster.drain(0));
+        cluster.world.run_for(60 * SECOND);
+        let with_four = free_bytes();
+        cluster.ask(&ResumeNode { name: "n0".into() }).unwrap();
+
+        let hidden = is_astray.then(|| cluster.disks[0].cover(&path));
+        assert!(is_astray || drain_first_spindle(&cluster, 0).is_ok());
+        cluster.world.run_for(60 * SECOND);
+        assert!(free_bytes().abs_diff(with_four) < MIB, "{} are offered, not {with_four}", free_bytes());
+        assert!(drain_first_spindle(&cluster, 1).unwrap_err().contains("need 4 failure domains"));
+        assert!(!cluster.drain(1));
+        cluster.attach(&volume, 0).write(0..256);
+
+        match hidden {
+            Some(drive) => cluster.disks[0].uncover(&path, drive),
+            None => cluster.command_disk(0, &path, DiskAction::Resume).unwrap(),
+        }
+        cluster.wait_until("the room to be back", || free_bytes() > with_four.midpoint(with_five));
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn the_drain_of_a_disk_that_is_astray_is_checked_like_any_other() {
+    for (nodes, path, fits) in
+        [(4, None, false), (5, None, true), (5, Some(FLASH), false), (6, Some(FLASH), true)]
+    {
+        let (cluster, _) = cluster_with_spindles(nodes, 1, 256);
+        let path = path.map_or_else(|| first_spindle(&cluster, 0), String::from);
+        cluster.cover_disk(0, &path);
+        cluster.world.run_for(30 * SECOND);
+        assert_eq!(cluster.command_disk(0, &path, DiskAction::Drain).is_ok(), fits, "{path}, {nodes} nodes");
+    }
+}
+
+/// Hides the first spindle of some nodes for a time, in which a block is overwritten.
+fn check_overwrite_outlasts_paths_away(nodes: usize, spindles: u32, blocks: u32, away: Duration) {
+    let (cluster, volume) = cluster_with_spindles(5, spindles, blocks);
+    let (guest, path) = (cluster.attach(&volume, 0), first_spindle(&cluster, 0));
+    let hidden = Vec::from_iter((0..nodes).map(|node| cluster.disks[node].cover(&path)));
+    cluster.world.run_for(10 * SECOND);
+    let mut write = Box::pin(guest.begin_write(0..1));
+    assert_eq!(cluster.world.try_block_on(away, &mut write), None, "the overwrite has not waited");
+    (0..).zip(hidden).for_each(|(node, drive)| cluster.disks[node].uncover(&path, drive));
+    assert_eq!(cluster.world.try_block_on(30 * SECOND, write), Some(Outcome::Done));
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_seconds() {
+    check_overwrite_outlasts_paths_away(3, 2, 3 * BLOCKS, 30 * SECOND);
+    [2, 3, 5].into_iter().for_each(|nodes| check_overwrite_outlasts_paths_away(nodes, 1, 256, 30 * SECOND));
+}
+
+// P20: a disk that the next start would not find is no room.
+#[test]
+#[should_panic(expected = "the overwrite has not waited")]
+fn so_they_do_if_the_paths_are_away_for_minutes() {
+    check_overwrite_outlasts_paths_away(3, 2, 3 * BLOCKS, 120 * SECOND);
 }
 
 #[test]

@@ -299,6 +299,33 @@ fn a_drain_that_is_given_on_blank_files_outlasts_the_return_of_the_node_s_own_di
     assert!(is_draining(&cluster, 0));
 }
 
+/// Blank files on the node's own file system end the wait for its former disks at once.
+fn check_drain_outlasts_blank_files_in_place(
+    (cluster, volume): &(Cluster, Rc<Volume>),
+    is_given_first: bool,
+) {
+    write_all(cluster, volume);
+    cluster.world.run_for(30 * SECOND);
+    cluster.process(Node(0)).lose_power();
+    let own = cluster.image_of(0);
+    assert!(!is_given_first || cluster.drain(0));
+    restart_with(cluster, &[0], Drive::wipe);
+    assert!(is_given_first || cluster.drain(0));
+    cluster.world.run_for(60 * SECOND);
+    assert!(is_draining(cluster, 0));
+    cluster.roll_back(0, &own);
+    restart_with(cluster, &[0], Drive::revive);
+    assert!(is_draining(cluster, 0), "the drain has been lost");
+    cluster.read_back(volume, 1);
+}
+
+#[test]
+fn so_does_one_that_ends_on_blank_files_on_the_node_s_own_file_system() {
+    check_drain_outlasts_blank_files_in_place(&cluster_with_data(1, 2, 0), true);
+    check_drain_outlasts_blank_files_in_place(&cluster_with_data(1, 2, 0), false);
+    check_drain_outlasts_blank_files_in_place(&cluster_at_version_8(), true);
+}
+
 #[test]
 fn a_drain_does_not_come_back_once_another_has_counted_on_the_node() {
     let (cluster, _) = cluster_with_data(1, 2, 0);
@@ -432,15 +459,21 @@ fn running_nodes_acknowledge_nothing_on_disks_that_blank_ones_are_mounted_over()
 
 #[test]
 fn the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start() {
-    let (cluster, volume) = cluster_with_data(1, 2, 256);
-    for node in [0, 1] {
-        cluster.disks_of(node).iter().for_each(|disk| cluster.cover_disk(node, &disk.path));
+    // Two nodes that are left have no headroom for two copies.
+    for (nodes, outcome) in [(4, Outcome::NoSpace), (5, Outcome::Done)] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
+        let volume = replicated(&cluster, 2, BLOCKS);
+        cluster.attach(&volume, 0).write(0..256);
+        cluster.world.run_for(30 * SECOND);
+        for node in [0, 1] {
+            cluster.disks_of(node).iter().for_each(|disk| cluster.cover_disk(node, &disk.path));
+        }
+        cluster.world.run_for(10 * SECOND);
+        assert_eq!(cluster.attach(&volume, 0).try_write(256..512), outcome);
+        [0, 1].into_iter().for_each(|node| cluster.wait_until_empty(node));
+        restart_with(&cluster, &[0, 1], Drive::revive);
+        cluster.read_back(&volume, 1);
     }
-    cluster.world.run_for(10 * SECOND);
-    cluster.attach(&volume, 0).write(256..512);
-    [0, 1].into_iter().for_each(|node| cluster.wait_until_empty(node));
-    restart_with(&cluster, &[0, 1], Drive::revive);
-    cluster.read_back(&volume, 1);
 }
 
 fn cluster_at_version_8() -> (Cluster, Rc<Volume>) {

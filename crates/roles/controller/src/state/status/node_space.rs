@@ -12,7 +12,7 @@ use crate::state::ControllerState;
 impl ControllerState {
     /// Returns the space of every node, such that the members' figures add up to `whole`.
     pub(super) fn node_spaces(&self, copies: u8, whole: &SpaceReport) -> BTreeMap<NodeId, NodeSpace> {
-        let members = self.nodes.iter().filter(|(_, node)| !node.is_leaving());
+        let members = self.nodes.iter().filter(|(_, node)| node.counts_as_room());
         let free = Breakdown {
             usable_bytes: whole.writable_bytes,
             redundancy_bytes: whole.redundancy_bytes,
@@ -36,7 +36,7 @@ impl ControllerState {
                 striped_bytes,
                 garbage_bytes: used_bytes - copied_bytes - striped_bytes,
                 free_bytes: writable_bytes,
-                reserve_bytes: if node.is_leaving() { 0 } else { reserve_bytes + metadata_bytes(node) },
+                reserve_bytes: if node.counts_as_room() { reserve_bytes + metadata_bytes(node) } else { 0 },
                 headroom_bytes,
                 stranded_bytes,
             }
