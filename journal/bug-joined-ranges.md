@@ -16,3 +16,4 @@ Ranges are now taken to be in one region only if they are near each other (`nor_
 A third tester found that "near" was at first too near for sparse writes, since it went by the median distance (`nor_if_they_write_sparsely_in_what_one_has_discarded`).
 A fourth found that the cure undid the first case for large sparse regions, so the factor was lowered from 256 to 16, and both tests hold it there.
 A fifth found that a third client, which wrote thinly far away, stretched "near" for the whole volume. It is now measured among the 256 ranges around each border (`nor_if_a_third_writes_thinly_far_away`).
+A sixth found the mirror image of that, so the lesser of the two measures counts (`nor_if_the_neighbour_writes_thinly_and_a_third_densely`). This stays a guess, and a wrong one costs a connection and never a wrong answer.

@@ -16,7 +16,8 @@ const MAX_RANGES: usize = 1 << 16;
 const MAX_ENCLOSED: usize = 16;
 /// Nor may they be further apart than this many times the distance that nine in ten ranges keep from the next.
 const MAX_SPACINGS: u64 = 16;
-/// That distance is taken among this many neighbours, since one part of a volume may be written far more thinly than another.
+/// That distance is taken among this many neighbours, or in the whole volume if it is less there. One part of a volume may
+/// be written far more thinly than another.
 const SPACINGS_COMPARED: usize = 256;
 
 #[derive(Default)]
@@ -172,11 +173,13 @@ impl LastWriters {
         let mut spacings = Vec::from_iter(ranges.windows(2).map(|pair| pair[1].0 - pair[0].0));
         let usual = |spacings: &mut [u64]| *spacings.select_nth_unstable((spacings.len() - 1) * 9 / 10).1;
         let usual_spacings = Vec::from_iter(spacings.chunks_mut(SPACINGS_COMPARED).map(usual));
+        let usual_overall = usual(&mut spacings);
         let harm = |border: usize| {
             let ((_, left), (start, right)) = (ranges[border - 1], ranges[border]);
             let age = (left.by != right.by).then(|| {
                 let (before, after) = ranges.split_at(border);
-                let max_distance = MAX_SPACINGS * usual_spacings[(border - 1) / SPACINGS_COMPARED];
+                let max_distance =
+                    MAX_SPACINGS * usual_spacings[(border - 1) / SPACINGS_COMPARED].min(usual_overall);
                 let is_near = |(other, _): &&(u64, Written)| other.abs_diff(start) <= max_distance;
                 let enclosed = [
                     last_enclosed(left.by, after.iter().take_while(is_near)),
@@ -316,6 +319,21 @@ mod tests {
             writers.note(&(start..start + 4096), by, None);
         }
         assert!(writers.are_untouched(&(16 * GIB..18 * GIB), OTHER, opened));
+    }
+
+    #[test]
+    fn nor_if_the_neighbour_writes_thinly_and_a_third_densely() {
+        const GIB: u64 = 1 << 30;
+        let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
+        writers.note(&(0..1024 * GIB), FencingToken(9), None);
+        let opened = writers.sequence();
+        for nth in 0..MAX_RANGES {
+            let (by, first) =
+                if nth % 90 == 0 { (ONE, 34 * rng.random_range(0..2)) } else { (FencingToken(3), 500) };
+            let start = first * GIB + rng.random_range(0..32 * GIB / 4096) * 4096;
+            writers.note(&(start..start + 4096), by, None);
+        }
+        assert!(writers.are_untouched(&(32 * GIB..34 * GIB), OTHER, opened));
     }
 
     #[test]
