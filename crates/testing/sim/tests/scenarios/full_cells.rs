@@ -227,6 +227,31 @@ fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
     }
 }
 
+// P20: cleaning moves data off the node in maintenance, and so uses up the room that repair has left on the others.
+#[test]
+#[should_panic(expected = "a Trim failed: no space left")]
+fn nor_do_they_stop_once_they_have_made_the_cleaner_work() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
+        let guests = fill(&cluster, 1, 2);
+        cluster.world.run_for(15 * SECOND);
+        cluster.ask(&MaintainNode { name: Node(1).to_string(), period: 86_400 * SECOND }).unwrap();
+        cluster.process(Node(1)).crash();
+        cluster.destroy(0);
+        cluster.world.run_for(8 * SECOND);
+        cluster.ensure_running(Node(1));
+        cluster.world.run_for(30 * SECOND);
+        let (guest, blocks) = &guests[0];
+        for first in [0, 2, 4] {
+            for block in (first..*blocks).step_by(6) {
+                let outcome = cluster.world.block_on(guest.begin_trim(block..block + 1));
+                assert_eq!(outcome, Outcome::Done, "the trim of block {block}");
+            }
+            cluster.world.run_for(10 * SECOND);
+        }
+    }
+}
+
 /// Fills a cell with blocks at random multiples of `stride_bytes`, and then overwrites them.
 fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
     const PLACES: u64 = 131_072;
