@@ -32,7 +32,7 @@ Heartbeats' replies, deletions and fences carry it. A node whose last deletion i
 
 - Revisions of different terms are not compared, since the backup may be of a store that was rolled back and went on.
 - An extent that has been through two restores is not vouched for, since the first may have found it gone.
-- Two nodes must vouch, unless the extent has one copy. One alone may have been rolled back to before the extent was written.
+- Two nodes must vouch, unless the extent has one copy, and so must every other that answers. One alone may have been rolled back to before the extent was written.
 
 `nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty` shows it, and the tests after it show each way of being wrong.
 
@@ -47,7 +47,7 @@ The review also read the fix against races of heartbeats with deletions, deletio
 
 A busy machine showed this in the real test of a backup of etcd. A gateway gives up an empty extent when one of its nodes is slow, or when the log comes to rest. Its nodes then counted that as a deletion, and vouched for nothing.
 
-A node no longer counts the deletion of a piece that it does not have, has not lost, and cannot have on a disk that is away. That leaves it as it would be if the call had never come.
+A node no longer counts the deletion of a piece that it does not have, has not lost, and cannot have on a disk that is away. Once it has restarted, that leaves it as it would be if the call had never come.
 This was tried once before and dropped, because the real test failed as often. The reason was the third case below.
 `nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since`, `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` and `only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching` show it.
 
@@ -55,6 +55,18 @@ Thinking that through showed a way to be wrong that had been there before. A nod
 Two such nodes could have made a written extent look empty. A loss now begins the account of deletions afresh (`so_does_the_loss_of_a_disk_with_sealed_pieces`).
 
 **What it cost.** A node that has lost a disk since the backup vouches for no empty extent once it has restarted. No format has changed.
+
+## Two more ways to make a written extent look empty
+
+An independent tester of that fix found both on real processes. After a restore, writes from before the backup read as zeros, with no warning.
+
+**A node that had lost a spindle, and had not restarted.** It kept no record of the sealed pieces that went with the spindle, and was sent no deletion while it counted as lost. So it swore that it had never had the piece, and one running node is believed.
+It now no longer claims to recall any piece up to the newest that it has lost in this way. `so_does_the_loss_of_a_disk_with_sealed_pieces` asks before the restart too.
+
+**Two nodes on old images of their disks,** with 3 copies. Both vouched that the extent was empty, and outvoted the third, which said that it might have deleted its piece. The fix above had made that easier, since the deletion of a piece that they lacked no longer told them of their gap.
+Restarted nodes are now believed only if every copy that has answered vouches. Within a policy's tolerance one of those is right. `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` shows it.
+
+**What it cost.** An empty extent with 3 copies needs the loss to be accepted if any one of its restarted nodes cannot vouch, where it took two.
 
 ## What is left of P49
 
@@ -64,6 +76,8 @@ At version 8 a node may neither save its account of deletions nor be asked for i
 The third case is any deletion since the backup, whichever volume it is for (`nor_does_it_if_pieces_of_another_volume_have_been_deleted_since`). A slow node is enough, if a gateway gives up an extent that it has begun to write.
 With one node paused again and again, 3 runs of 16 asked for an acceptance after the fix above, and in each a node had deleted such pieces.
 A node would have to save which pieces it has deleted. A list that fits a journal frame's header runs over within moments in a busy cell, so none was built.
+
+The fourth is an empty extent that was given up, if its nodes have kept running (`nor_does_it_then_if_the_nodes_have_kept_running`). They remember the deletion, and that memory is also what stops a node from denying a piece that it has lost, so it was left.
 
 The check of the promises also got errors from a volume that no client had changed since the backup. The cleaner merges a volume's extents seconds after its last write, and deletes those that the backup names.
 `so_is_one_whose_extents_are_small` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.

@@ -128,3 +128,10 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 | Change | Why |
 |---|---|
 | `the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start` expects its write to be refused on four nodes, and has a second case with five, where it must be taken | Two nodes that are left have no headroom for 2 copies. The write was taken only because [the other two still counted as room](bug-last-spindle.md). Both cases move and read back everything as before |
+
+## The last fix to empty extents
+
+| Change | Why |
+|---|---|
+| `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` no longer lets two nodes outvote a third | It asserted [the bug](bug-restore-serves-old-bytes.md#two-more-ways-to-make-a-written-extent-look-empty) |
+| `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away` accepts a loss where status doubts the end of an empty extent | It relied on that bug since it stopped accepting in every case. The bytes are compared as before |

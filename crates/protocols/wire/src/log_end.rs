@@ -41,12 +41,13 @@ impl Answer {
 
 /// Returns what the answers are worth if the extent is open only in a backup. It may have been sealed and encoded
 /// since, and a copy that has been deleted looks like one that was never written. So does one whose disks have been
-/// rolled back unnoticed, which is why a node that has restarted is believed only together with a second.
+/// rolled back unnoticed, which is why a node that has restarted is believed only together with a second, and only if
+/// no other copy that has answered is in doubt.
 pub fn after_restore(answers: &[Answer]) -> Vec<Answer> {
     let recalls = |copy: &Fenced| copy.intact && copy.recalls_deletion.get() == Some(&true);
     let recalling = answers.iter().filter_map(Answer::fenced).filter(recalls).count();
-    let is_believed =
-        |copy: &Fenced| recalls(copy) && (copy.is_authoritative || recalling >= answers.len().min(2));
+    let needed = answers.iter().filter_map(Answer::fenced).count().max(answers.len().min(2));
+    let is_believed = |copy: &Fenced| recalls(copy) && (copy.is_authoritative || recalling >= needed);
     let weigh = |&answer| match answer {
         Answer::Fenced(copy) if copy.slots == 0 && !is_believed(&copy) => {
             Answer::Fenced(Fenced { is_authoritative: false, intact: false, ..copy })
@@ -211,7 +212,8 @@ mod tests {
         let sure = Answer::Fenced(Fenced { recalls_deletion, ..unsure.fenced().unwrap() });
         let end = |answers: &[Answer]| find_end(&after_restore(answers));
         assert_eq!([end(&[sure, unsure, unsure]), end(&[sure, Answer::MarkedLost])], [None; 2]);
-        assert_eq!([end(&[sure, sure, unsure]), end(&[sure])], [Some(0); 2]);
+        assert_eq!(end(&[sure, sure, unsure]), None, "both may have been rolled back, and the third emptied");
+        assert_eq!([end(&[sure; 3]), end(&[sure, sure, Answer::MarkedLost]), end(&[sure])], [Some(0); 3]);
     }
 
     #[test]

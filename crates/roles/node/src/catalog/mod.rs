@@ -280,7 +280,10 @@ impl Catalog {
             self.pieces.remove(&id);
             self.damaged.remove(&id);
             self.release_after_commit(spindle, |backlog| backlog.truncate(id, 0));
-            if state != State::Sealed {
+            if state == State::Sealed {
+                // Its deletion may never come, and it must not look like one that was never written.
+                self.deleted.note_forgotten(id);
+            } else {
                 self.lost.insert(id);
             }
             if matches!(state, State::Open | State::Closed) {

@@ -24,8 +24,13 @@ impl Tombstones {
             && let Some(oldest) = self.order.pop_front()
         {
             self.pieces.remove(&oldest);
-            self.highest_forgotten = self.highest_forgotten.max(Some(oldest));
+            self.note_forgotten(oldest);
         }
+    }
+
+    /// The piece has gone, and no record of that is kept.
+    pub fn note_forgotten(&mut self, piece: PieceId) {
+        self.highest_forgotten = self.highest_forgotten.max(Some(piece));
     }
 
     pub fn may_have_forgotten(&self, piece: PieceId) -> bool {

@@ -337,6 +337,10 @@ fn so_does_the_loss_of_a_disk_with_sealed_pieces() {
     rig.world.run_for(20 * SECOND);
     command(&rig, SPINDLE, DiskAction::Remove).unwrap();
     rig.world.run_for(10 * SECOND);
+    for piece in 0..9 {
+        let fenced = rig.fence(piece, incarnation).unwrap();
+        assert!(fenced.slots == 4 || fenced.recalls_deletion.get() == Some(&false), "before any restart");
+    }
     assert!((0..9).all(|piece| !vouches_for_absence(&mut rig, piece, incarnation)));
 }
 

@@ -235,8 +235,9 @@ fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copi
         cluster.heal();
         cluster.process(Node(away)).crash();
         cluster.world.run_for(60 * SECOND);
-        // Unlike a trim, the writes need no leaf.
-        if trims {
+        // Unlike a trim, the writes need no leaf. But a node that has deleted that cannot vouch for an empty extent.
+        let doubts_an_end = |warning: &String| warning.contains("has an intact copy");
+        if trims || cluster.status().warnings.iter().any(doubts_an_end) {
             accept_loss(&cluster);
         }
         cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
@@ -478,10 +479,21 @@ fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
 /// The gateway gives the empty extent up, and its nodes are told to delete pieces that they never had.
 #[test]
 fn nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since() {
+    restore_after_a_node_was_slow(true);
+}
+
+// P49: a node that has not restarted remembers that deletion, and cannot tell it from that of a piece which it has lost.
+#[test]
+#[should_panic(expected = "nothing has been written since the backup")]
+fn nor_does_it_then_if_the_nodes_have_kept_running() {
+    restore_after_a_node_was_slow(false);
+}
+
+fn restore_after_a_node_was_slow(restarts_nodes: bool) {
     let cluster = settled_volume(1);
     (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
     let slow = Node(cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap());
-    restore_after_doing(&cluster, true, || {
+    restore_after_doing(&cluster, restarts_nodes, || {
         cluster.process(slow).pause();
         cluster.world.run_for(3 * SECOND);
         cluster.process(slow).resume();
