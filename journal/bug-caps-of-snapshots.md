@@ -9,6 +9,7 @@
 **The test.** `a_cap_and_its_end_hold_for_the_snapshots_that_were_taken_before`.
 
 The next tester found that a snapshot which was under way missed the change. It is now taken again, as at a change of policy (`a_snapshot_that_is_under_way_gets_a_new_cap_too`).
+Another found that a script which kept setting the same cap then starved snapshots, so only a real change does that.
 
 **What it cost.** The command saves a record for each snapshot. Snapshots that 0.1.0 took keep their caps until the command is next given.
 

@@ -206,10 +206,11 @@ impl ControllerState {
     }
 
     pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), String> {
-        let name = call.name.clone();
+        let changed = self.volumes.named(&call.name).map(|volume| &volume.record.info);
+        let changed = changed.filter(|info| info.caps != call.caps).map(|info| info.id);
         self.volumes.cap_volume(&mut self.cx, &self.cell, &mut self.sessions, call)?;
         // A snapshot that has been taken and is not listed yet would keep the old caps.
-        self.versions.cancel_snapshots_of(&mut self.cx, self.volumes.find(&name)?);
+        changed.into_iter().for_each(|id| self.versions.cancel_snapshots_of(&mut self.cx, id));
         Ok(())
     }
 

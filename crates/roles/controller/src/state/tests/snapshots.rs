@@ -255,6 +255,8 @@ fn a_snapshot_that_is_under_way_gets_a_new_cap_too() {
     rig.cut(w, first, &[]);
     if rig.cell.create_snapshots(&call) == Ok(Creation::Pending) {
         let second = rig.orders(gateway)[0].id;
+        // The same caps do not make it begin once more.
+        rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();
         [v, w].into_iter().for_each(|head| rig.cut(head, second, &[]));
     }
     assert_eq!(rig.cell.volumes.named("v@a").unwrap().record.info.caps, caps);
