@@ -21,6 +21,6 @@ After that, nine tenths of the link are useful, and no volume with writes of 4 M
 **The tests** are `a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends`, whose load took about 400 s before and takes 30 s now, and
 `little_is_sent_after_a_failure_until_the_network_is_prompt_however_slow_the_nodes_are`. The first needs small socket buffers: with large ones the simulator's probes are late too, and the nodes are not blamed.
 
-**The cost.** After any move of its log, a busy volume needs seven round trips to have its whole window again. While the network takes over 0.2 s, the window does not grow. No format has changed.
+**The cost.** After any move of its log, a busy volume needs seven round trips to have its whole window again. While the network takes over 0.2 s, the window does not grow. So a gateway that is 220 ms from its nodes, whose first appends are late without any fault, writes 0.5 MiB/s to a volume, and no longer 3 to 4. No format has changed.
 
 **Not tried.** Waiting for a node whose link is still making progress would save the first round too, but would keep a log on a node whose own link is slow.

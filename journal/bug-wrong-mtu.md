@@ -13,7 +13,10 @@ The padding is a payload, which release 0.1.0 ignores. Its controllers answer wi
 
 **The tests** are `a_leader_whose_link_drops_large_packets_gives_way_once` and `a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover`.
 
-**The cost.** In a cell with several controllers, each exchanges 2.5 KiB/s more with each node, each way. A leader also gives way if only the large packets to it are dropped, or those between it and a single node.
+**What the next tester found.** One node that lost half of its large packets cost six failovers in 150 s, since by chance it greeted now one controller and now another.
+A node that sends heartbeats and no greetings now counts as relayed, and it takes a third of the nodes for that to matter (`nor_does_one_between_the_leader_and_a_single_node`).
+
+**The cost.** In a cell with several controllers, each exchanges 2.5 KiB/s more with each node, each way. A leader also gives way if only the large packets to it are dropped.
 After a dead link of over 4 s, a node's first greeting takes one round trip more.
 
 **What it does not cover.** Only the paths between nodes and controllers are tried, though in the simulator a gateway finds its own way around such a link. A cell with one controller has nobody to take over, and status does not name the MTU as the reason.

@@ -46,12 +46,7 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         }
         ControlCall::Heartbeat(call, to) => {
             let is_relayed = to.is_relayed();
-            if is_relayed {
-                dispatcher
-                    .callers
-                    .borrow_mut()
-                    .note_relayed_heartbeat(&call.profile.name, dispatcher.host.now());
-            }
+            dispatcher.callers.borrow_mut().note_heartbeat(&call.profile.name, dispatcher.host.now());
             dispatcher.answer(to, |leader| heartbeat(leader, call, is_relayed));
         }
         // After a pause of ours, these may be from a gateway that has long been dead. They would start its lease

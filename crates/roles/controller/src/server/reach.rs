@@ -29,7 +29,8 @@ impl Callers {
         note(&mut self.direct, node, now);
     }
 
-    pub fn note_relayed_heartbeat(&mut self, node: &str, now: Instant) {
+    /// A node that sends heartbeats and no hellos counts as relayed. It is, or else its link loses large packets.
+    pub fn note_heartbeat(&mut self, node: &str, now: Instant) {
         note(&mut self.relayed, node, now);
     }
 

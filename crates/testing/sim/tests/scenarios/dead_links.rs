@@ -304,6 +304,18 @@ fn a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover() {
     }
 }
 
+/// A node whose link loses some of its large packets looks like this to each leader in turn.
+#[test]
+fn nor_does_one_between_the_leader_and_a_single_node() {
+    for seed in 0..4 {
+        let (cluster, _) = with_standbys(seed);
+        let (leader, term) = (cluster.active_controller(), cluster.status().term);
+        cluster.world.drop_large_packets(&Node(0).to_string(), &leader.to_string());
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(cluster.status().term, term, "seed {seed}");
+    }
+}
+
 #[test]
 fn a_volume_is_opened_although_the_leader_s_large_packets_do_not_reach_its_gateway() {
     let cluster = Cluster::new(1, Shape { controllers: 3, max_extent_slots: 16, ..Shape::roomy(6) });
