@@ -338,7 +338,8 @@ The command is now refused there (`nor_does_it_take_a_file_beneath_that_mount_at
 Such a disk must be drained and removed first. `a_block_device_whose_link_is_changed_is_drained_and_then_replaced` tries that on loop devices.
 
 **That refusal was a dead end** in a small or full cell, as an independent tester of the core found on real processes. The drain needed a new disk first, and every other path was refused too.
-A disk whose mount or link has gone now bars no path that is new to the node (`a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path`). That is safe since such a disk is drained and gets no new data.
+A disk whose mount or link has gone now bars no path that is new to the node (`a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path`). Such a disk is drained and gets no new data.
+The next tester found that a node all of whose mounts had gone then took data on a disk that no disk at its next start named. So one active disk must still be at its path (`no_disk_is_added_while_the_next_start_would_find_none_that_names_it`).
 To allow its own path if another file system is mounted there was rejected, since that may be a blank one that lay beneath the real one. So a disk that has just failed is still refused there for the seconds until its node has noticed.
 
 **It left another,** which that tester saw in the code and a test then proved. `weir disk add` over hidden flash whose file system was full gave up the journal, with the slots that were only there, since only a disk that took writes was drained.

@@ -184,6 +184,17 @@ fn nor_does_it_take_a_file_beneath_that_mount_at_a_command() {
 }
 
 #[test]
+fn no_disk_is_added_while_the_next_start_would_find_none_that_names_it() {
+    let rig = Rig::small(1);
+    rig.world.run_for(20 * SECOND);
+    let drives = [rig.drives("slow"), rig.drives(FLASH)].concat();
+    drives.iter().for_each(Drive::lift);
+    let add =
+        DiskAction::Add { tier: Tier::Slow, file_bytes: Some(drives[0].size_bytes()), overwrite: false };
+    assert!(command(&rig, "slow/other", add).unwrap_err().contains("no longer leads"));
+}
+
+#[test]
 fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
     for (old, new, tier) in [(FLASH, OTHER_FLASH, Tier::Flash), (SPINDLE, "slow/other", Tier::Slow)] {
         let mut rig = Rig::small(1);
