@@ -54,8 +54,9 @@ fn note(heard: &mut BTreeMap<String, Instant>, node: &str, now: Instant) {
 pub fn fitness(direct: u32, leader: Reach) -> Fitness {
     let (direct, leader_direct) = (u64::from(direct), u64::from(leader.direct));
     let leader_total = leader_direct + u64::from(leader.relayed);
-    let relays_too_many = leader.relayed > 0 && 3 * leader_direct <= 2 * leader_total;
-    if direct > leader_total || (direct == leader_total && relays_too_many) {
+    // A node on the machine of a leader with a wrong MTU greets no standby, and must not keep that leader in office.
+    let is_far_ahead = direct > leader_direct && 3 * (direct - leader_direct) >= leader_total;
+    if direct > leader_total || is_far_ahead {
         Fitness::Better
     } else if direct < leader_direct {
         Fitness::Worse
@@ -83,5 +84,11 @@ mod tests {
     fn one_relayed_node_in_nine_is_borne_and_six_are_not() {
         assert_eq!(fitness(9, Reach { direct: 8, relayed: 1 }), Fitness::Equal);
         assert_eq!(fitness(9, Reach { direct: 3, relayed: 6 }), Fitness::Better);
+    }
+
+    #[test]
+    fn nor_does_one_node_that_greets_only_the_leader_keep_it_in_office() {
+        assert_eq!(fitness(5, Reach { direct: 1, relayed: 5 }), Fitness::Better);
+        assert_eq!(fitness(8, Reach { direct: 7, relayed: 2 }), Fitness::Equal);
     }
 }
