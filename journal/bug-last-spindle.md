@@ -11,7 +11,8 @@ The tester also saw in the code that the drain of a disk that is astray was not 
 **The tests.** `a_node_whose_last_spindle_is_draining_or_astray_counts_as_no_room` and `the_drain_of_a_disk_that_is_astray_is_checked_like_any_other`.
 
 **The cost.** A cell with no failure domain to spare stops taking writes when a node's only spindle goes astray, as it does when that node is lost. It used to go on without headroom.
-A new leader counts such a node's room until it hears that node, or gives it up.
+A new leader counts such a node's room until it hears that node, or gives it up. An independent tester had a drain accepted in that way, which then stopped all writes.
+No fix was tried: the node's record would have to say so. `nor_does_it_count_again_if_it_is_off_during_a_failover` is expected to fail.
 
 **What was rejected.** If the node reported no size, it would still count as a failure domain.
 

@@ -36,4 +36,6 @@ A new leader takes such a node for up until it has checked it again, and its tim
 
 **What the next tester found.** The two nodes of a rack that only the controller could call passed the check through each other. A relay now has to be in another failure domain (`so_has_a_failure_domain_whose_nodes_can_also_call_each_other`).
 
+**What is left.** Another tester found that two hidden failure domains still vouch for each other. A relay would have to count only if others can call it, which was not tried. `so_have_two_failure_domains_behind_one_firewall` is expected to fail.
+
 **An attempt that failed** checked only the nodes of which a gateway had complained. A gateway that reads the other copy never calls the node, so it stayed up.

@@ -153,8 +153,19 @@ fn a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt() {
 
 #[test]
 fn so_has_a_failure_domain_whose_nodes_can_also_call_each_other() {
+    hide_two_nodes_that_reach_each_other(2);
+}
+
+// R3: each of them passes the check through the other.
+#[test]
+#[should_panic(expected = "the data is out of reach")]
+fn so_have_two_failure_domains_behind_one_firewall() {
+    hide_two_nodes_that_reach_each_other(1);
+}
+
+fn hide_two_nodes_that_reach_each_other(nodes_per_machine: usize) {
     for seed in 0..4 {
-        let shape = Shape { nodes_per_machine: 2, rebuild_after: 60 * SECOND, ..Shape::roomy(8) };
+        let shape = Shape { nodes_per_machine, rebuild_after: 60 * SECOND, ..Shape::roomy(8) };
         let cluster = Cluster::new(seed, shape);
         let volume = replicated(&cluster, 2, 256);
         let guest = cluster.attach(&volume, 0);
@@ -168,7 +179,7 @@ fn so_has_a_failure_domain_whose_nodes_can_also_call_each_other() {
         cluster.world.run_for(600 * SECOND);
         cluster.process(Node(homes[1])).lose_power();
         let read = cluster.world.try_block_on(600 * SECOND, guest.begin_read(0..256));
-        assert_eq!(read, Some(Outcome::Done), "seed {seed}");
+        assert_eq!(read, Some(Outcome::Done), "seed {seed}: the data is out of reach");
     }
 }
 

@@ -4,9 +4,9 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::size::MIB;
-use weir_sim::Machine::{Gateway, Node};
+use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::admin::ResumeNode;
+use weir_wire::admin::{MaintainNode, ResumeNode};
 use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState};
 use weir_world::Drive;
@@ -188,6 +188,19 @@ fn a_node_whose_last_spindle_is_draining_or_astray_counts_as_no_room() {
         cluster.wait_until("the room to be back", || free_bytes() > with_four.midpoint(with_five));
         cluster.read_back(&volume, 1);
     }
+}
+
+// P29: only a node's heartbeats say that its spindles are draining.
+#[test]
+#[should_panic(expected = "too few failure domains would be left")]
+fn nor_does_it_count_again_if_it_is_off_during_a_failover() {
+    let (cluster, _) = cluster_with_spindles(5, 1, 256);
+    drain_first_spindle(&cluster, 0).unwrap();
+    cluster.ask(&MaintainNode { name: "n0".into(), period: 600 * SECOND }).unwrap();
+    cluster.process(Node(0)).crash();
+    cluster.restart(Controller(0));
+    cluster.world.run_for(30 * SECOND);
+    assert!(!cluster.drain(1), "too few failure domains would be left");
 }
 
 #[test]
