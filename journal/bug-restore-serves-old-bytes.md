@@ -32,7 +32,7 @@ Heartbeats' replies, deletions and fences carry it. A node whose last deletion i
 
 - Revisions of different terms are not compared, since the backup may be of a store that was rolled back and went on.
 - An extent that has been through two restores is not vouched for, since the first may have found it gone.
-- Two nodes must vouch, unless the extent has one copy, and so must every other that answers. One alone may have been rolled back to before the extent was written.
+- Two nodes must vouch, unless the extent has one copy, and [now all must](#the-same-for-a-log-that-is-not-empty). One alone may have been rolled back to before the extent was written.
 
 `nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty` shows it, and the tests after it show each way of being wrong.
 
@@ -64,9 +64,22 @@ An independent tester of that fix found both on real processes. After a restore,
 It now no longer claims to recall any piece up to the newest that it has lost in this way. `so_does_the_loss_of_a_disk_with_sealed_pieces` asks before the restart too.
 
 **Two nodes on old images of their disks,** with 3 copies. Both vouched that the extent was empty, and outvoted the third, which said that it might have deleted its piece. The fix above had made that easier, since the deletion of a piece that they lacked no longer told them of their gap.
-Restarted nodes are now believed only if every copy that has answered vouches. Within a policy's tolerance one of those is right. `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` shows it.
+Restarted nodes are now believed only if every copy vouches. `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` shows it.
 
 **What it cost.** An empty extent with 3 copies needs the loss to be accepted if any one of its restarted nodes cannot vouch, where it took two.
+
+## The same for a log that is not empty
+
+The next tester found two more on real processes. The two old images were still believed if the third node had been drained and switched off, since at first only the copies that answered had to agree.
+And a single node on an old image cut a log short, if the other copies had been deleted since the backup, as encoding does. Only empty copies had been doubted.
+
+After a restore, the open copy of a restarted node is now believed only if all the extent's nodes answer, and each is intact and has its piece or vouches that it has deleted none. Within a policy's tolerance one of those is right.
+A sealed piece is whole on any image, so it is still believed alone, and a fence's reply now says which it is. So is a node that has kept running. `nor_where_it_ends_unless_its_piece_is_sealed` and the test before it show that.
+
+**What it cost.** The reply to a fence has one more field at version 9. After a restore and a blackout, a volume with 3 copies no longer goes on without a node of an open extent, and needs `accept-loss` if that is gone for good.
+That cannot be had together with the right answer, since a node that is away looks like one that was drained.
+
+**What is left.** A node of version 8 does not say whether its piece is sealed, so its copy is believed as before. To doubt them all would stop a volume whenever a copy had moved, at a version that has no `accept-loss`.
 
 ## What is left of P49
 

@@ -12,7 +12,9 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/found_stripes.rs) |
 | P13 | Nothing replaces a lost page of the map, so writes to its blocks wait in the summary, which is bounded. See [the rest](bug-lost-page.md#what-is-left). | [`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them`](../crates/testing/sim/tests/scenarios/restores.rs) |
-| P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8 or after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 3 more there |
+| P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8 or after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/restores.rs), and 4 more there |
+| P49 | After a restore, restarted nodes [are believed only all together](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty), since the others may have been rolled back. | [`nor_does_it_wait_for_that_copy_after_a_blackout`](../crates/testing/sim/tests/scenarios/finished_restores.rs) |
+| P49 | A node of version 8 does not say [whether its piece is sealed](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). | [`nor_does_it_before_an_upgrade_is_finished`](../crates/protocols/wire/src/log_end.rs) |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`so_is_one_whose_extents_are_small`](../crates/testing/sim/tests/scenarios/restores.rs) |
 | P49 | Flash that the journal left at version 8 [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_if_the_journal_has_moved_at_version_8`](../crates/roles/node/tests/node/late_disks.rs) |
 | P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`nor_do_they_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/restores.rs) |
@@ -28,6 +30,8 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P20 | To trim a part of a shared block takes a new block, and frees none. Taking all such trims [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P20 | The fix for L3 writes nothing to a disk that the next start would not find, so [it is no room](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds). | [`so_they_do_if_the_paths_are_away_for_minutes`](../crates/testing/sim/tests/scenarios/disks.rs) |
 | P20 | Cleaning moves data off a node in maintenance, and [fills the others](bug-repair-takes-all-room.md). | [`nor_do_they_stop_once_they_have_made_the_cleaner_work`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
+| R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`so_have_two_failure_domains_behind_one_firewall`](../crates/testing/sim/tests/scenarios/dead_links.rs) |
+| P29 | Only a node's heartbeats say that [its last spindle is draining](bug-last-spindle.md). | [`nor_does_it_count_again_if_it_is_off_during_a_failover`](../crates/testing/sim/tests/scenarios/disks.rs) |
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 1 more there |
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`it_takes_them_too_if_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |

@@ -40,16 +40,18 @@ impl Answer {
 }
 
 /// Returns what the answers are worth if the extent is open only in a backup. It may have been sealed and encoded
-/// since, and a copy that has been deleted looks like one that was never written. So does one whose disks have been
-/// rolled back unnoticed, which is why a node that has restarted is believed only together with a second, and only if
-/// no other copy that has answered is in doubt.
+/// since, and a copy that has been deleted looks like one that was never written. Nor does it show any more that a copy
+/// whose disks have been rolled back unnoticed is short. So the open copy of a node that has restarted is believed only
+/// if all the others are sure too. A silent node is not: it may have been drained since, and switched off.
 pub fn after_restore(answers: &[Answer]) -> Vec<Answer> {
-    let recalls = |copy: &Fenced| copy.intact && copy.recalls_deletion.get() == Some(&true);
-    let recalling = answers.iter().filter_map(Answer::fenced).filter(recalls).count();
-    let needed = answers.iter().filter_map(Answer::fenced).count().max(answers.len().min(2));
-    let is_believed = |copy: &Fenced| recalls(copy) && (copy.is_authoritative || recalling >= needed);
+    let is_sure =
+        |copy: Fenced| copy.intact && (copy.slots > 0 || copy.recalls_deletion.get() == Some(&true));
+    let are_all_sure = answers.iter().all(|answer| answer.fenced().is_some_and(is_sure));
+    // Version 8 does not say whether a piece is sealed.
+    let stands_alone =
+        |copy: Fenced| copy.is_authoritative || copy.slots > 0 && copy.is_sealed.get() != Some(&false);
     let weigh = |&answer| match answer {
-        Answer::Fenced(copy) if copy.slots == 0 && !is_believed(&copy) => {
+        Answer::Fenced(copy) if !(are_all_sure || is_sure(copy) && stands_alone(copy)) => {
             Answer::Fenced(Fenced { is_authoritative: false, intact: false, ..copy })
         }
         other => other,
@@ -152,6 +154,7 @@ mod tests {
             intact: true,
             recalls_deletion: Default::default(),
             asked_for: Default::default(),
+            is_sealed: Default::default(),
         })
     }
 
@@ -163,6 +166,7 @@ mod tests {
             intact: false,
             recalls_deletion: Default::default(),
             asked_for: Default::default(),
+            is_sealed: Default::default(),
         })
     }
 
@@ -213,7 +217,29 @@ mod tests {
         let end = |answers: &[Answer]| find_end(&after_restore(answers));
         assert_eq!([end(&[sure, unsure, unsure]), end(&[sure, Answer::MarkedLost])], [None; 2]);
         assert_eq!(end(&[sure, sure, unsure]), None, "both may have been rolled back, and the third emptied");
-        assert_eq!([end(&[sure; 3]), end(&[sure, sure, Answer::MarkedLost]), end(&[sure])], [Some(0); 3]);
+        assert_eq!(end(&[sure, sure, Answer::MarkedLost]), None);
+        assert_eq!(presume_end(&after_restore(&[sure, sure, Answer::Silent])), None);
+        assert_eq!([end(&[sure; 3]), end(&[sure])], [Some(0); 2]);
+    }
+
+    fn end_beside_a_deleted_copy(is_sealed: Added<9, bool>) -> Option<u32> {
+        find_end(&after_restore(&[
+            Answer::Fenced(Fenced { is_sealed, ..copy(8, false).fenced().unwrap() }),
+            harmed(0),
+        ]))
+    }
+
+    #[test]
+    fn nor_where_it_ends_unless_its_piece_is_sealed() {
+        let said = |is_sealed| Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, is_sealed);
+        assert_eq!([false, true].map(said).map(end_beside_a_deleted_copy), [None, Some(8)]);
+    }
+
+    // P49: a node of version 8 does not say whether its piece is sealed.
+    #[test]
+    #[should_panic(expected = "its disks may have been rolled back")]
+    fn nor_does_it_before_an_upgrade_is_finished() {
+        assert_eq!(end_beside_a_deleted_copy(Added::default()), None, "its disks may have been rolled back");
     }
 
     #[test]

@@ -55,6 +55,7 @@ impl Copy {
                 intact,
                 recalls_deletion: Default::default(),
                 asked_for: Default::default(),
+                is_sealed: Default::default(),
             }),
             _ if self.written_off => Answer::MarkedLost,
             _ => Answer::Silent,

@@ -61,6 +61,7 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
             intact: true,
             recalls_deletion: Default::default(),
             asked_for: Default::default(),
+            is_sealed: Default::default(),
         })
     );
     assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
@@ -79,6 +80,7 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
             intact: true,
             recalls_deletion: Default::default(),
             asked_for: Default::default(),
+            is_sealed: Default::default(),
         })
     );
     rig.seal_and_delete(&[], &[2]);
@@ -110,6 +112,7 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
             intact: true,
             recalls_deletion: Default::default(),
             asked_for: Default::default(),
+            is_sealed: Default::default(),
         })
     );
 }

@@ -357,6 +357,7 @@ fn a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it(
             intact: true,
             recalls_deletion: Default::default(),
             asked_for: Default::default(),
+            is_sealed: Default::default(),
         })),
         NodeCall::CatchUp(_, to) => {
             counted.update(|count| count + 1);

@@ -293,7 +293,7 @@ fn nor_the_pieces_of_a_volume_that_is_deleted() {
     check_that_a_later_backup_outlasts(settled_volume(1), delete_the_volume);
 }
 
-/// The stripe was made after an earlier restore, so its identifiers are above all that the older backup skips.
+/// The stripe was made after an earlier restore, restore_under_running_nodes, so its identifiers are above all that the older backup skips.
 fn tried_with_a_stripe_of_another_restore(trial: impl FnOnce(&Cluster)) -> (Cluster, Backup) {
     let cluster = settled_volume(1);
     write(&cluster, 48..104, NEW);
@@ -336,6 +336,17 @@ fn such_a_stripe_goes_with_the_word() {
 /// Without one copy, the takeover writes the last block again elsewhere, and seals the extent without it.
 #[test]
 fn nor_does_it_cut_off_the_end_of_a_log() {
+    try_an_older_backup_without_a_node(false);
+}
+
+// P49: two restarted nodes may both have been rolled back, and the third may have been drained since the backup.
+#[test]
+#[should_panic(expected = "cannot tell where its log ends without")]
+fn nor_does_it_wait_for_that_copy_after_a_blackout() {
+    try_an_older_backup_without_a_node(true);
+}
+
+fn try_an_older_backup_without_a_node(restarts_nodes: bool) {
     for seed in 0..4 {
         let cluster = settled_volume(seed);
         write(&cluster, 0..1, NEW);
@@ -344,7 +355,10 @@ fn nor_does_it_cut_off_the_end_of_a_log() {
         let later = back_up(&cluster);
         let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
 
-        restore(&cluster, older);
+        if restarts_nodes {
+            cluster.black_out();
+        }
+        restore_under_running_nodes(&cluster, older);
         cluster.heal();
         cluster.process(Node(away)).crash();
         cluster.world.run_for(60 * SECOND);

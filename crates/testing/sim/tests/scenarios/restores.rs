@@ -219,6 +219,17 @@ fn a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_
 /// The takeover looks those blocks up, to write them again.
 #[test]
 fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away() {
+    write_to_a_lost_leaf_while_a_copy_is_away(true);
+}
+
+// P49: a node that has deleted the leaf cannot vouch for an empty extent.
+#[test]
+#[should_panic(expected = "has an intact copy")]
+fn nor_do_they_ever_need_a_loss_to_be_accepted() {
+    write_to_a_lost_leaf_while_a_copy_is_away(false);
+}
+
+fn write_to_a_lost_leaf_while_a_copy_is_away(accepts_doubt: bool) {
     for (seed, trims) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let mut away = 0;
         let cluster = restored_without_a_leaf(seed, |cluster| {
@@ -237,7 +248,7 @@ fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copi
         cluster.world.run_for(60 * SECOND);
         // Unlike a trim, the writes need no leaf. But a node that has deleted that cannot vouch for an empty extent.
         let doubts_an_end = |warning: &String| warning.contains("has an intact copy");
-        if trims || cluster.status().warnings.iter().any(doubts_an_end) {
+        if trims || accepts_doubt && cluster.status().warnings.iter().any(doubts_an_end) {
             accept_loss(&cluster);
         }
         cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
@@ -454,8 +465,15 @@ pub fn back_up(cluster: &Cluster) -> Backup {
 }
 
 /// Every process is left down.
-pub fn restore(cluster: &Cluster, mut backup: Backup) {
+pub fn restore(cluster: &Cluster, backup: Backup) {
     cluster.black_out();
+    restore_under_running_nodes(cluster, backup);
+}
+
+/// The gateways and controllers are left down.
+pub fn restore_under_running_nodes(cluster: &Cluster, mut backup: Backup) {
+    let gateways = (0..cluster.shape.gateways).map(Gateway);
+    gateways.chain((0..cluster.shape.controllers).map(Controller)).for_each(|it| cluster.process(it).crash());
     let host = cluster.world.host();
     let store = cluster.stores[0].connect(&host, "test");
     weir_controller::restore(&mut backup.records).unwrap();

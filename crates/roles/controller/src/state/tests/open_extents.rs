@@ -16,6 +16,7 @@ fn authoritative(slots: u32, acknowledged_slots: u32) -> Option<Fenced> {
         intact: true,
         recalls_deletion: Default::default(),
         asked_for: Default::default(),
+        is_sealed: Default::default(),
     })
 }
 
