@@ -43,3 +43,7 @@ A node that crashes can still have this effect until it is suspect, which is amo
 **The tests.** `new_blocks_are_not_admitted_against_deletions_on_a_node_that_has_stopped_for_maintenance`, and the two seeds.
 
 **The cost.** On a nearly full cell, new blocks may wait until such a node has confirmed its deletions or has become suspect.
+
+## What is left
+
+After these fixes, one of about 10,000 such seeds still had a trim of a clone refused. It is 93001352, which has not been traced. `a_small_full_cell_with_clones_takes_every_trim` is expected to fail.

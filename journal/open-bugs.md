@@ -32,6 +32,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P20 | Cleaning moves data off a node in maintenance, and [fills the others](bug-repair-takes-all-room.md). | [`nor_do_they_stop_once_they_have_made_the_cleaner_work`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`so_have_two_failure_domains_behind_one_firewall`](../crates/testing/sim/tests/scenarios/dead_links.rs) |
 | P29 | Only a node's heartbeats say that [its last spindle is draining](bug-last-spindle.md). | [`nor_does_it_count_again_if_it_is_off_during_a_failover`](../crates/testing/sim/tests/scenarios/disks.rs) |
+| P20 | Why the room for trims still runs out in one random run [is not known](bug-no-room-for-a-checkpoint.md#what-is-left). | [`a_small_full_cell_with_clones_takes_every_trim`](../crates/testing/sim/tests/seeds.rs) |
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 1 more there |
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`it_takes_them_too_if_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
