@@ -101,3 +101,16 @@ A volume that was written long after those replacements waited for `weir volume 
 
 **What was done.** The guide has such nodes restarted before the upgrade. With that, the tester's case passed in three runs of three, where it had failed in four of five.
 `a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that` is expected to fail. It uses the few seconds for which this release leaves its disks in the same state.
+
+## A power cut just after a missing spindle was given up
+
+**How it showed.** Random seed 93000740 found it. A node started without a spindle that had been replaced, and the controller gave that spindle up five seconds later.
+Status showed full redundancy. The power failed 2.5 s after the removal, and the two other nodes with a volume's last writes were destroyed.
+That is within the tolerance of 3 copies, and the third copy was whole. Yet the volume waited for `weir volume accept-loss`.
+
+**The cause.** Giving up a disk cleared all of the node's intact incarnations, and the running one was put back only after 3 s.
+
+**The fix.** A spindle that has not been read since the start has nothing that the running incarnation has taken. So that incarnation now stays intact, unless an open piece has gone with the spindle.
+The test is `giving_up_a_spindle_that_was_missing_at_the_start_casts_doubt_only_on_copies_from_before_that`. It cost nothing.
+
+**What is left.** The gap remains after the removal of a journal, of a spindle that was in use since the start, or of one with open pieces. The expected failure above shows it.

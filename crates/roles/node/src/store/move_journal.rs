@@ -63,7 +63,7 @@ impl Store {
         self.save_records_to_tables().await;
         if self.catalog.borrow().backlog.slots() > 0 || self.lacks_journal() {
             tracing::warn!("the journal is given up, with the slots that had not been destaged");
-            self.note_loss();
+            self.note_loss(None);
         }
         self.replace_journal().await;
     }

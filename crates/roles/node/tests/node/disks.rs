@@ -210,6 +210,25 @@ fn flash_that_is_drained_hands_the_journal_over_and_loses_nothing() {
     assert!(rig.fence(1, opened).unwrap().intact);
 }
 
+#[test]
+fn giving_up_a_spindle_that_was_missing_at_the_start_casts_doubt_only_on_copies_from_before_that() {
+    let mut rig = with_nine_pieces(Rig::small(1));
+    let earlier = rig.incarnation();
+    rig.process.lose_power();
+    rig.drives(SPINDLE)[0].unplug();
+    rig.restart();
+    let opened = rig.incarnation();
+    rig.append(10, 20, 0..10).unwrap();
+    command(&rig, SPINDLE, DiskAction::Remove).unwrap();
+    rig.append(11, 20, 0..10).unwrap();
+    rig.process.lose_power();
+    rig.restart();
+    for piece in [10, 11] {
+        assert_eq!(rig.fence(piece, opened).map(|it| (it.slots, it.intact)), Ok((10, true)));
+    }
+    assert!((0..9).all(|piece| !rig.fence(piece, earlier).unwrap().intact));
+}
+
 // P16: release 0.1.0 leaves its disks like this until its next start. This release does so for a few seconds.
 #[test]
 #[should_panic(expected = "a copy that has lost nothing is not intact")]
