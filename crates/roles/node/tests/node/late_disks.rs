@@ -195,6 +195,19 @@ fn no_disk_is_added_while_the_next_start_would_find_none_that_names_it() {
 }
 
 #[test]
+fn nor_does_one_that_was_added_earlier_stay_active() {
+    let rig = Rig::small(1);
+    let drives = [rig.drives("slow"), rig.drives(FLASH)].concat();
+    add(&rig, "other/spindle", Tier::Slow, drives[0].size_bytes());
+    rig.world.run_for(20 * SECOND);
+    drives.iter().for_each(Drive::lift);
+    let add =
+        DiskAction::Add { tier: Tier::Slow, file_bytes: Some(drives[0].size_bytes()), overwrite: false };
+    assert!(command(&rig, "other/second", add).is_err_and(|why| why.contains("no longer leads")));
+    assert_eq!(state_of(&rig, "other/spindle"), DiskState::Draining);
+}
+
+#[test]
 fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
     for (old, new, tier) in [(FLASH, OTHER_FLASH, Tier::Flash), (SPINDLE, "slow/other", Tier::Slow)] {
         let mut rig = Rig::small(1);
