@@ -76,6 +76,10 @@ And a single node on an old image cut a log short, if the other copies had been 
 After a restore, the open copy of a restarted node is now believed only if all the extent's nodes answer, and each is intact and has its piece or vouches that it has deleted none. Within a policy's tolerance one of those is right.
 A sealed piece is whole on any image, so it is still believed alone, and a fence's reply now says which it is. So is a node that has kept running. `nor_where_it_ends_unless_its_piece_is_sealed` and the test before it show that.
 
+A third tester found three faults in that. A node that had been rolled back, and was then told to seal a piece at more slots than it had, recorded it as whole (`a_copy_that_is_shorter_than_its_seal_is_not_intact`).
+A takeover kept an answer as doubted after the reason had gone, so nodes that answered in turns gave errors (`nor_does_it_if_they_answer_in_turns`).
+And a spare that the controller had made for a late node was never sure, so a loss had to be accepted though every node was back (`nor_does_it_if_a_node_of_the_open_extents_is_late`). All are mended.
+
 **What it cost.** The reply to a fence has one more field at version 9. After a restore and a blackout, a volume with 3 copies no longer goes on without a node of an open extent, and needs `accept-loss` if that is gone for good.
 That cannot be had together with the right answer, since a node that is away looks like one that was drained.
 

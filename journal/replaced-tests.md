@@ -135,4 +135,4 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 |---|---|
 | `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` no longer lets two nodes outvote a third, or do without it | It asserted [the bug](bug-restore-serves-old-bytes.md#two-more-ways-to-make-a-written-extent-look-empty) |
 | `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away` accepts a loss where status doubts the end of an empty extent | **Weaker**, as an independent tester judged: Weir now does less. The old test is back as the expected failure `nor_do_they_ever_need_a_loss_to_be_accepted` |
-| `nor_does_it_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | It wanted two restarted nodes to end a log without the third, which [can give older bytes](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it |
+| `nor_does_it_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | **Weaker**, as an independent tester judged. It wanted two restarted nodes to end a log without the third, which [can give older bytes](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it. `nor_is_the_end_cut_off_if_that_node_is_then_forgotten` checks the bytes after a blackout |

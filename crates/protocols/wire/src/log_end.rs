@@ -43,10 +43,11 @@ impl Answer {
 /// since, and a copy that has been deleted looks like one that was never written. Nor does it show any more that a copy
 /// whose disks have been rolled back unnoticed is short. So the open copy of a node that has restarted is believed only
 /// if all the others are sure too. A silent node is not: it may have been drained since, and switched off.
-pub fn after_restore(answers: &[Answer]) -> Vec<Answer> {
+/// The `spares` come last, and have no say.
+pub fn after_restore(answers: &[Answer], spares: usize) -> Vec<Answer> {
     let is_sure =
         |copy: Fenced| copy.intact && (copy.slots > 0 || copy.recalls_deletion.get() == Some(&true));
-    let are_all_sure = answers.iter().all(|answer| answer.fenced().is_some_and(is_sure));
+    let are_all_sure = answers.iter().rev().skip(spares).all(|answer| answer.fenced().is_some_and(is_sure));
     // Version 8 does not say whether a piece is sealed.
     let stands_alone =
         |copy: Fenced| copy.is_authoritative || copy.slots > 0 && copy.is_sealed.get() != Some(&false);
@@ -214,19 +215,18 @@ mod tests {
         let recalls_deletion = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, true);
         let unsure = copy(0, false);
         let sure = Answer::Fenced(Fenced { recalls_deletion, ..unsure.fenced().unwrap() });
-        let end = |answers: &[Answer]| find_end(&after_restore(answers));
+        let end = |answers: &[Answer]| find_end(&after_restore(answers, 0));
         assert_eq!([end(&[sure, unsure, unsure]), end(&[sure, Answer::MarkedLost])], [None; 2]);
         assert_eq!(end(&[sure, sure, unsure]), None, "both may have been rolled back, and the third emptied");
         assert_eq!(end(&[sure, sure, Answer::MarkedLost]), None);
-        assert_eq!(presume_end(&after_restore(&[sure, sure, Answer::Silent])), None);
+        assert_eq!(presume_end(&after_restore(&[sure, sure, Answer::Silent], 0)), None);
+        assert_eq!(find_end(&after_restore(&[sure, sure, harmed(0)], 1)), Some(0), "a spare is no witness");
         assert_eq!([end(&[sure; 3]), end(&[sure])], [Some(0); 2]);
     }
 
     fn end_beside_a_deleted_copy(is_sealed: Added<9, bool>) -> Option<u32> {
-        find_end(&after_restore(&[
-            Answer::Fenced(Fenced { is_sealed, ..copy(8, false).fenced().unwrap() }),
-            harmed(0),
-        ]))
+        let restarted = Answer::Fenced(Fenced { is_sealed, ..copy(8, false).fenced().unwrap() });
+        find_end(&after_restore(&[restarted, harmed(0)], 0))
     }
 
     #[test]

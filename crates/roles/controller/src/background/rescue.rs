@@ -172,7 +172,7 @@ impl Repairs {
 
         let mut answers: Vec<Answer> = replies.iter().map(|reply| reply.answer).collect();
         if id.number.precedes_restore(record.next_extent) {
-            answers = after_restore(&answers);
+            answers = after_restore(&answers, spares(extent));
         }
         let are_silent: Vec<bool> = answers.iter().map(|&answer| answer == Answer::Silent).collect();
         let silent = || (0..pieces.len()).filter(|&index| are_silent[index]);

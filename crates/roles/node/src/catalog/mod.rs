@@ -237,8 +237,9 @@ impl Catalog {
             return false;
         }
         if piece.state != State::Sealed || slots < piece.length {
+            // One that is shorter than its seal is not whole either.
             let (length, is_uncut) =
-                (slots.min(piece.length), slots >= piece.length && !self.journal_is_unreliable);
+                (slots.min(piece.length), slots == piece.length && !self.journal_is_unreliable);
             let uncut = is_uncut.then(|| Added::if_switched_on(version, ()));
             self.pieces.entry(id).and_modify(|piece| piece.uncut = uncut);
             self.seal_at(id, length, deferred_frees);

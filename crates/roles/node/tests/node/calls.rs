@@ -348,6 +348,17 @@ fn so_does_the_loss_of_a_disk_with_sealed_pieces() {
 }
 
 #[test]
+fn a_copy_that_is_shorter_than_its_seal_is_not_intact() {
+    let mut rig = Rig::small(1);
+    rig.switch_on_this_version();
+    let incarnation = rig.incarnation();
+    rig.append(1, 10, 0..4).unwrap();
+    rig.seal_and_delete(&[(1, 8)], &[]);
+    rig.restart();
+    assert_eq!(rig.fence(1, incarnation).map(|it| (it.slots, it.intact)), Ok((4, false)));
+}
+
+#[test]
 fn a_sealed_copy_is_intact_only_if_the_node_knows_that_the_seal_cut_nothing_off() {
     for is_at_version_8 in [false, true] {
         let mut rig = Rig::small(1);

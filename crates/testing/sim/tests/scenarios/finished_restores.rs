@@ -293,7 +293,7 @@ fn nor_the_pieces_of_a_volume_that_is_deleted() {
     check_that_a_later_backup_outlasts(settled_volume(1), delete_the_volume);
 }
 
-/// The stripe was made after an earlier restore, restore_under_running_nodes, so its identifiers are above all that the older backup skips.
+/// The stripe was made after an earlier restore, so its identifiers are above all that the older backup skips.
 fn tried_with_a_stripe_of_another_restore(trial: impl FnOnce(&Cluster)) -> (Cluster, Backup) {
     let cluster = settled_volume(1);
     write(&cluster, 48..104, NEW);
@@ -344,6 +344,28 @@ fn nor_does_it_cut_off_the_end_of_a_log() {
 #[should_panic(expected = "cannot tell where its log ends without")]
 fn nor_does_it_wait_for_that_copy_after_a_blackout() {
     try_an_older_backup_without_a_node(true);
+}
+
+#[test]
+fn nor_is_the_end_cut_off_if_that_node_is_then_forgotten() {
+    for seed in 0..4 {
+        let cluster = settled_volume(seed);
+        write(&cluster, 0..1, NEW);
+        let older = back_up(&cluster);
+        (1..4).for_each(|block| write(&cluster, block..block + 1, NEW));
+        let later = back_up(&cluster);
+        let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
+        for backup in [older, later] {
+            restore(&cluster, backup);
+            cluster.heal();
+            cluster.process(Node(away)).crash();
+            cluster.world.run_for(60 * SECOND);
+            cluster.forget(away);
+            accept_loss(&cluster);
+            cluster.wait_until("the volume to go on", || read(&cluster, 3).is_some());
+            assert!((0..4).all(|block| read(&cluster, block) == Some(NEW)), "seed {seed}");
+        }
+    }
 }
 
 fn try_an_older_backup_without_a_node(restarts_nodes: bool) {

@@ -534,6 +534,44 @@ fn nor_does_it_if_pieces_of_another_volume_have_been_deleted_since() {
     assert_eq!(read(&cluster, 0), Some(NEW), "nothing of this volume has gone");
 }
 
+/// The controller has made a spare by then, and only a gateway that comes later knows of it.
+#[test]
+fn nor_does_it_if_a_node_of_the_open_extents_is_late() {
+    for seed in 0..4 {
+        let cluster = settled_volume(seed);
+        write(&cluster, 0..4, NEW);
+        let late = Node(cluster.extents()[1].nodes[0][1..].parse().unwrap());
+        restore(&cluster, back_up(&cluster));
+        let others =
+            cluster.shape.machines().into_iter().filter(|&it| it != late && !matches!(it, Gateway(_)));
+        others.for_each(|machine| cluster.ensure_running(machine));
+        cluster.world.run_for(120 * SECOND);
+        cluster.ensure_running(late);
+        cluster.world.run_for(SECOND);
+        run_all_for(&cluster, 10 * SECOND);
+        assert_eq!(read(&cluster, 3), Some(NEW), "seed {seed}");
+    }
+}
+
+#[test]
+fn nor_does_it_if_they_answer_in_turns() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(8) });
+    cluster.create_volume("disk", 256, Policy::new(2, None).unwrap(), false);
+    write(&cluster, 0..4, NEW);
+    let [first, second] = [0, 1].map(|nth| Node(cluster.first_extent_nodes()[nth]));
+    restore(&cluster, back_up(&cluster));
+    cluster.heal();
+    cluster.process(second).crash();
+    let client = connect(&cluster);
+    let reading = client.read(0, BLOCK_BYTES as u32);
+    cluster.world.run_for(20 * SECOND);
+    cluster.process(first).crash();
+    cluster.ensure_running(second);
+    cluster.world.run_for(20 * SECOND);
+    cluster.ensure_running(first);
+    assert_eq!(cluster.wait("a read", reading).map(|block| block[0]).ok(), Some(NEW));
+}
+
 #[test]
 fn nor_does_it_if_everything_restarts_again_just_after_the_restore() {
     for seed in 0..4 {
