@@ -340,7 +340,9 @@ Such a disk must be drained and removed first. `a_block_device_whose_link_is_cha
 **That refusal was a dead end** in a small or full cell, as an independent tester of the core found on real processes. The drain needed a new disk first, and every other path was refused too.
 A disk whose mount or link has gone now bars no path that is new to the node (`a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path`). Such a disk is drained and gets no new data.
 The next tester found that a node all of whose mounts had gone then took data on a disk that no disk at its next start named. So one active disk must still be at its path (`no_disk_is_added_while_the_next_start_would_find_none_that_names_it`).
-Another found the same for a disk that had been added earlier. While all the disks that the node's flags name are astray, the added ones now are too (`nor_does_one_that_was_added_earlier_stay_active`). Status then says of them too that their paths lead elsewhere.
+Another found the same for a disk that had been added earlier. While all the disks that the node's flags name are astray, the added ones now are too (`nor_does_one_that_was_added_earlier_stay_active`). Status then wrongly says of them too that their paths lead elsewhere,
+and in a cell of three nodes writes wait. That attempt fell short: the next tester removed the astray disks, as status advises, and the added ones took data again. `nor_is_it_active_again_once_the_others_have_been_removed` is expected to fail.
+To keep them drained would also stop a node whose flags have been changed for its next start, which it cannot know.
 To allow its own path if another file system is mounted there was rejected, since that may be a blank one that lay beneath the real one. So a disk that has just failed is still refused there for the seconds until its node has noticed.
 
 **It left another,** which that tester saw in the code and a test then proved. `weir disk add` over hidden flash whose file system was full gave up the journal, with the slots that were only there, since only a disk that took writes was drained.

@@ -7,6 +7,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 |---|---|---|
 | L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
 | L3 | What is left of it: version 8 keeps no record of a node's disks. See [the rest](bug-late-disks.md#former-stand-ins-before-an-upgrade-is-finished). | [`nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/stand_ins.rs) |
+| L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`nor_is_it_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/late_writes.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/wrong_store.rs) |

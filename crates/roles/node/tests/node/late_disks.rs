@@ -207,6 +207,23 @@ fn nor_does_one_that_was_added_earlier_stay_active() {
     assert_eq!(state_of(&rig, "other/spindle"), DiskState::Draining);
 }
 
+// L3: once the disks that the flags name have been removed, none of them is astray.
+#[test]
+#[should_panic(expected = "no start would find it")]
+fn nor_is_it_active_again_once_the_others_have_been_removed() {
+    let rig = Rig::small(1);
+    let size_bytes = rig.drives(SPINDLE)[0].size_bytes();
+    add(&rig, "other/spindle", Tier::Slow, size_bytes);
+    add(&rig, "other/flash", Tier::Flash, rig.drives(FLASH)[0].size_bytes());
+    for disk in &rig.config.disks {
+        command(&rig, &disk.path, DiskAction::Drain).unwrap();
+        rig.world.run_for(20 * SECOND);
+        command(&rig, &disk.path, DiskAction::Remove).unwrap();
+    }
+    rig.world.run_for(20 * SECOND);
+    assert_ne!(state_of(&rig, "other/spindle"), DiskState::Active, "no start would find it");
+}
+
 #[test]
 fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
     for (old, new, tier) in [(FLASH, OTHER_FLASH, Tier::Flash), (SPINDLE, "slow/other", Tier::Slow)] {
