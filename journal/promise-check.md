@@ -1,3 +1,196 @@
+# The check of the promises, at d428455d
+
+Somebody who wrote none of Weir's code checked a release build of d428455d against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md) and a new seed.
+**No acknowledged write was lost, no read was wrong, and no process panicked. Seven promises are broken, 52 held, and P59 to P61 were not judged.**
+They are the seven that the audit broke at e3111270, and each break is a known issue.
+
+    audit/audit all --jobs 10 --seed 11201 --weir weir-d428455d --last-release weir-6ad5a2e
+
+All 75 trials ran once, unchanged, in 13 minutes on a busy machine, and all finished. 62 broke nothing, and 13 broke a promise. They had 1,313 recorded faults, 8,235 commands and
+3,564,469 requests, of which 1,004,721 were acknowledged writes, trims and zeroings. Only the audit was run: the first review's scripts were not, and the fixes since e3111270 got no trial of their own.
+
+## What is broken at d428455d
+
+| Promise | Trial | Evidence | Cause, and [known issue](../README.md#known-issues) |
+|---|---|---|---|
+| P20 | `full-snapshots` and `tight`, each `-2` and `-3`, and `outage-2` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full, or the disks of four of eight nodes took no writes | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `small-3`, `outage-2` and `-3` | So did those of whole blocks, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies served only after 49 s, and status gave no bound | The takeover [waits for the third copy](bug-guessed-log-end.md#what-could-not-be-kept) (P16) |
+| P15 | `owners-2` and `-3` | Eight times a client of a healthy gateway was disconnected: seven after another gateway was killed, and one after an orderly stop. None had accepted late writes | A new owner [does not know who wrote what](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15) |
+| P52 | `cells-2` and `-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bug-silent-cell.md#what-cannot-be-fixed) (P52) |
+| P25 | `upgrade-3` | Before `upgrade finish`, a node did not take a blank spindle by itself | Blank disks are [taken in time only from version 9](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
+
+## Every promise at d428455d
+
+"Held" speaks only of these runs. The known issues name ways to break several of these promises that no trial met.
+
+| | Verdict | On what |
+|---|---|---|
+| P1 | Held | 197,598 reads, 9 checks |
+| P2 | Held | 1,212,138 reads. L3 is open |
+| P3 | Held | 1,004,721 writes, 1,801,874 reads |
+| P4 | Held | 10,573 samples of placement, 9,822 samples of headroom |
+| P5 | **Broken** | 97 timed recoveries. Only as P16 |
+| P6 | Held | 180,093 trims and zeroings, 431,223 unaligned changes |
+| P7 | Held | 109,962 abandoned writes |
+| P8 | Held | 97,856 abandoned writes |
+| P9 | Held | 11,395 writes that had to fail |
+| P10 | Held | 872 writes that had to fail |
+| P11 | Held | 2,132 ended attachments, 484 writes that had to fail. W2 is open |
+| P12 | Held | 383,100 reads |
+| P13 | Held | 3,315,821 answers, 1,313 faults. P13 is open |
+| P14 | **Broken** | 3,280,676 requests that ended. Only as P16. The limit was 20 s, so the 10 s were not judged |
+| P15 | **Broken** | 267 connections that lived through faults |
+| P16 | **Broken** | 108,500 reads, 1 check |
+| P17 | Held | 1,197 logs |
+| P18 | Held | 2 checks |
+| P19 | Held | 57 offers that were taken up |
+| P20 | **Broken** | 137,210 answers on a full cell, 83,079 refusals, 4 checks |
+| P21 | Held | 118,224 requests that ended, 3 checks |
+| P22 | Held | 95 checks |
+| P23 | Held | 720 checks. Flash was not measured |
+| P24 | Held | 1 check. Rebalancing was not judged |
+| P25 | **Broken** | 962,572 reads, 19 checks |
+| P26 | Held | 335,928 reads, 64 checks |
+| P27 | Held | 10 checks |
+| P28 | Held | 98,053 reads, 8,452 extents encoded |
+| P29 | Held | 14 drains. P29 is open |
+| P30 | Held | 590 samples, 97 timed recoveries |
+| P31 | Held | 3 checks |
+| P32 | Held | 1 check |
+| P33 | Held | 2 checks, 31,991 reads |
+| P34 | Held | 38,846 reads |
+| P35 | Held | 1,128 snapshots |
+| P36 | Held | 218 groups taken together, 64 checks |
+| P37 | Held | 520,316 reads of snapshots, 239 writes to snapshots |
+| P38 | Held | 205 clones, 75 checks |
+| P39 | Held | 245 rollbacks |
+| P40 | Held | 5 checks |
+| P41 | Held | 214 maps. The documented backups were not tried |
+| P42 | Held | 12 checks |
+| P43 | Held | 70 volumes brought back |
+| P44 | Held | 75 checks, 8,789 reads. Growing was not tried |
+| P45 | Held | 27 checks |
+| P46 | Held | 2 checks |
+| P47 | Held | 4 checks |
+| P48 | Held | 57,636 reads, 34 checks. M3 and M9 are open |
+| P49 | Held | 57,601 reads, 24 checks. M12 and P49 are open |
+| P50 | Held | 29,909 reads. Slow commits were not tried |
+| P51 | Held | 2 checks. Wrong clocks were not tried |
+| P52 | **Broken** | 65,581 reads, 86 checks |
+| P53 | Held | 165,802 reads, 16 checks |
+| P54 | Held | 4 checks. S2 is open |
+| P55 | Held | 16 checks |
+| P56 | Held | 2 checks. Renewal and expiry were not tried, and S7 is open |
+| P57 | Held | 21 checks |
+| P58 | Held | 16 checks |
+| P59 | Not judged | The README lists it as missed |
+| P60 | Not judged | |
+| P61 | Not judged | |
+| P62 | Held | 10 checks. Idle nodes only |
+
+# The check of the promises, at e3111270
+
+Somebody who wrote none of Weir's code checked a release build of e3111270 against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md) and a new seed.
+**No acknowledged write was lost, no read was wrong, and no process panicked. Seven promises are broken, 52 held, and P59 to P61 were not judged.**
+They are the seven that the audit broke at 6663baf, and each break is a known issue.
+
+    audit/audit all --jobs 8 --seed 10901 --weir weir-e3111270 --last-release weir-6ad5a2e
+
+All 75 trials ran once, unchanged, in 16 minutes on a busy machine, and all finished. 61 broke nothing, and 14 broke a promise. They had 1,267 recorded faults, 8,061 commands and
+3,323,900 requests, of which 956,025 were acknowledged writes, trims and zeroings.
+
+## What is broken at e3111270
+
+| Promise | Trial | Evidence | Cause, and [known issue](../README.md#known-issues) |
+|---|---|---|---|
+| P20 | `full-snapshots`, `tight` and `outage`, each `-2` and `-3` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full or lacked its headroom | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `tight-2` | So did ten of whole blocks, within 2 s, when a full cell had lost a spindle and a node was down. Their volumes all shared blocks with snapshots | The loss [left the headroom and nothing else](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
+| P20 | `small-3`, `outage-2` and `-3` | Any trim or zeroing got ENOSPC while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
+| P16, P14, P5 | `absent-3` | After a blackout that one node stayed away from, volumes with 3 copies served only after 52 s, and status gave no bound | The takeover [waits for the third copy](bug-guessed-log-end.md#what-could-not-be-kept) (P16) |
+| P15 | `owners-2` and `-3`, `sharing-3` | 17 times a client of a healthy gateway was disconnected: 12 after another gateway was killed, 4 after a freeze, and 1 after an orderly stop. Six had accepted late writes, and had overlapping writes under way | A new owner [does not know who wrote what](bug-owner-dies-under-a-write.md#why-a-new-owner-closes-older-connections) (P15) |
+| P52 | `cells-2` and `-3` | With one of two cells down and the directory restarted, no volume could be created in the other | The directory [must hear that cell first](bug-silent-cell.md#what-cannot-be-fixed) (P52) |
+| P25 | `upgrade-2` | Before `upgrade finish`, a node did not take a blank spindle by itself | Blank disks are [taken in time only from version 9](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25) (P25) |
+
+**An earlier check on the same day, at bd80f25f,** ran the same 75 trials with seed 10601. It lost no acknowledged write and had no wrong read or panic, and 15 trials broke the same promises except P25.
+Two of its breaks went beyond what the known issues then said. In `late-disks-3`, trims of parts of blocks got ENOSPC in a nearly empty cell whose headroom was broken (P20). In `sharing-2`, an owner's freeze of over 5 s
+cost a client of another gateway its connection (P15). Scripts showed both at 6663baf too. Neither has been mended, and the known issues now describe them.
+
+## The first review's scripts at e3111270
+
+The outside check of one writer at a time passed. So did 72 of the 78 scripts that show the bugs of 6ad5a2e. That of R4, which broke P29 at 6663baf, passed, and did so in 8 more runs. It had failed only now and then, so that proves little.
+The other six fail [for the same reasons as at 6663baf](#the-first-reviews-scripts-at-6663baf). H6 gives up during the wait for the third copy (P16). M10 and both of M14 look for words that status no longer has, and adjusted copies pass.
+H1 and R2 no longer set their scenes, and show nothing. The tests that came with that review are all in the project and none is marked to fail, but they were not run in this check.
+
+## Every promise at e3111270
+
+"Held" speaks only of these runs. The known issues name ways to break several of these promises that no trial met.
+
+| | Verdict | On what |
+|---|---|---|
+| P1 | Held | 178,765 reads, 9 checks |
+| P2 | Held | 1,135,775 reads. L3 is open |
+| P3 | Held | 956,025 writes, 1,728,738 reads |
+| P4 | Held | 10,324 samples of placement, 9,589 samples of headroom |
+| P5 | **Broken** | 92 timed recoveries. Only as P16 |
+| P6 | Held | 174,949 trims and zeroings, 411,268 unaligned changes |
+| P7 | Held | 110,323 abandoned writes |
+| P8 | Held | 96,540 abandoned writes |
+| P9 | Held | 11,736 writes that had to fail |
+| P10 | Held | 906 writes that had to fail |
+| P11 | Held | 2,095 ended attachments, 475 writes that had to fail. W2 is open |
+| P12 | Held | 359,252 reads |
+| P13 | Held | 3,077,807 answers, 1,267 faults. P13 is open |
+| P14 | **Broken** | 3,053,891 requests that ended. Only as P16. The limit was 20 s, so the 10 s were not judged |
+| P15 | **Broken** | 303 connections that lived through faults |
+| P16 | **Broken** | 127,264 reads, 1 check |
+| P17 | Held | 1,197 logs |
+| P18 | Held | 2 checks |
+| P19 | Held | 97 offers that were taken up |
+| P20 | **Broken** | 112,608 answers on a full cell, 83,573 refusals, 4 checks |
+| P21 | Held | 107,489 requests that ended, 3 checks |
+| P22 | Held | 95 checks |
+| P23 | Held | 720 checks. Flash was not measured |
+| P24 | Held | 1 check. Rebalancing was not judged |
+| P25 | **Broken** | 867,679 reads, 14 checks |
+| P26 | Held | 249,975 reads, 59 checks |
+| P27 | Held | 10 checks |
+| P28 | Held | 86,131 reads, 7,993 extents encoded |
+| P29 | Held | 12 drains. P29 is open |
+| P30 | Held | 649 samples, 92 timed recoveries |
+| P31 | Held | 3 checks |
+| P32 | Held | 1 check |
+| P33 | Held | 2 checks, 35,837 reads |
+| P34 | Held | 59,361 reads |
+| P35 | Held | 1,000 snapshots |
+| P36 | Held | 169 groups taken together, 33 checks |
+| P37 | Held | 403,805 reads of snapshots, 259 writes to snapshots |
+| P38 | Held | 229 clones, 75 checks |
+| P39 | Held | 274 rollbacks |
+| P40 | Held | 5 checks |
+| P41 | Held | 192 maps. The documented backups were not tried |
+| P42 | Held | 12 checks |
+| P43 | Held | 83 volumes brought back |
+| P44 | Held | 75 checks, 8,198 reads. Growing was not tried |
+| P45 | Held | 24 checks |
+| P46 | Held | 2 checks |
+| P47 | Held | 4 checks |
+| P48 | Held | 47,570 reads, 29 checks. M3 and M9 are open |
+| P49 | Held | 64,954 reads, 24 checks. M12 and P49 are open |
+| P50 | Held | 37,419 reads. Slow commits were not tried |
+| P51 | Held | 2 checks. Wrong clocks were not tried |
+| P52 | **Broken** | 75,184 reads, 86 checks |
+| P53 | Held | 166,286 reads, 16 checks |
+| P54 | Held | 4 checks. S2 is open |
+| P55 | Held | 16 checks |
+| P56 | Held | 2 checks. Renewal and expiry were not tried, and S7 is open |
+| P57 | Held | 21 checks |
+| P58 | Held | 16 checks |
+| P59 | Not judged | The README lists it as missed |
+| P60 | Not judged | |
+| P61 | Not judged | |
+| P62 | Held | 10 checks. Idle nodes only |
+
 # The check of the promises, at 6663baf
 
 Somebody who wrote none of Weir's code checked a release build of 6663baf against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md) and a new seed.
