@@ -34,6 +34,8 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`so_have_two_failure_domains_behind_one_firewall`](../crates/testing/sim/tests/scenarios/dead_links.rs) |
 | P29 | Only a node's heartbeats say that [its last spindle is draining](bug-last-spindle.md). | [`nor_does_it_count_again_if_it_is_off_during_a_failover`](../crates/testing/sim/tests/scenarios/disks.rs) |
 | P20 | Why the room for trims still runs out in one random run [is not known](bug-no-room-for-a-checkpoint.md#what-is-left). | [`a_small_full_cell_with_clones_takes_every_trim`](../crates/testing/sim/tests/seeds.rs) |
+| P20 | Random seed 95000211 found a flattening that waits for room. It has not been traced. | [`a_clone_is_flattened_in_the_end`](../crates/testing/sim/tests/seeds.rs) |
+| P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`nor_does_it_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/dead_links.rs) |
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/full_cells.rs), and 1 more there |
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`it_takes_them_too_if_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/blackout.rs), and 1 more there |
@@ -48,3 +50,4 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 **What the tests do not show.** That of H1 counts the work in one step at a small size.
 The missed 10 ms has no test, since tests never assert speed.
 
+Nor has the wait after [a drain whose call has failed](bug-late-disks.md) (P29), or the refusal with [tiny extents](bug-sparse-volume-on-a-full-cell.md) (P20).

@@ -151,6 +151,13 @@ fn nor_against_room_that_a_node_has_yet_to_give_back_when_it_stops_for_maintenan
     [83501416, 83502317].into_iter().for_each(run_full);
 }
 
+// P20: the cell is full. Whether it could have made room is not known.
+#[test]
+#[should_panic(expected = "to be flat")]
+fn a_clone_is_flattened_in_the_end() {
+    run_with_snapshots(95000211);
+}
+
 // P20: why this trim is refused is not known.
 #[test]
 #[should_panic(expected = "a Trim failed: no space left")]

@@ -327,6 +327,18 @@ fn nor_does_one_between_the_leader_and_a_single_node() {
     }
 }
 
+// P15: one node of three is a third of them.
+#[test]
+#[should_panic(expected = "a healthy leader has been replaced")]
+fn nor_does_it_in_a_cell_of_three_nodes() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(3) });
+    cluster.world.run_for(10 * SECOND);
+    let (leader, term) = (cluster.active_controller(), cluster.status().term);
+    cluster.world.drop_large_packets(&Node(0).to_string(), &leader.to_string());
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(cluster.status().term, term, "a healthy leader has been replaced");
+}
+
 #[test]
 fn a_volume_is_opened_although_the_leader_s_large_packets_do_not_reach_its_gateway() {
     let cluster = Cluster::new(1, Shape { controllers: 3, max_extent_slots: 16, ..Shape::roomy(6) });
