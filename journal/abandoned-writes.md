@@ -74,7 +74,7 @@ In the 15 s after the fault, 618 of 877, 705 of 705 and 475 of 507 answers to fo
 
 In a fourth seed, abandoned connections took all 1,024 seats of a volume. **The wrong guess** was writes that were held for space: the log's queue was empty.
 It was reads. Clients that kept giving up had filled two spindles' queues, the nodes refused more, and the gateway retried each for ever: 307,000 times in the last 30 s.
-Writes could do the same, though, behind one whose client was patient. [Each has a scenario](../crates/testing/sim/tests/scenarios/abandoned_requests.rs) that failed before.
+Writes could do the same, though, behind one whose client was patient. [Each has a scenario](../crates/testing/sim/tests/scenarios/writers/abandoned_requests.rs) that failed before.
 The seeds themselves take another course with any new timer, so their passing shows nothing.
 
 Left as it is: reads that a node has queued are carried out, so clients that give up within a second can keep a spindle busy for nobody.

@@ -7,7 +7,7 @@ Only a restart of every gateway that knew the cell helped.
 
 **Fix.** Status names that store, and `weir metadata dismiss` takes the name. All who know that store are then only turned away.
 
-**Test.** `a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_been_dismissed` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs).
+**Test.** `a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_been_dismissed` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs).
 
 **Cost.** One more step for the operator.
 

@@ -13,7 +13,7 @@ running when a cell was added could not find that cell without the directory. A 
 - A client waits for a marked volume. After two minutes without its directory, a cell takes the marks off. It also changes those volumes' request numbers, so a deletion that
   had been recorded finds other volumes there, and is given up.
 
-**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs), those that begin with `a_gateway`, `a_volume_whose_deletion_has_failed` and `a_client_waits_for_a_volume_that_is_marked`.
+**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs), those that begin with `a_gateway`, `a_volume_whose_deletion_has_failed` and `a_client_waits_for_a_volume_that_is_marked`.
 
 **Cost.** Each gateway keeps a connection to the directory. A deletion in several cells may stay half done if the directory is down for two minutes. Marks lapse only at version 9, since a
 directory of 0.1.0 would delete the volume all the same.

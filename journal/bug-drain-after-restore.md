@@ -16,7 +16,7 @@ Nothing in a cell can show that no later backup exists, so they cannot be delete
 - The store then issues only identifiers above it. A flag would also have covered whatever this store writes and then forgets.
 - A restore clears the number. The call names the term that the operator saw, so a late repeat cannot finish a second restore.
 
-The tests are in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/finished_restores.rs). The two that showed the bugs now give that word, and first check that nothing is deleted without it.
+The tests are in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs). The two that showed the bugs now give that word, and first check that nothing is deleted without it.
 `the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_is_finished` runs the commands.
 
 **What it cost.** Version 9 has a new call, and a new field in the cell's record. Before `weir upgrade finish` the pieces stay, and status says so.

@@ -9,7 +9,7 @@ deleted, renamed and created volumes there. If not, it still changed a volume's 
 if that has obeyed it last, or has neither a directory nor volumes, as when a cell that is gone has been started on an empty store. Until all cells have version 9 it takes any, or one that it had met on an empty store could never get its own back. Commands that change a cell, and gateways before they
 open a volume there, ask the directory for the stores.
 
-**Tests.** Those with `another_cluster` in their names, in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs) and the real
+**Tests.** Those with `another_cluster` in their names, in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs) and the real
 [`identities.rs`](../crates/weir/tests/real/identities.rs).
 
 **Cost.** Version 9 adds two calls and a record. A command makes two more calls, and a gateway one for each cell. Commands for nodes and deleted volumes wait 3 s for a directory that is down, and a gateway's

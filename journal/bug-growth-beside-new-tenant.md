@@ -7,7 +7,7 @@
 **Fix.** Every growth goes through the directory. With a growth or a change of tenant, it sends the size and the tenant that it has checked, and the cell refuses the call if they no longer cover it. The cell lets a tenant's
 volume grow in no other way. Before version 9, the directory makes one such change in a cell at a time.
 
-**Tests.** `a_volume_that_grows_while_it_is_given_to_a_tenant_keeps_to_the_quota` and the one after it, in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs).
+**Tests.** `a_volume_that_grows_while_it_is_given_to_a_tenant_keeps_to_the_quota` and the one after it, in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs).
 
 **Cost.** A call and a field in version 9. One of two commands that overlap may have to be repeated.
 

@@ -10,7 +10,7 @@ The simulator's seeds excused a late write from any connection that had been cut
 write sequence, and the owner keeps the last writer of each range. Clients that overwrite each other's blocks get an attachment each, with one writer at a time among its connections.
 [The rules](../docs/abandoned-writes.md). The liveness check, the backlogs and the kept places are gone.
 
-**The tests.** The first four in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), the last four in [`sharing.rs`](../crates/testing/sim/tests/scenarios/sharing.rs),
+**The tests.** The first four in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/writers/late_writes.rs), the last four in [`sharing.rs`](../crates/testing/sim/tests/scenarios/writers/sharing.rs),
 `moves_between_threads_cost_the_plain_uri_no_connection_and_forget_no_write`, and `two_qemus_overwrite_each_other_s_blocks_through_attachments_until_one_is_detached`.
 The seeds excuse nothing now, and have slow links and attachments of shared volumes. The planted bug `closed-connection` is gone, since safety no longer rests on a hang-up.
 

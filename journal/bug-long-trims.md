@@ -8,7 +8,7 @@ record towards a checkpoint. Trims that were acknowledged together also entered 
 
 **The fix.** The replay yields after every 256 MiB of trims. Trimmed blocks count towards a checkpoint, so one is due after 4 GiB. A volume has at most 1 GiB of long trims under way (`gateway/volume/backpressure`).
 
-**The tests.** Those of trims in `crates/testing/sim/tests/scenarios/long_requests.rs`. They take reallocations for a measure of the work in one step.
+**The tests.** Those of trims in `crates/testing/sim/tests/scenarios/requests/long_requests.rs`. They take reallocations for a measure of the work in one step.
 `trimmed_blocks_count_towards_a_checkpoint` shows the checkpoint.
 
 **What it cost.** A large discard takes a checkpoint for every 4 GiB that held data.

@@ -8,7 +8,7 @@ could see or change. One refused creation then held up every rename and clone in
 **Fix.** Each cell keeps a copy with a revision, and checks none of it. A quota is confirmed once a cell has it. Each term of the directory takes the newest copy after it has heard every cell,
 and adds the quotas of a cell that stood alone, for the tenants that have none.
 
-**Tests.** Those that begin with `a_quota` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs).
+**Tests.** Those that begin with `a_quota` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs).
 
 **Cost.** If the directory fails over while a cell is down, quotas can be neither listed nor set until that is back, and no tenant's volume grows or is given to a tenant. Version 9 adds a field to the cell's record, to the
 volume list and to the directory's changes. Until `weir upgrade finish`, only the directory's store has the quotas, and those of a cell that stood alone are not checked.

@@ -12,7 +12,7 @@ Any later list, of this term or another, either voids the call or shows the chan
 Two things at the gateway gave the name away too. It remembered a name's cell for all tenants alike, which delayed the refusal by half a second. And one that started in the cell that was down
 did not know the cluster's version, so it now joins other cells until one has answered.
 
-**Tests.** The last two of the real [`tenants.rs`](../crates/weir/tests/real/security/tenants.rs), and [`hidden_names.rs`](../crates/testing/sim/tests/scenarios/hidden_names.rs).
+**Tests.** The last two of the real [`tenants.rs`](../crates/weir/tests/real/security/tenants.rs), and [`hidden_names.rs`](../crates/testing/sim/tests/scenarios/cells/hidden_names.rs).
 
 **Cost.** Version 9 adds two calls and a field of the volume list. A change of tenant costs two volume lists, and a cell that has a directory refuses one from anybody else. The directory holds each name a second time.
 A cell whose names are unchecked is listed every second.

@@ -17,7 +17,7 @@ listed counted as knowing that cell's names.
 - A cell refuses another store while its directory calls, which that does every second. Names stay unique without this wait, which only stops two from taking turns.
 - The unit has a `DIRECTORY_STORE`, without which no bundle is made.
 
-**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs), those that begin with `a_directory_that_has_gone_back_in_time`, and
+**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs), those that begin with `a_directory_that_has_gone_back_in_time`, and
 `directories_with_different_stores_give_no_name_out_twice`.
 
 **Cost.** If the directory restarts or fails over while a cell is down, no name is given and none of that cell's volumes is deleted until the cell is back, and a client that asks

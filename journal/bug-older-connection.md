@@ -8,7 +8,7 @@ The abandoned write arrived, made its connection the writer, and replaced the ac
 **The fix.** A connection takes over only if no other has written since it was opened. Its handshake tells the owner, whose writer must
 claim again before its next write. Each claim is recorded, and shuts out all other connections so far. [The rule](../docs/one-writer.md#how-weir-knows).
 
-**The tests.** The two that begin `a_first_write` in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/one_writer.rs)
+**The tests.** The two that begin `a_first_write` in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/writers/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/writers/one_writer.rs)
 `the_death_of_a_writer_s_gateway_does_not_hide_whether_it_wrote_after_a_connection_was_opened` and its two neighbours. The seeds' clients go back to older connections.
 
 **What it cost.**

@@ -7,7 +7,7 @@ later creation, rename, undeletion and clone in the same call, each time that it
 
 **Fix.** It carries out the rest, and then reports the refusal. The creation stays recorded until the cell has the domains, or `weir volume delete --force` calls it off.
 
-**Test.** `a_creation_that_its_cell_refuses_holds_up_no_other_change` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs).
+**Test.** `a_creation_that_its_cell_refuses_holds_up_no_other_change` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs).
 
 **Cost.** None.
 

@@ -13,7 +13,7 @@ name. And the directory took a name in a list for proof that its own creation ha
 - If two cells that were not restored have a name, both record that and answer no lookup for it, until an operator has renamed or deleted one volume. Status says so.
 - A creation, clone, rename or undeletion succeeds only if the cell lists the name with that call's request number.
 
-**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs), those that begin with `a_restored_cell`,
+**Tests.** In [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs), those that begin with `a_restored_cell`,
 `a_volume_that_is_created_after_a_restore_is_a_new_one` and `neither_of_two_volumes_that_share_a_name_is_served_until_one_has_been_renamed`.
 
 **Cost.** A restored cell serves nothing while the directory is down, or has yet to hear some cell in its term. Version 9 adds a field to the cell's record, to the volume list

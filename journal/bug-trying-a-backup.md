@@ -14,7 +14,7 @@ All of them pass through that one place, so it does not matter what has asked. N
 - Where room is tight, such extents are not encoded, since their stripes would only take more.
 - Admission does not wait for garbage to be cleaned, since that may free nothing. Without this, overwrites on a full cell of version 8 waited for ever.
 
-**Tests.** `trying_an_older_backup_deletes_nothing_that_it_cleans` and the six after it, in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/finished_restores.rs).
+**Tests.** `trying_an_older_backup_deletes_nothing_that_it_cleans` and the six after it, in [`finished_restores.rs`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs).
 
 **What it cost.** Every restore must now be finished. Until then the restored data gives no room back, cleaning and encoding it take more, and a full cell refuses overwrites.
 A cell of version 8 must finish its upgrade first. The record does not say which release made a restore, so all this also holds for a cell that the last release restored long ago.

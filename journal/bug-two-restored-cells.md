@@ -7,7 +7,7 @@ so clients could silently use the retired volume.
 
 **Fix.** It gives way only to a cell that is not restored and does not have the name on record as shared. Otherwise both record it as shared, and neither volume is served until an operator has renamed one.
 
-**Test.** `a_name_that_two_restored_cells_have_leads_to_neither_until_one_volume_has_been_renamed` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/directory_stores.rs).
+**Test.** `a_name_that_two_restored_cells_have_leads_to_neither_until_one_volume_has_been_renamed` in [`directory_stores.rs`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs).
 
 **Cost.** Such a name waits for an operator.
 

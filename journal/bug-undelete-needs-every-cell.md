@@ -8,7 +8,7 @@
 Before version 9 an empty `CheckDeletion`, which release 0.1.0 takes for nothing, says the same. The commands for deleted volumes, and `weir tenant list`, use the cells that answer and then exit non-zero.
 `undelete` asks for `--id` in that case.
 
-**Tests.** `the_time_of_a_deleted_volume_does_not_run_while_the_directory_or_another_cell_is_down` in [`deleted_volumes.rs`](../crates/testing/sim/tests/scenarios/deleted_volumes.rs), and
+**Tests.** `the_time_of_a_deleted_volume_does_not_run_while_the_directory_or_another_cell_is_down` in [`deleted_volumes.rs`](../crates/testing/sim/tests/scenarios/commands/deleted_volumes.rs), and
 `deleted_volumes_and_tenants_are_within_reach_while_another_cell_is_down` in the real [`cells.rs`](../crates/weir/tests/real/cells.rs).
 
 **Cost.** A field in `WatchCell`, and two calls a second to each cell before the finish. While one cell is down, or the directory has release 0.1.0, no cell purges by itself. Status says so, and `weir volume purge` works.

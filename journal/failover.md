@@ -6,7 +6,7 @@ In the simulator, the slowest of these cases fell from over 22 s to 9.3 s.
 
 **Problem.** A client should be served within 10 s of its gateway's death. [Starved VMs](many-machines.md#250-machines) took 16 and 21 s, and one kept a starved controller
 as leader for 14 s. [The audit](audit.md) saw nearly 30 s with a lone controller that kept dying. Each wait on the way was listed, and given a scenario in
-`sim/tests/scenarios/failover.rs`. Times are virtual, from one seed each, with a client that gives up after 5 s.
+`sim/tests/scenarios/metadata/failover.rs`. Times are virtual, from one seed each, with a client that gives up after 5 s.
 
 | The gateway loses power, and | Before | After | The wait |
 |---|---|---|---|

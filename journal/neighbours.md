@@ -9,7 +9,7 @@ Every request carries a stopwatch, so `weir top` and the metrics say what slow o
 In the `neighbours` scenario, floods took the quiet volumes' read p99 from 2.6 to 53 ms, and their write p99 from 3 to 184.
 A shared, busy 32-core VM cannot measure that, so the figures here are from the simulator, whose time is exact and whose
 devices are the same stand-ins. It charges nothing for processor time. Eight volumes make 1,000 small requests a second,
-while two flood with writes and two with reads (`crates/testing/sim/tests/scenarios/neighbours.rs`).
+while two flood with writes and two with reads (`crates/testing/sim/tests/scenarios/gateways/neighbours.rs`).
 
 | Six nodes, 1 MiB sequential floods | Quiet read p99 | Quiet write p99 | Floods write |
 |---|---|---|---|

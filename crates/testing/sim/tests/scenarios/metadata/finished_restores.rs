@@ -11,7 +11,7 @@ use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
 use weir_wire::disk::DiskAction;
 use weir_wire::upgrade::SwitchOn;
 
-use crate::restores::*;
+use super::restores::*;
 use crate::{SECOND, replicated, set_back_to_version_8};
 
 /// Returns a node that has pieces of which the restored store has no record.

@@ -10,7 +10,7 @@ use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{AttachMode, GetStatus, ListClients};
 use weir_wire::names::{ListDeleted, PurgeVolumes, UndeleteVolume};
 
-use crate::directory_stores::at_version_8;
+use crate::cells::directory_stores::at_version_8;
 use crate::{SECOND, replicated};
 
 const BLOCKS: u32 = 200;

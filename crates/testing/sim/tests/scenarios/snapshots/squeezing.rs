@@ -7,7 +7,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
 use weir_wire::snapshots::FlattenVolume;
 
-use crate::false_slots::forge_at;
+use crate::redundancy::false_slots::forge_at;
 use crate::{MILLISECOND, SECOND, replicated};
 
 const BLOCKS: u32 = 1024;

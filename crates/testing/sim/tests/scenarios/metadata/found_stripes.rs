@@ -11,9 +11,9 @@ use weir_wire::admin::{DrainNode, FinishRestore};
 use weir_wire::disk::{DiskAction, stuck_drain, stuck_node_drain};
 use weir_wire::loss::AcceptLoss;
 
+use super::finished_restores::word;
+use super::restores::*;
 use crate::SECOND;
-use crate::finished_restores::word;
-use crate::restores::*;
 
 /// The old blocks stay where they were. These blocks and the checkpoint are in another extent, which has copies.
 fn checkpointed_with(seed: u64, blocks: Range<u64>) -> Cluster {
@@ -335,7 +335,7 @@ fn nothing_of_a_stripe_that_was_found_stays_once_its_volume_has_gone() {
         weir_wire::admin::DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() };
     cluster.ask(&call).unwrap();
     cluster.world.run_for(600 * SECOND);
-    crate::finished_restores::assert_nothing_is_in_use(&cluster);
+    super::finished_restores::assert_nothing_is_in_use(&cluster);
 }
 
 fn restored_after_cleaning(blocks: Range<u64>) -> Cluster {

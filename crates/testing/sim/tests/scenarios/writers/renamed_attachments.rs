@@ -10,7 +10,7 @@ use weir_wire::admin::AttachMode;
 use weir_wire::names::RenameVolume;
 
 use crate::SECOND;
-use crate::directory_stores::create;
+use crate::cells::directory_stores::create;
 
 fn reconnect(controllers: usize, commit_time: Duration, is_name_taken_again: bool) -> Result<(), String> {
     let cluster = Cluster::new(1, Shape { controllers, ..Shape::roomy(4) });

@@ -16,7 +16,7 @@ use weir_wire::usage::Caps;
 use weir_wire::writers::Whom;
 
 use crate::allocator::reallocations;
-use crate::neighbours::open_filled;
+use crate::gateways::neighbours::open_filled;
 use crate::{SECOND, plain_client, replicated};
 
 const REQUEST_BYTES: u64 = 256 << 10;

@@ -16,8 +16,8 @@ use weir_sim::{Cluster, Shape};
 use weir_wire::admin::{CapVolume, GrowVolume};
 use weir_wire::usage::Caps;
 
+use super::neighbours::open_filled;
 use crate::allocator::{held_bytes, held_in_large_blocks};
-use crate::neighbours::open_filled;
 use crate::{SECOND, copies, plain_client, replicated};
 
 const READ: u16 = 0;

@@ -8,10 +8,10 @@ use weir_sim::{Cluster, Shape};
 use weir_wire::control::ListNames;
 use weir_wire::tenants::ListQuotas;
 
-use crate::SECOND;
-use crate::directory_stores::{
+use super::directory_stores::{
     client_of, create, create_at, opens, quota_of, start_directory, volumes_named,
 };
+use crate::SECOND;
 
 /// The directory's store comes after those of the cells.
 const DIRECTORY: usize = 3;

@@ -1,0 +1,6 @@
+//! Operators' commands on volumes that are in use.
+
+mod deleted_volumes;
+mod new_policy;
+mod policies;
+mod repeated_commands;

@@ -1,0 +1,8 @@
+//! A gateway's threads, memory and fairness.
+
+mod idleness;
+mod invariants;
+mod memory;
+pub mod neighbours;
+mod stopping_gateways;
+mod threads;

@@ -1,0 +1,13 @@
+//! Controllers that fail, and metadata stores that are slow, are lost or go back.
+
+mod confirmed_changes;
+mod failed_witnesses;
+mod failover;
+mod finished_restores;
+mod found_stripes;
+mod giving_way;
+mod late_witnesses;
+mod restores;
+mod rollbacks;
+mod slow_store;
+mod wrong_store;

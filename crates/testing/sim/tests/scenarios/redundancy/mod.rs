@@ -1,0 +1,7 @@
+//! Encoding, repair and the checks of stored data.
+
+mod encoding;
+mod endless_waits;
+pub mod false_slots;
+mod repair;
+mod repair_pace;

@@ -1,0 +1,8 @@
+//! Clients' requests of every size and shape, and what they bring to flash.
+
+mod large_requests;
+mod long_reads;
+mod long_requests;
+mod slow_requests;
+mod tiering;
+mod unaligned;

@@ -1,0 +1,6 @@
+//! Nodes, disks and links that are slow, frozen or overloaded.
+
+mod dead_links;
+mod overload;
+mod slow_parts;
+mod stalls;

@@ -1,0 +1,6 @@
+//! Free space, cleaning and full cells.
+
+mod capacity;
+mod cleaning;
+mod full_cells;
+mod unusable_room;

@@ -1,0 +1,9 @@
+//! A volume's log passes to a new owner.
+
+mod blackout;
+mod hand_over;
+mod late_claims;
+mod lost_log_tail;
+mod ownership;
+mod restarts;
+mod waits;

@@ -1,0 +1,8 @@
+//! Who may write to a volume, and writes that come late.
+
+mod abandoned_requests;
+mod late_writes;
+mod one_writer;
+mod renamed_attachments;
+mod sharing;
+mod silent_gateways;
