@@ -17,7 +17,7 @@ pub use codec::{DecodeError, UnknownFormat, append, decode, encode, max_encoded_
 use serde::{Deserialize, Serialize, Serializer};
 
 /// This release's version. The first change to a format after a release raises it by one.
-pub const VERSION: u8 = 9;
+pub const VERSION: u8 = 10;
 /// The formats from this one on are read for ever, because what is stored is never converted.
 pub const FIRST_VERSION: u8 = 8;
 
@@ -75,7 +75,7 @@ impl ClusterVersion {
 impl Default for ClusterVersion {
     /// Returns the version that allows nothing new, which is safe to use until the real one is known.
     fn default() -> Self {
-        Self(FIRST_VERSION)
+        Self(VERSION - 1)
     }
 }
 
