@@ -16,5 +16,5 @@ Another found that a script which kept setting the same cap then starved snapsho
 ## A gateway that forwarded never heard of a new cap (P14)
 
 The same tester capped a volume that a backup was reading through another gateway. That gateway went on giving those connections the room of uncapped ones, so their waiting requests filled the tenant's share, and its other volume waited 19 s for each read.
-Only the owner was told of a change. Now every gateway that has clients of the volume is told too (`a_gateway_that_only_forwards_a_volume_is_told_of_its_cap_too`).
+Only the owner was told of a change. Now every gateway that has clients of the volume is told too (`a_gateway_that_only_forwards_a_volume_is_told_of_its_cap`).
 If a failover loses that news, the owner still keeps the cap, and the other gateway learns of it from its next lookup or when the command is repeated.

@@ -8,6 +8,6 @@ So a first victim whose blocks had all been moved took the next output too, and 
 
 **The fix.** A round that has moved no block is not repeated, so the checkpoint follows.
 
-**The test.** `nor_does_it_open_extents_for_ever_for_a_victim_in_which_only_pages_are_live`.
+**The test.** `cleaning_does_not_open_extents_for_ever_for_a_victim_in_which_only_pages_are_live`.
 
 **The cost.** None. One empty extent is still opened each time.

@@ -14,6 +14,6 @@ five seconds of silence, and the writes that were waiting are then not in doubt.
 The same run then kept its connections, and the longest wait was 26 s, where a fair queue would give 14 s.
 That wait breaks no promise, since every request ends and there is no fault. Nor does the simulator show it: with writes of 32 MiB, the second test below ends after 14.2 s, of which the link needs 12. Its cause was probably that of [the repeated appends](bug-repeated-appends.md).
 
-**The tests** are `forwarded_writes_that_are_more_than_a_link_may_queue_take_turns` and `so_do_the_appends_of_many_volumes_to_one_node`.
+**The tests** are `forwarded_writes_that_are_more_than_a_link_may_queue_take_turns` and `appends_of_many_volumes_to_one_node_that_are_more_than_a_link_may_queue_take_turns`.
 
 **The cost.** While a link to a node is that far behind, a volume with a copy there sends more only if it has under 8 slots in flight, as it does for a lagging node. No format has changed.

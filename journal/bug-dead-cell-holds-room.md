@@ -23,6 +23,6 @@ While a tenant's share is held by a dead cell, its other cells get 4 MiB each.
 ## What a second tester found
 
 - **Forwarded requests** had one room for all cells too. Each cell is now assured of 32 MiB there as well (`requests_that_were_forwarded_for_one_cell_leave_room_for_those_of_another`).
-- **A question that only the directory could answer** kept its turn while that was down. Such a question now gives up its turn after 1 s, and asks again in a queue of its own (`nor_do_those_that_wait_for_the_directory_to_deny_a_name`).
+- **A question that only the directory could answer** kept its turn while that was down. Such a question now gives up its turn after 1 s, and asks again in a queue of its own (`a_tenants_clients_that_wait_for_the_directory_to_deny_a_name_hold_up_no_others`).
   Many that begin at once still delay a newcomer by 1 s for each eight. The search for a renamed volume's attachment does the same after 0.3 s.
 - A third tester found that this cut short the wait for a silent cell's word, again and again. Once a cell has said that it has the name, the rest is no longer timed.

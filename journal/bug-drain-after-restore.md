@@ -42,7 +42,7 @@ At first, any `finish-restore` gave such stripes up. An independent tester of th
 but those that joined after the backup are unknown until they call, and being the emptiest they have many of the new stripes. If they were slower than the operator, the pieces on the old nodes were deleted, and then theirs.
 
 No search can be complete, so every such piece now stays, status says which nodes to start, and a drain's `--wait` fails with that reason. Only `--no-more-nodes` ends the search.
-That word is not stored: a new term keeps whatever is left, and status asks for it again. `nor_one_whose_other_pieces_are_on_nodes_that_were_added_after_the_backup` shows the bug.
+That word is not stored: a new term keeps whatever is left, and status asks for it again. `finishing_the_restore_does_not_delete_a_stripe_whose_other_pieces_are_on_nodes_added_after_the_backup` shows the bug.
 
 **What it cost.** The call has a new field, and a drain may need one more command. The two tests of such drains had expected the plain word to delete the pieces, which was the bug. They now check that it does not, and then give the flag.
 A provenance that lists its stripe's nodes was not tried, since it would take room in the record of every piece.

@@ -17,5 +17,5 @@
 An independent tester of the operator's tools found this on real processes. An older backup had been restored, and the restore was not finished, so the pieces of the latest backup were all kept.
 The regular backup then replaced the latest one, since a restore moves the revision past that of every backup. A volume that only it knew was lost.
 
-Until a restore has been finished, a backup now replaces only the very backup that was restored, or one that has been taken since. The test is `nor_does_it_replace_a_later_one_while_an_older_one_is_being_tried`.
+Until a restore has been finished, a backup now replaces only the very backup that was restored, or one that has been taken since. The test is `a_backup_does_not_replace_a_later_one_while_an_older_one_is_being_tried`.
 The cost is that backups to other, older files fail for that long. A restore that 0.1.0 made has left no record, and is not covered.

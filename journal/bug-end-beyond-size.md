@@ -10,4 +10,4 @@
 
 **What it cost.** One more read of a disk that has no label.
 
-**A second case.** Another tester found on real processes that the first fix looked only if the given size was the smaller one. A file may also be given a larger one. The check now looks whenever the two differ, as `nor_is_a_file_with_something_at_its_end_although_a_larger_size_is_given` shows.
+**A second case.** Another tester found on real processes that the first fix looked only if the given size was the smaller one. A file may also be given a larger one. The check now looks whenever the two differ, as `a_file_with_something_at_its_end_is_not_formatted_although_a_larger_size_is_given` shows.

@@ -68,7 +68,7 @@ every job waits for its witness, and none starts without one while a node of the
 
 **Fix.** An extent whose pieces a job has found to disagree is on record until the false piece is known, or the extent is rebuilt or deleted.
 
-**Test.** `nor_does_it_after_a_failover`.
+**Test.** `a_move_after_a_failover_does_not_put_a_false_copy_in_the_place_of_a_true_one`.
 
 **Cost.** A new key, `d/`, from version 9. Before that no slot is signed, and a liar is believed anyway.
 

@@ -6,6 +6,6 @@
 
 **The fix.** A gateway stays in a cell while it owns a shared volume there.
 
-**The test.** `it_keeps_it_while_that_client_is_silent_too_since_a_new_owner_would_disconnect_it`.
+**The test.** `a_gateway_keeps_a_shared_volume_whose_client_at_another_is_silent_since_a_new_owner_would_disconnect_it`.
 
 **What it cost.** The gateway keeps its session in that cell even if the volume has no clients, since it is not told when one leaves another gateway.

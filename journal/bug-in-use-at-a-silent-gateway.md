@@ -27,7 +27,7 @@ a client has left. Waiting in the handshake for a session broke the rule that cl
 fell silent, a client that had sent nothing, and one whose gateway had handed the volume over. Each is a test. Recording the uses only once a gateway is silent would miss one that fails together with the leader.
 
 **A second review** slowed the store until a lookup took over 2 s. The renewals of that time could not name the volume yet, so the use ended before its client was served
-(`so_does_one_whose_lookup_a_slow_store_has_held_up`). A use now ends only once the store has confirmed a renewal from 2 s after it. A frozen leader and a link that was cut one way found nothing.
+(`a_client_whose_lookup_a_slow_store_has_held_up_keeps_its_volume_in_use_if_its_gateway_fails`). A use now ends only once the store has confirmed a renewal from 2 s after it. A frozen leader and a link that was cut one way found nothing.
 
 Until version 9 is switched on there is no such record, and the leader goes by the claims that it has seen and by the owners that it inherits.
 

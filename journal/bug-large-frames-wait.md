@@ -18,7 +18,7 @@ At a gateway, a connection is counted against its cell once it has named that.
 **The tests** are the last three of `wire/tests/relay.rs`.
 
 **What the next tester found.** Without TLS all callers shared four turns, so one gateway with a slow link held up the others for 15 to 40 s. They are now told apart by their machines' addresses
-(`nor_do_those_of_a_machine_with_a_slow_link_hold_up_the_large_calls_of_another`). Gateways on one machine still share their turns.
+(`large_calls_over_one_machine_s_slow_link_do_not_hold_up_those_of_another`). Gateways on one machine still share their turns.
 
 **What it cost.** Each four silent frames still hold up the next for a second. A live sender that is silent for as long, while others wait, has to send again.
 A gateway's certificate can pin as much at another gateway for each cell as it could in all. The protocol is unchanged, since 0.1.0 also takes a pong that it has not asked for.

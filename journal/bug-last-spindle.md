@@ -12,7 +12,7 @@ The tester also saw in the code that the drain of a disk that is astray was not 
 
 **The cost.** A cell with no failure domain to spare stops taking writes when a node's only spindle goes astray, as it does when that node is lost. It used to go on without headroom.
 A new leader counts such a node's room until it hears that node, or gives it up. An independent tester had a drain accepted in that way, which then stopped all writes.
-No fix was tried: the node's record would have to say so. `nor_does_it_count_again_if_it_is_off_during_a_failover` is expected to fail.
+No fix was tried: the node's record would have to say so. `a_node_whose_last_spindle_is_draining_counts_as_no_room_if_it_is_off_during_a_failover` is expected to fail.
 
 **What was rejected.** If the node reported no size, it would still count as a failure domain.
 
@@ -24,7 +24,7 @@ No fix was tried: the node's record would have to say so. `nor_does_it_count_aga
 
 **The fix.** While a spindle is astray they wait 60 s, as for any shortage that may end by itself. The test is `writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_seconds`.
 
-**What is left.** After that they get ENOSPC, and `so_they_do_if_the_paths_are_away_for_minutes` is expected to fail. Until version 9 is on, the controller cannot tell such a disk from one that was told to drain, so they wait only 3 s.
+**What is left.** After that they get ENOSPC, and `writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_minutes` is expected to fail. Until version 9 is on, the controller cannot tell such a disk from one that was told to drain, so they wait only 3 s.
 A cell that keeps its headroom but is full without those spindles refuses new blocks as any full cell does.
 
 **What was rejected.** To go on counting the spindle lets writes take the headroom, which is the bug above. To write to it would acknowledge data that the next start does not find.

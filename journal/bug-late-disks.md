@@ -231,7 +231,7 @@ If that disk is mounted while the node runs, the file that it hides is drained.
 
 **The fix.** A node's record has the disk that was last in service at each path. Another disk there after a start needs trust if it lies on another file system.
 
-**The test.** `nor_do_full_sets_of_former_stand_ins`.
+**The test.** `full_sets_of_former_stand_ins_acknowledge_nothing_that_their_mounts_will_hide`.
 
 **The cost.** Two fields in a node's record, which is saved once more at each start.
 
@@ -290,7 +290,7 @@ What a node has saved no longer counts once it is on other disks.
 **The test.** `a_term_that_has_been_validated_is_not_reported_again_after_a_start`.
 
 **The cost.** Flash that once had the journal was at first recognised only by the node's list of intact incarnations, which is cleared or runs over.
-From version 9 on the membership also says which incarnation moved the journal off it, in up to 11 bytes, and `nor_is_it_after_many_starts` shows that. The flash is left out only if that incarnation wrote it last.
+From version 9 on the membership also says which incarnation moved the journal off it, in up to 11 bytes, and `a_term_that_has_been_validated_is_not_reported_again_after_many_starts` shows that. The flash is left out only if that incarnation wrote it last.
 Version 8 can record nothing, so after a move at that version such a restore may again need `accept-loss`. `nor_is_it_if_the_journal_has_moved_at_version_8` is expected to fail.
 To leave out all flash without the journal is not safe: a journal that was given up while it was late may have the only copy of a version, and an error is better than a rollback that goes unnoticed.
 
@@ -334,14 +334,14 @@ A disk whose mount has gone keeps its vote, and a change of identity closes the 
 **The cost.** No other disk can be added to a node while a mount hides an active one.
 
 **That fix caused a bug,** which the next tester found on real processes. After a disk's mount had gone, `weir disk add` made a file beneath the mount point, and drained the healthy disk into it.
-The command is now refused there (`nor_does_it_take_a_file_beneath_that_mount_at_a_command`). So it is where the link to a block device in service leads to another, at which it had succeeded and done nothing.
+The command is now refused there (`a_node_takes_no_file_beneath_a_mount_that_has_gone_even_at_a_command`). So it is where the link to a block device in service leads to another, at which it had succeeded and done nothing.
 Such a disk must be drained and removed first. `a_block_device_whose_link_is_changed_is_drained_and_then_replaced` tries that on loop devices.
 
 **That refusal was a dead end** in a small or full cell, as an independent tester of the core found on real processes. The drain needed a new disk first, and every other path was refused too.
 A disk whose mount or link has gone now bars no path that is new to the node (`a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path`). Such a disk is drained and gets no new data.
 The next tester found that a node all of whose mounts had gone then took data on a disk that no disk at its next start named. So one active disk must still be at its path (`no_disk_is_added_while_the_next_start_would_find_none_that_names_it`).
-Another found the same for a disk that had been added earlier. While all the disks that the node's flags name are astray, the added ones now are too (`nor_does_one_that_was_added_earlier_stay_active`). Status then wrongly says of them too that their paths lead elsewhere,
-and in a cell of three nodes writes wait. That attempt fell short: the next tester removed the astray disks, as status advises, and the added ones took data again. `nor_is_it_active_again_once_the_others_have_been_removed` is expected to fail.
+Another found the same for a disk that had been added earlier. While all the disks that the node's flags name are astray, the added ones now are too (`an_added_disk_does_not_stay_active_while_the_next_start_would_find_none_that_names_it`). Status then wrongly says of them too that their paths lead elsewhere,
+and in a cell of three nodes writes wait. That attempt fell short: the next tester removed the astray disks, as status advises, and the added ones took data again. `an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed` is expected to fail.
 To keep them drained would also stop a node whose flags have been changed for its next start, which it cannot know.
 To allow its own path if another file system is mounted there was rejected, since that may be a blank one that lay beneath the real one. So a disk that has just failed is still refused there for the seconds until its node has noticed.
 
@@ -365,7 +365,7 @@ Its pieces are moved, or its journal is emptied and left. Nothing about it is sa
 If the cell lacks its headroom without the spindles that are astray, writes [wait and then get ENOSPC](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds).
 A link that changes to another port of the same disk counts too, until the node is restarted.
 
-**What the next tester found.** A mount that the node's user may not enter was missed, since only "no such file" counted. Now so does each error that says that a path cannot be followed (`and_when_its_path_can_no_longer_be_followed`).
+**What the next tester found.** A mount that the node's user may not enter was missed, since only "no such file" counted. Now so does each error that says that a path cannot be followed (`a_device_knows_when_its_path_can_no_longer_be_followed`).
 
 **What this does not cover.** What a disk took before the node looked is as safe as what it held already: it is moved if there is room, and is otherwise out of reach after a start until the path is back.
 

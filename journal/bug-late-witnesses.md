@@ -40,7 +40,7 @@ since three witnesses are too few for 3 copies. Losses within the tolerance are 
 At first a drained node waited for that too, and one that was wiped at once was then waited for after a blackout (`a_node_that_is_wiped_as_soon_as_it_has_been_drained_is_not_waited_for`).
 It is now excused in the step that empties it, if enough witnesses are at hand to save that.
 
-**Tests.** `nor_if_all_other_nodes_had_been_declared_lost` and the two after it, and `writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_and_again`.
+**Tests.** `disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_declared_lost` and the two after it, and `writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_and_again`.
 
 **Cost.** If more nodes go at once than the policy survives, and fewer than 3 domains are left, or 5 with 3 copies, nothing is written until some return or are forgotten. Writes used to go on after `rebuild_after`, and
 [are now refused](bug-refusals-without-witnesses.md). Those nodes also stay witnesses, so a failover meanwhile holds up reads too.
@@ -55,7 +55,7 @@ A's new incarnation. So only a blackout needs the wait, and [a takeover already 
 
 **Fix.** A node that restarts before a term has heard it is recorded as such, through any failover. The term waits while the silent domains and one such domain could be all that saved a write (`may_hide_writes`).
 
-**Tests.** `nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach` and the two after it. `only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is_forgotten` bounds the cost.
+**Tests.** `disks_that_went_back_serve_no_old_data_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach` and the two after it. `only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is_forgotten` bounds the cost.
 
 **Cost.** After a blackout, volumes with 2 copies wait for one silent domain of three, and those with 3 copies for two of up to five, until a node is back or forgotten. That used to hold only for the volumes
 whose logs were on those nodes. A node's standing has a new value. At version 8 it is not recorded, so a second failover forgets it.
@@ -70,7 +70,7 @@ An independent tester of that fix found this on real processes. Of three nodes, 
 
 **Cause.** Only nodes in service counted as silent, and the store that said which those were was the one in question.
 
-**Fix.** A silent witness counts whatever the store says of its service. The test is `nor_if_the_old_store_has_the_late_node_in_maintenance`.
+**Fix.** A silent witness counts whatever the store says of its service. The test is `disks_that_went_back_serve_no_old_data_if_the_old_store_has_the_late_node_in_maintenance`.
 
 **Cost.** After a blackout, a small cell waits for a node that is stopped for maintenance as it does for any other.
 

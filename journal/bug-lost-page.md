@@ -17,7 +17,7 @@ Neither reads the leaf of a deferred block any more, since the summary says wher
 If a slot may be referred to by a page that is missing, the cleaner leaves that slot alone, moves the rest, and tries other victims first from then on.
 That destroys nothing, because an extent is deleted only when the map counts no live bytes in it. A write over a deferred block now counts as an overwrite without its leaf, so it is taken also when room is short.
 
-`nor_do_later_writes_to_it_hang_a_takeover_once_the_acceptance_is_used_up` and `nor_do_they_keep_their_extents_from_being_cleaned` show it.
+`later_writes_to_a_lost_leaf_hang_no_takeover_once_the_acceptance_is_used_up` and `writes_to_a_lost_leaf_do_not_keep_their_extents_from_being_cleaned` show it.
 
 **That fix caused a bug,** which the next tester found on real processes. A victim that a lost page keeps alive is never deleted, so the copies of its other blocks took room and freed none, until the headroom was gone.
 Once a round has met a lost page, the cleaner now counts a victim's survivors first, and copies nothing out of it unless they are all that is live there.
@@ -43,7 +43,7 @@ Reading the code showed a second victim: after one write under that page, no oth
 **The fix.** Every half second, either task makes an attempt of its own at a page that it waits for. If that fails for want of a node, it passes the page over for this round, as it does a lost one.
 That gives nothing up. A page that is only slow is still waited for, and so is any page that a client or a replay needs.
 
-**The tests.** `nor_does_a_dead_node_of_that_leaf_stop_the_cleaning` and `nor_does_it_keep_other_leaves_from_being_read_for_their_writes`.
+**The tests.** `a_dead_node_of_a_lost_leaf_does_not_stop_the_cleaning` and `a_dead_node_of_a_lost_leaf_does_not_keep_other_leaves_from_being_read_for_their_writes`.
 
 **The cost.** A page that takes over half a second is read once more. A sound volume whose page has been out of reach has its victims read twice until its owner changes, and its deferred blocks may be merged 10 s later.
 

@@ -38,7 +38,7 @@ A gateway sees the same there as in a migration that succeeds: the target connec
 **The fix.** With `--refuse-late-writes`, which the guide now gives, the target obeys the same rule as any connection, and so connects once more. Its source is paused by then, so the second try succeeds.
 Status and the log mention it only if the client has not repeated its write after 2 s, and it does not count towards the warning that clients take turns.
 
-**The tests.** `nor_does_that_of_a_migration_that_failed_if_it_refuses_late_writes`, and the real `the_first_write_of_a_migration_s_target_needs_a_new_connection_only_if_it_refuses_late_writes`.
+**The tests.** `the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`, and the real `the_first_write_of_a_migration_s_target_needs_a_new_connection_only_if_it_refuses_late_writes`.
 A real Linux guest with the documented options migrates with no I/O error, in `a_guest_migrates_to_an_attachment_that_refuses_late_writes`.
 
 **What it cost.** A flag, and a field in the attachment. A target with that flag and no `reconnect-delay` gets an error for its first write.

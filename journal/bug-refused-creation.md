@@ -13,5 +13,5 @@ later creation, rename, undeletion and clone in the same call, each time that it
 
 ## It also stopped the time of deleted volumes
 
-The directory took such a cell for one that fails, and so told every cell that it could not undelete. The author of that rule suspected it, and `nor_does_it_stop_the_time_of_deleted_volumes` proved it.
+The directory took such a cell for one that fails, and so told every cell that it could not undelete. The author of that rule suspected it, and `a_creation_that_its_cell_refuses_does_not_stop_the_time_of_deleted_volumes` proved it.
 A cell that refuses nothing but creations now counts as working, and the test undeletes a volume there.

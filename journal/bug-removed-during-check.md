@@ -18,7 +18,7 @@
 
 **The fix.** No spindle is removed while it can be read and has pieces.
 
-**The test.** `nor_is_a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full`.
+**The test.** `a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full_is_not_removed_with_its_pieces`.
 
 **What it cost.** If the pieces cannot be moved, the spindle must be unplugged, or failed with `weir node throttle --fail-disk`, before it is removed.
 

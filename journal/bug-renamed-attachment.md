@@ -21,4 +21,4 @@ if the volume has been renamed a second time between the two questions.
 
 **The fix.** While that lookup waits, it asks the cells twice a second, and gives the old name up if the attachment has another (`gateway/front/exports`).
 
-**The test.** `it_needs_neither_the_directory_nor_the_cell_that_has_its_old_name`. **The cost** is a question to each cell for each handshake that waits.
+**The test.** `the_uri_of_a_renamed_volume_needs_neither_the_directory_nor_the_cell_that_has_its_old_name`. **The cost** is a question to each cell for each handshake that waits.

@@ -34,10 +34,10 @@ may stay degraded for as long as another node is away.
 
 **Trims were still refused while that node was back and not yet resumed.** It has been told that it may stop, so good pieces must not be moved to it. But it was repair that had filled the others, since it used that node last of all.
 While the headroom is broken, repair now gives lost pieces to a node that takes only repairs before it takes the room that trims need on the others. That is only an order of preference, so no piece goes without a target for it.
-The test is `they_go_on_too_while_that_node_is_back_and_not_yet_resumed`, and 40 more runs on four shapes passed too. The cost is that a few more pieces are rebuilt on a node that may stop again.
+The test is `trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed`, and 40 more runs on four shapes passed too. The cost is that a few more pieces are rebuilt on a node that may stop again.
 Pieces that have a sibling on that node can still take the others' room, as can those that are planned together with a drain's. `weir node resume` would end that.
 An independent tester of this fix still had trims refused, later than before: they make the cleaner copy what survives, and its output cannot go to the node in maintenance. That is open, and no further fix was tried.
-`nor_do_they_stop_once_they_have_made_the_cleaner_work` is expected to fail.
+`trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work` is expected to fail.
 
 **What is not promised.** Progress is argued and not proved. Cleaning can stop if its victims give their room back on other nodes than those that have run out, and then only extents that die whole make room.
 Each volume that trims keeps up to 24 slots, so very many of them in a small cell can still use up the room, and are then refused.

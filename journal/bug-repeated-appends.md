@@ -16,7 +16,7 @@ link carries, and a further move wastes little. Time at the node does not count,
 | 2 copies, writes of 4 MiB | Nothing was answered before, and 2.8 now | The whole run before, and 19 s now |
 
 **What is left.** Those longest waits are all for a volume's first answers. What is in flight when the link turns out to be slow is still abandoned once, and the link needs 16 s to carry it here.
-After that, nine tenths of the link are useful, and no volume with writes of 4 MiB went over 7 s without an answer. Status does not warn of a slow link. `nor_does_it_waste_the_first_of_them` is expected to fail.
+After that, nine tenths of the link are useful, and no volume with writes of 4 MiB went over 7 s without an answer. Status does not warn of a slow link. `a_gateway_with_a_slow_link_does_not_waste_its_first_appends` is expected to fail.
 
 **The tests** are `a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends`, whose load took about 400 s before and takes 30 s now, and
 `little_is_sent_after_a_failure_until_the_network_is_prompt_however_slow_the_nodes_are`. The first needs small socket buffers: with large ones the simulator's probes are late too, and the nodes are not blamed.

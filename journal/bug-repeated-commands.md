@@ -25,4 +25,4 @@ prompt, before its first try (`a_volume_that_is_rolled_back_and_renamed_while_th
 the directory has learnt from one cell. Mixing those two up remains possible while the call itself is being tried.
 
 A rollback and a rename during the call's tries had the same effect, since a rollback gives a volume a new identifier. From version 9 its record and its report keep the first one, and the command looks for that
-(`nor_is_one_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way`). The controller also took a volume that was rolled back during its poll of the gateways for deleted, and now refuses (`a_deletion_that_a_rollback_overtakes_is_not_reported_as_done`).
+(`a_volume_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way_is_not_reported_as_deleted`). The controller also took a volume that was rolled back during its poll of the gateways for deleted, and now refuses (`a_deletion_that_a_rollback_overtakes_is_not_reported_as_done`).

@@ -34,13 +34,13 @@ Heartbeats' replies, deletions and fences carry it. A node whose last deletion i
 - An extent that has been through two restores is not vouched for, since the first may have found it gone.
 - Two nodes must vouch, unless the extent has one copy, and [now all must](#the-same-for-a-log-that-is-not-empty). One alone may have been rolled back to before the extent was written.
 
-`nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty` shows it, and the tests after it show each way of being wrong.
+`a_restore_needs_no_acceptance_if_the_nodes_have_restarted_and_an_open_extent_is_empty` shows it, and the tests after it show each way of being wrong.
 
 **What it cost.** Version 9 has a new field in four messages, and up to 34 more bytes in a journal frame's header. The command is still needed for an empty extent
 at version 8, after two restores, or if its nodes have restarted and have deleted anything or met another term since the backup.
 
 An independent review found that a node whose flash was late after the restore went on from the older account in its tables, which then replaced the journal's. It vouched for a piece that it had deleted
-(`nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late`). No older bytes were seen in a simulated cell. A node that starts without its latest records now begins its account afresh, so it may need the command too.
+(`a_node_does_not_deny_a_deletion_since_the_backup_because_its_flash_was_late`). No older bytes were seen in a simulated cell. A node that starts without its latest records now begins its account afresh, so it may need the command too.
 The review also read the fix against races of heartbeats with deletions, deletions at version 8 and the smallest journals, and found no fault there.
 
 ## An empty extent that was given up (P49)
@@ -49,10 +49,10 @@ A busy machine showed this in the real test of a backup of etcd. A gateway gives
 
 A node no longer counts the deletion of a piece that it does not have, has not lost, and cannot have on a disk that is away. Once it has restarted, that leaves it as it would be if the call had never come.
 This was tried once before and dropped, because the real test failed as often. The reason was the third case below.
-`nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since`, `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` and `only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching` show it.
+`a_restore_needs_no_acceptance_if_a_node_of_an_empty_extent_has_been_slow_and_the_nodes_have_restarted`, `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` and `only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching` show it.
 
 Thinking that through showed a way to be wrong that had been there before. A node that had lost a disk with a sealed piece, and had restarted, vouched that it had never had the piece.
-Two such nodes could have made a written extent look empty. A loss now begins the account of deletions afresh (`so_does_the_loss_of_a_disk_with_sealed_pieces`).
+Two such nodes could have made a written extent look empty. A loss now begins the account of deletions afresh (`the_loss_of_a_disk_with_sealed_pieces_ends_a_node_s_vouching`).
 
 **What it cost.** A node that has lost a disk since the backup vouches for no empty extent once it has restarted. No format has changed.
 
@@ -61,7 +61,7 @@ Two such nodes could have made a written extent look empty. A loss now begins th
 An independent tester of that fix found both on real processes. After a restore, writes from before the backup read as zeros, with no warning.
 
 **A node that had lost a spindle, and had not restarted.** It kept no record of the sealed pieces that went with the spindle, and was sent no deletion while it counted as lost. So it swore that it had never had the piece, and one running node is believed.
-It now no longer claims to recall any piece up to the newest that it has lost in this way. `so_does_the_loss_of_a_disk_with_sealed_pieces` asks before the restart too.
+It now no longer claims to recall any piece up to the newest that it has lost in this way. `the_loss_of_a_disk_with_sealed_pieces_ends_a_node_s_vouching` asks before the restart too.
 
 **Two nodes on old images of their disks,** with 3 copies. Both vouched that the extent was empty, and outvoted the third, which said that it might have deleted its piece. The fix above had made that easier, since the deletion of a piece that they lacked no longer told them of their gap.
 Restarted nodes are now believed only if every copy vouches. `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` shows it.
@@ -74,11 +74,11 @@ The next tester found two more on real processes. The two old images were still 
 And a single node on an old image cut a log short, if the other copies had been deleted since the backup, as encoding does. Only empty copies had been doubted.
 
 After a restore, the open copy of a restarted node is now believed only if all the extent's nodes answer, and each is intact and has its piece or vouches that it has deleted none. Within a policy's tolerance one of those is right.
-A sealed piece is whole on any image, so it is still believed alone, and a fence's reply now says which it is. So is a node that has kept running. `nor_where_it_ends_unless_its_piece_is_sealed` and the test before it show that.
+A sealed piece is whole on any image, so it is still believed alone, and a fence's reply now says which it is. So is a node that has kept running. `after_a_restore_one_restarted_node_proves_where_an_extent_ends_only_if_its_piece_is_sealed` and the test before it show that.
 
 A third tester found three faults in that. A node that had been rolled back, and was then told to seal a piece at more slots than it had, recorded it as whole (`a_copy_that_is_shorter_than_its_seal_is_not_intact`).
-A takeover kept an answer as doubted after the reason had gone, so nodes that answered in turns gave errors (`nor_does_it_if_they_answer_in_turns`).
-And a spare that the controller had made for a late node was never sure, so a loss had to be accepted though every node was back (`nor_does_it_if_a_node_of_the_open_extents_is_late`). All are mended.
+A takeover kept an answer as doubted after the reason had gone, so nodes that answered in turns gave errors (`a_restore_needs_no_acceptance_if_the_nodes_of_the_open_extents_answer_in_turns`).
+And a spare that the controller had made for a late node was never sure, so a loss had to be accepted though every node was back (`a_restore_needs_no_acceptance_if_a_node_of_the_open_extents_is_late`). All are mended.
 
 **What it cost.** The reply to a fence has one more field at version 9. After a restore and a blackout, a volume with 3 copies no longer goes on without a node of an open extent, and needs `accept-loss` if that is gone for good.
 That cannot be had together with the right answer, since a node that is away looks like one that was drained.
@@ -87,17 +87,17 @@ That cannot be had together with the right answer, since a node that is away loo
 
 ## What is left of P49
 
-`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_do_two_restores_in_a_row` are expected to fail. Both give errors and no wrong answer, and accepting loses nothing. No fix has been tried.
+`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `two_restores_in_a_row_that_have_lost_nothing_need_no_acceptance` are expected to fail. Both give errors and no wrong answer, and accepting loses nothing. No fix has been tried.
 At version 8 a node may neither save its account of deletions nor be asked for it. For two restores, each node would have to keep a verdict on every restore that an open extent has been through, including those that no controller ever ran on.
 
-The third case is any deletion since the backup, whichever volume it is for (`nor_does_it_if_pieces_of_another_volume_have_been_deleted_since`). A slow node is enough, if a gateway gives up an extent that it has begun to write.
+The third case is any deletion since the backup, whichever volume it is for (`a_restore_needs_no_acceptance_if_pieces_of_another_volume_have_been_deleted_since`). A slow node is enough, if a gateway gives up an extent that it has begun to write.
 With one node paused again and again, 3 runs of 16 asked for an acceptance after the fix above, and in each a node had deleted such pieces.
 A node would have to save which pieces it has deleted. A list that fits a journal frame's header runs over within moments in a busy cell, so none was built.
 
-The fourth is an empty extent that was given up, if its nodes have kept running (`nor_does_it_then_if_the_nodes_have_kept_running`). They remember the deletion, and that memory is also what stops a node from denying a piece that it has lost, so it was left.
+The fourth is an empty extent that was given up, if its nodes have kept running (`a_restore_needs_no_acceptance_if_a_node_of_an_empty_extent_has_been_slow_and_the_nodes_have_kept_running`). They remember the deletion, and that memory is also what stops a node from denying a piece that it has lost, so it was left.
 
 The check of the promises also got errors from a volume that no client had changed since the backup. The cleaner merges a volume's extents seconds after its last write, and deletes those that the backup names.
-`so_is_one_whose_extents_are_small` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.
+`a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore` is expected to fail, and passes its first half, in which the backup waits. Nodes do not know of backups, so a fix would have to keep every cleaned extent for as long as one may be restored.
 
 ## A volume that was deleted just before an orderly stop
 

@@ -110,6 +110,6 @@ An independent tester then found [holes in these fixes](bug-false-piece-believed
 ## What is left
 
 - Extents from before version 9 have no signatures, until their blocks are overwritten or cleaned. Nothing that was stored can tell their true bytes from false ones
-  (`a_false_copy_from_before_version_9_is_read_around`), or a true end of a log from a false one (`nor_of_an_extent_from_before_version_9`). Rewriting all old data at the upgrade would protect it from then on, and has not been tried.
+  (`a_false_copy_from_before_version_9_is_read_around`), or a true end of a log from a false one (`one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9`). Rewriting all old data at the upgrade would protect it from then on, and has not been tried.
 - A liar is one of the failures that a policy survives. If every honest copy is silent at a takeover, nothing tells a liar from the last honest survivor, on whose word the volume is promised to go on.
   Likewise a repair goes on without a witness that is missing or slow, unless its pieces have disagreed before. It may then copy false slots, which no gateway accepts.

@@ -9,9 +9,9 @@ A snapshot is refused if the cell would be below it without its volumes' garbage
 
 The review's trial fix wanted the whole growth reserve to be really free. Busy volumes fill four fifths of the spare room with garbage, so that would have refused snapshots on cells that are far from full.
 
-**The test.** `it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot`.
+**The test.** `a_full_cell_takes_overwrites_if_the_volume_whose_thin_garbage_it_counted_on_is_asked_for_a_snapshot`.
 
 **The cost.** A cell that is within about 6% of full may refuse a snapshot of a busy volume that has most of its garbage. It says to try again once that has been cleaned.
 
 **An independent review** brought the bug back in 12 seeds of 12. It overwrote a volume for the 7 s in which its snapshot waited for another volume's gateway, so the garbage was made after the check.
-The check is now made again when the cut is committed, with all the garbage that the owner last reported, and the snapshot is refused then if need be. The test is `it_does_so_too_if_that_garbage_is_made_between_the_order_for_a_snapshot_and_its_cut`.
+The check is now made again when the cut is committed, with all the garbage that the owner last reported, and the snapshot is refused then if need be. The test is `a_full_cell_takes_overwrites_if_thin_garbage_is_made_between_the_order_for_a_snapshot_and_its_cut`.

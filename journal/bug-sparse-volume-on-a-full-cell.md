@@ -11,7 +11,7 @@ Version 8 has it too. With three blocks in each leaf, or with such a volume in o
 
 So extents of pages always look best, and those with the guests' dead blocks hardly get a turn. The wait is so long because each extent that a cleaner opens counts as progress, for up to two minutes.
 
-**The test.** `it_takes_them_too_if_that_has_one_block_in_each_leaf` is expected to fail. The test before it has the same load on a dense volume, and passes.
+**The test.** `a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf` is expected to fail. The test before it has the same load on a dense volume, and passes.
 On nodes of 12 MiB with extents of 32 slots, the dense volume has overwrites refused too, in 6 seeds of 6. That has not been traced. It passes with 24 MiB and 64 slots, and by default extents have at least 256.
 
 **Attempts that failed.** None was kept.

@@ -21,7 +21,7 @@ A cell of version 8 must finish its upgrade first. The record does not say which
 
 **A gap in that fix.** An independent tester of it found on real processes that a [stripe which was found](bug-restore-hangs-the-volume.md#finding-the-stripe) could still be deleted.
 If it was made after some other restore, its identifiers lie above the floor, so a trial that overwrote, moved or deleted it destroyed the latest backup.
-Every piece that the store has not issued itself is now kept too, at no further cost. `nor_does_it_delete_a_stripe_that_it_has_found_and_that_was_made_after_another_restore` shows it.
+Every piece that the store has not issued itself is now kept too, at no further cost. `trying_an_older_backup_deletes_no_found_stripe_that_was_made_after_another_restore` shows it.
 
 **Cleaning took the headroom.** The same tester found that a lost node of a full cell was then not rebuilt. Cleaners were still given the last reserve and, after a fault, the headroom, although their victims stayed.
 They now get neither while the restore keeps any piece (`cleaning_that_frees_nothing_leaves_the_room_for_a_rebuild`). The controller does not know the victims, so on a full cell this also holds up the cleaning of newer data.

@@ -34,8 +34,8 @@ So no one machine's word takes a node down, and nor does a node's firewall that 
 **What it cost.** A renewal has a field more, and there is a new notification, both from `weir upgrade finish` on. Each node is called over one new connection every 3 minutes.
 A new leader takes such a node for up until it has checked it again, and its time as a suspect then begins anew. If no other node can call a node, one gateway that cannot is enough, though other gateways may.
 
-**What the next tester found.** The two nodes of a rack that only the controller could call passed the check through each other. A relay now has to be in another failure domain (`so_has_a_failure_domain_whose_nodes_can_also_call_each_other`).
+**What the next tester found.** The two nodes of a rack that only the controller could call passed the check through each other. A relay now has to be in another failure domain (`a_hidden_failure_domain_whose_nodes_can_call_each_other_has_its_pieces_rebuilt`).
 
-**What is left.** Another tester found that two hidden failure domains still vouch for each other. A relay would have to count only if others can call it, which was not tried. `so_have_two_failure_domains_behind_one_firewall` is expected to fail.
+**What is left.** Another tester found that two hidden failure domains still vouch for each other. A relay would have to count only if others can call it, which was not tried. `two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt` is expected to fail.
 
 **An attempt that failed** checked only the nodes of which a gateway had complained. A gateway that reads the other copy never calls the node, so it stayed up.

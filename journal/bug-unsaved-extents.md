@@ -19,7 +19,7 @@ and disks that hung on one of those held up writes of 2 copies for 40 s (`a_node
 up to as many as the policy survives. An extent that is given out unsaved, because all nodes are lost, took no write in two attempts.
 
 It also found that the number followed the domains that happened to answer. With five of seven nodes out of reach, two witnesses sufficed, and older bytes were served after one went back and the other was late
-(`nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write`, `nor_with_three_copies_if_only_four_nodes_were_within_reach`). The number is now at least the domains that are neither lost nor in maintenance,
+(`disks_that_went_back_serve_no_old_data_if_all_other_nodes_were_out_of_reach_at_the_last_write`, `disks_that_went_back_serve_no_old_data_of_three_copies_if_only_four_nodes_were_within_reach`). The number is now at least the domains that are neither lost nor in maintenance,
 less the failures that the policy survives, up to 3, or 5 with 3 copies.
 
 **Cost.** Each extent, and each change of writer, waits for one sync on up to three nodes, or five with 3 copies, and three more are asked. A busy log opens its extents in advance. The time was measured only [with the other fixes](../docs/performance.md#what-the-fixes-of-020-cost).

@@ -12,7 +12,7 @@ Ending the epoch would have been simpler, but may disconnect the other clients o
 **Other victims** were looked for in `detach`, `attach --force`, `set-tenant` and a forced deletion. Each ends the epoch, and the next recovery settles the write before anything is read.
 
 **The tests** are `an_eviction_is_not_confirmed_while_the_client_s_write_may_still_land` and, for those other commands,
-`nor_does_a_write_land_after_a_change_of_attachments_or_of_tenant_or_a_deletion`, which passed before too.
+`no_write_on_its_way_lands_after_a_change_of_attachments_or_of_tenant_or_a_deletion`, which passed before too.
 
 **The cost.** While such a write cannot reach the nodes, the command disconnects the clients, and fails after 10 s. Each write takes an entry in a list. No format has changed.
 
@@ -24,7 +24,7 @@ Ending the epoch would have been simpler, but may disconnect the other clients o
 
 **The fix.** The client's own gateway lists it too, so that the command names it to the owner, which refuses it from then on. If the link has failed under a write, the gateway remembers its connection for half an hour (`gateway/route/writes_under_way`).
 
-**The test.** `nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner`.
+**The test.** `an_eviction_is_not_confirmed_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner`.
 
 **What it cost.** For that half hour, each `evict --all` lists that client again.
 
@@ -46,6 +46,6 @@ A new epoch would have done too, but the command would have had to wait for a re
 **Another victim** was found by reading. The owner could have accepted the write already, and not have seen the stopped gateway's link close. It then took the client to be there, and nobody listed it.
 At `evict --all` the owner now lists every connection that has a write under way.
 
-**The tests** are `nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped`, and the two after it.
+**The tests** are `an_eviction_is_not_confirmed_while_a_write_may_land_whose_client_accepts_late_writes_and_whose_gateway_has_stopped`, and the two after it.
 
 **What it cost.** Those clients too must connect again even if the command then fails. No format has changed.

@@ -14,8 +14,8 @@ The padding is a payload, which release 0.1.0 ignores. Its controllers answer wi
 **The tests** are `a_leader_whose_link_drops_large_packets_gives_way_once` and `a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover`.
 
 **What the next tester found.** One node that lost half of its large packets cost six failovers in 150 s, since by chance it greeted now one controller and now another.
-A node that sends heartbeats and no greetings now counts as relayed, and it takes a third of the nodes for that to matter (`nor_does_one_between_the_leader_and_a_single_node`).
-Another tester found that this undid the fix where a node ran on the leader's machine, since a standby had to hear as many nodes as the leader. It is now enough to be ahead by a third of them (`nor_does_one_node_that_greets_only_the_leader_keep_it_in_office`).
+A node that sends heartbeats and no greetings now counts as relayed, and it takes a third of the nodes for that to matter (`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover`).
+Another tester found that this undid the fix where a node ran on the leader's machine, since a standby had to hear as many nodes as the leader. It is now enough to be ahead by a third of them (`one_node_that_greets_only_the_leader_does_not_keep_it_in_office`).
 
 **The cost.** In a cell of three nodes one is a third, so a lossy one still causes failovers, though no stall was seen. In a cell with several controllers, each exchanges 2.5 KiB/s more with each node, each way. A leader also gives way if only the large packets to it are dropped.
 After a dead link of over 4 s, a node's first greeting takes one round trip more.

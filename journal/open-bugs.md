@@ -7,43 +7,43 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 |---|---|---|
 | L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
 | L3 | What is left of it: version 8 keeps no record of a node's disks. See [the rest](bug-late-disks.md#former-stand-ins-before-an-upgrade-is-finished). | [`nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/stand_ins.rs) |
-| L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`nor_is_it_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
+| L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
 | W2 | What is left of it: `--migrate` alone promises that the target's first write succeeds, and a late one looks the same. See [the rest](bug-older-connection.md#the-target-of-a-migration). | [`the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s`](../crates/testing/sim/tests/scenarios/writers/late_writes.rs) |
-| M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`nor_if_two_of_them_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`nor_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
+| M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/metadata/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/metadata/found_stripes.rs) |
 | P13 | Nothing replaces a lost page of the map, so writes to its blocks wait in the summary, which is bounded. See [the rest](bug-lost-page.md#what-is-left). | [`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8 or after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/metadata/restores.rs), and 4 more there |
-| P49 | After a restore, restarted nodes [are believed only all together](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty), since the others may have been rolled back. | [`nor_does_it_wait_for_that_copy_after_a_blackout`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
-| P49 | A node of version 8 does not say [whether its piece is sealed](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). | [`nor_does_it_before_an_upgrade_is_finished`](../crates/protocols/wire/src/log_end.rs) |
-| P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`so_is_one_whose_extents_are_small`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
+| P49 | After a restore, restarted nodes [are believed only all together](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty), since the others may have been rolled back. | [`trying_an_older_backup_does_not_wait_for_a_missing_copy_of_a_log_after_a_blackout`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
+| P49 | A node of version 8 does not say [whether its piece is sealed](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). | [`one_restarted_node_proves_no_end_after_a_restore_before_an_upgrade_is_finished`](../crates/protocols/wire/src/log_end.rs) |
+| P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
 | P49 | Flash that the journal left at version 8 [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_if_the_journal_has_moved_at_version_8`](../crates/roles/node/tests/node/late_disks.rs) |
-| P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`nor_do_they_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
+| P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`restores_need_no_acceptance_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
 | P25 | What is left of it: stand-ins are taken in time only from version 9. See [why](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/stand_ins.rs) |
 | P25 | Version 8 has no place in the store for the disks on which a node was drained. See [the rest](bug-late-disks.md#a-drained-node-lost-its-drain). | [`so_it_is_after_a_failover_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/unmounted_nodes.rs) |
 | P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/disks/unmounted_nodes.rs) |
-| S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. In such an extent one node can also cut off the last append. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/redundancy/false_slots.rs), [`nor_of_an_extent_from_before_version_9`](../crates/protocols/wire/src/log_end.rs) |
+| S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. In such an extent one node can also cut off the last append. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/redundancy/false_slots.rs), [`one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9`](../crates/protocols/wire/src/log_end.rs) |
 | S2 | With one piece to spare, [nothing tells](bug-false-piece-believed.md#what-is-left) which piece of an unsigned stripe is wrong. | [`a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree`](../crates/testing/sim/tests/scenarios/redundancy/false_slots.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |
-| P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`nor_does_it_waste_the_first_of_them`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
+| P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P15 | What is left of it: the log does not say who wrote a slot, so a new owner does not know what the last one did. See [the rest](bug-owner-dies-under-a-write.md). | [`a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write`](../crates/testing/sim/tests/scenarios/writers/sharing.rs), and 6 more there |
-| P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
+| P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`a_full_cell_takes_trims_of_shared_blocks_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | P20 | To trim a part of a shared block takes a new block, and frees none. Taking all such trims [stopped the cell](bug-trims-of-shared-blocks.md). | [`a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
-| P20 | The fix for L3 writes nothing to a disk that the next start would not find, so [it is no room](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds). | [`so_they_do_if_the_paths_are_away_for_minutes`](../crates/testing/sim/tests/scenarios/disks/single_disks.rs) |
-| P20 | Cleaning moves data off a node in maintenance, and [fills the others](bug-repair-takes-all-room.md). | [`nor_do_they_stop_once_they_have_made_the_cleaner_work`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
-| R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`so_have_two_failure_domains_behind_one_firewall`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
-| P29 | Only a node's heartbeats say that [its last spindle is draining](bug-last-spindle.md). | [`nor_does_it_count_again_if_it_is_off_during_a_failover`](../crates/testing/sim/tests/scenarios/disks/single_disks.rs) |
+| P20 | The fix for L3 writes nothing to a disk that the next start would not find, so [it is no room](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds). | [`writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_minutes`](../crates/testing/sim/tests/scenarios/disks/single_disks.rs) |
+| P20 | Cleaning moves data off a node in maintenance, and [fills the others](bug-repair-takes-all-room.md). | [`trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
+| R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
+| P29 | Only a node's heartbeats say that [its last spindle is draining](bug-last-spindle.md). | [`a_node_whose_last_spindle_is_draining_counts_as_no_room_if_it_is_off_during_a_failover`](../crates/testing/sim/tests/scenarios/disks/single_disks.rs) |
 | P20 | Why the room for trims still runs out in one random run [is not known](bug-no-room-for-a-checkpoint.md#what-is-left). | [`a_small_full_cell_with_clones_takes_every_trim`](../crates/testing/sim/tests/seeds.rs) |
 | P20 | Random seed 95000211 found a flattening that waits for room. It has not been traced. | [`a_clone_is_flattened_in_the_end`](../crates/testing/sim/tests/seeds.rs) |
-| P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`nor_does_it_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
+| P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/space/full_cells.rs), and 1 more there |
-| P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`it_takes_them_too_if_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
+| P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/takeovers/blackout.rs), and 1 more there |
 | P16 | The disks of release 0.1.0 do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/cells/directory_witnesses.rs) |
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
-| M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`nor_do_they_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
+| M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
 | M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
 | P20 | [Another backup may need any piece](bug-trying-a-backup.md), and keeping the data comes first. | [`a_full_cell_takes_every_overwrite_before_the_word_is_given`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
 

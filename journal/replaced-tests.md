@@ -9,7 +9,7 @@ Where that breaks a promise, the old test is now an expected failure.
 | Gone | In its place | Verdict |
 |---|---|---|
 | a peer acknowledges what it has not read but nothing once it has closed | Nothing | What it tested is gone: gateways no longer ask TCP whether a client is there |
-| a write conflicts only if another connection has written its bytes since its sequence | `it_agrees_with_a_record_of_every_byte_and_after_joining_errs_only_towards_refusing` | Stricter: the same rule, against a model |
+| a write conflicts only if another connection has written its bytes since its sequence | `the_record_of_last_writers_agrees_with_one_of_every_byte_and_after_joining_errs_only_towards_refusing` | Stricter: the same rule, against a model |
 | a sequence from before what is remembered lets nothing through | `what_is_known_outlasts_an_epoch_only_if_no_other_came_between`, and the test above for joined ranges | As strict |
 | nodes that were lost before the term began hold up no grant but one must have spoken | `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken`, `nodes_whose_loss_no_quorum_has_saved_are_waited_for` | It asserted the bug: a grant on the word of one node of four |
 | nodes that do not return from a power cut hold up grants for five minutes and no longer | `nodes_that_do_not_return_from_a_power_cut_hold_up_grants_until_one_is_forgotten` | It asserted the bug |
@@ -56,9 +56,9 @@ An independent tester judged these from the changes and the code.
 | Two scenarios of stand-ins took the place of seeds 71100011 and 71400116 | Fair, but narrower. The seeds are back as passing tests, though the workload has changed since |
 | `a_stand_in_acknowledges_nothing_that_its_mount_and_the_loss_of_one_node_will_hide` chooses its node | The old one relied on chance placement. The assertions are the same |
 | `lose_the_last_extent` and `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` forget the absent nodes | As strict. They needed a write that two of seven had witnessed, which was the bug |
-| `nor_if_all_other_nodes_had_been_declared_lost` no longer needs its write to be taken | **Weaker in form**, since it passed if nothing was ever answered. It now reads the volume back. The old story is an expected failure, `nor_if_all_other_nodes_had_been_forgotten` |
+| `disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_declared_lost` no longer needs its write to be taken | **Weaker in form**, since it passed if nothing was ever answered. It now reads the volume back. The old story is an expected failure, `disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten` |
 | `writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so` forgets the nodes | **Weaker.** The old case is an expected failure, `writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost` |
-| `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken` has eight nodes, not six | **Weaker.** The old case is an expected failure, `nor_do_they_in_a_cell_that_has_shrunk_to_three` |
+| `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken` has eight nodes, not six | **Weaker.** The old case is an expected failure, `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_in_a_cell_that_has_shrunk_to_three` |
 
 ## The fixes to restores
 
@@ -81,7 +81,7 @@ An independent tester read these changes, and did not run them.
 
 | Change | Verdict |
 |---|---|
-| `one_node_s_word_does_not_cut_off_the_last_append` lost its mark, and called the rule for signed extents | It was **weaker**: it accepted no end at all, and unsigned extents lost their expected failure. It now wants the exact end, and the old test is back as `nor_of_an_extent_from_before_version_9` |
+| `one_node_s_word_does_not_cut_off_the_last_append` lost its mark, and called the rule for signed extents | It was **weaker**: it accepted no end at all, and unsigned extents lost their expected failure. It now wants the exact end, and the old test is back as `one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9` |
 | `a_node_that_serves_false_bytes_does_not_spoil_the_piece_that_is_rebuilt_from_them` asks for a witness | Fair, and its outcome is stricter. It said nothing of 4+1, where [a scrub lost data](bug-false-piece-believed.md) |
 | `a_node_cannot_use_up_the_room_of_another` lost its mark | The same, but loose. It now also wants the exact refusal |
 | The tests of the table of extents, and the benchmarks of true size, follow the new key | As strict. Sizes are still measured only without keys |
@@ -96,7 +96,7 @@ Four further testers read these changes, none of which they had written. They di
 | Five tests of blank disks give `--former-disks-gone` | As strict |
 | The harsher seeds | Stricter |
 | The test of blocks that were read once, and the seeds' trial write, both above | Fair, but slightly narrower |
-| `a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_owner` has an attachment that accepts late writes | As strict on its own subject. The old test was right, and met P15, which `nor_does_it_cost_a_usual_attachment_its_connection` now shows |
+| `a_gateway_of_another_cluster_at_a_dead_owners_address_is_not_taken_for_the_owner` has an attachment that accepts late writes | As strict on its own subject. The old test was right, and met P15, which `an_owner_that_restarted_long_ago_costs_a_usual_shared_attachment_no_connection` now shows |
 | Two scenarios of an owner's death have attachments that accept late writes | **Weaker**, for the same reason. The old cases are back as expected failures, P15: `a_usual_attachment_keeps_its_connection_when_the_owner_dies_under_its_write`, and `a_usual_attachment_s_write_whose_owner_has_died_under_it_is_repeated_if_that_undoes_nothing`, whose clients connect again before they overwrite each other |
 | The audit's `apart` had such attachments for a while | It was **weaker**. It has usual ones again, and reports P15 |
 | `an_attachment_that_a_migration_s_first_write_has_ended_never_writes_again` connects its target first again, and the writers' unit tests say that they refuse late writes | As strict |
@@ -119,8 +119,8 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 | Change | Why |
 |---|---|
 | The two tests of a backup of a running store allow no acceptance again. Their backup has an open extent with a write, and no empty one | An empty extent together with a deletion is [still open](bug-restore-serves-old-bytes.md#what-is-left-of-p49), and a slow node can bring a deletion about in any write. Two new tests have the empty extent, write nothing after the backup, and allow no acceptance either |
-| `nor_is_it_after_many_starts` lost its mark, and switches version 9 on | The fix needs a field. The old test is kept as `nor_is_it_if_the_journal_has_moved_at_version_8` |
-| `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` lost its mark | It had failed for an empty extent, and not for a merge. `so_is_one_whose_extents_are_small` shows the merge |
+| `a_term_that_has_been_validated_is_not_reported_again_after_many_starts` lost its mark, and switches version 9 on | The fix needs a field. The old test is kept as `nor_is_it_if_the_journal_has_moved_at_version_8` |
+| `a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_restore` lost its mark | It had failed for an empty extent, and not for a merge. `a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore` shows the merge |
 | `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume…` accepts no loss in its old case, and has a second with a trim, which does | It had waited for an acceptance that only an empty extent asked for |
 
 ## A write that had no headroom
@@ -134,5 +134,5 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 | Change | Why |
 |---|---|
 | `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` no longer lets two nodes outvote a third, or do without it | It asserted [the bug](bug-restore-serves-old-bytes.md#two-more-ways-to-make-a-written-extent-look-empty) |
-| `nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away` accepts a loss where status doubts the end of an empty extent | **Weaker**, as an independent tester judged: Weir now does less. The old test is back as the expected failure `nor_do_they_ever_need_a_loss_to_be_accepted` |
-| `nor_does_it_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | **Weaker**, as an independent tester judged. It wanted two restarted nodes to end a log without the third, which [can give older bytes](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it. `nor_is_the_end_cut_off_if_that_node_is_then_forgotten` checks the bytes after a blackout |
+| `the_last_writes_to_a_lost_leaf_do_not_hang_the_volume_while_one_of_their_copies_is_away` accepts a loss where status doubts the end of an empty extent | **Weaker**, as an independent tester judged: Weir now does less. The old test is back as the expected failure `the_last_writes_to_a_lost_leaf_need_no_loss_to_be_accepted` |
+| `trying_an_older_backup_does_not_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | **Weaker**, as an independent tester judged. It wanted two restarted nodes to end a log without the third, which [can give older bytes](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it. `trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_is_then_forgotten` checks the bytes after a blackout |

@@ -175,7 +175,7 @@ mod tests {
     }
 
     #[test]
-    fn it_survives_the_wire_and_adds_up() {
+    fn a_latency_histogram_survives_the_wire_and_adds_up() {
         let (early, late) = (of([0, 150, 150, 9_000]), of([150, 100_000_000]));
         let sent = postcard::to_stdvec(&early.plus(&late)).unwrap();
         assert_eq!(postcard::from_bytes::<Histogram>(&sent).unwrap().since(&early), late);

@@ -185,7 +185,7 @@ mod tests {
     // S2: what is left of it.
     #[test]
     #[should_panic(expected = "one node has cut off the last append")]
-    fn nor_of_an_extent_from_before_version_9() {
+    fn one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9() {
         let end = find_end(&[copy(0, true), copy(9, true), copy(9, true)]);
         assert!(end.is_none_or(|end| end == 9), "one node has cut off the last append");
     }
@@ -230,7 +230,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_where_it_ends_unless_its_piece_is_sealed() {
+    fn after_a_restore_one_restarted_node_proves_where_an_extent_ends_only_if_its_piece_is_sealed() {
         let said = |is_sealed| Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, is_sealed);
         assert_eq!([false, true].map(said).map(end_beside_a_deleted_copy), [None, Some(8)]);
     }
@@ -238,7 +238,7 @@ mod tests {
     // P49: a node of version 8 does not say whether its piece is sealed.
     #[test]
     #[should_panic(expected = "its disks may have been rolled back")]
-    fn nor_does_it_before_an_upgrade_is_finished() {
+    fn one_restarted_node_proves_no_end_after_a_restore_before_an_upgrade_is_finished() {
         assert_eq!(end_beside_a_deleted_copy(Added::default()), None, "its disks may have been rolled back");
     }
 

@@ -103,7 +103,7 @@ fn a_large_call_that_is_still_crossing_a_slow_network_is_not_taken_for_silence()
 }
 
 #[test]
-fn nor_do_those_of_a_machine_with_a_slow_link_hold_up_the_large_calls_of_another() {
+fn large_calls_over_one_machine_s_slow_link_do_not_hold_up_those_of_another() {
     let (world, _server, link) = linked(1);
     let (slow, payload) = (world.start("slow").host(), Bytes::from(vec![7; 8 << 20]));
     world.narrow("slow", 1_250_000);

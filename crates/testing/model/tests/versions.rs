@@ -29,7 +29,7 @@ fn no_order_of_snapshots_clones_and_deletions_loses_or_leaks_a_slot() {
 
 #[test]
 #[ignore = "it takes ten minutes of processor time"]
-fn nor_does_any_longer_history() {
+fn no_longer_history_of_snapshots_clones_and_deletions_loses_or_leaks_a_slot() {
     search_all(Budget { snapshots: 2, ..LITTLE_OF_ALL });
     search_all(Budget { writes: 2, snapshots: 2, branches: 0, ..LITTLE_OF_ALL });
     search_all(Budget { snapshots: 3, ..ONLY_VERSIONS });

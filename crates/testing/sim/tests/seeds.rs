@@ -147,7 +147,7 @@ fn no_new_blocks_are_admitted_against_garbage_that_has_passed_to_a_snapshot() {
 }
 
 #[test]
-fn nor_against_room_that_a_node_has_yet_to_give_back_when_it_stops_for_maintenance() {
+fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when_it_stops_for_maintenance() {
     [83501416, 83502317].into_iter().for_each(run_full);
 }
 

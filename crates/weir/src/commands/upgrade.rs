@@ -181,7 +181,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_while_no_node_has_said_what_its_disks_have() {
+    fn going_back_is_not_called_safe_while_no_node_has_said_what_its_disks_have() {
         let node = ProcessReport { is_away: true, ..ProcessReport::of_this_process(ProcessRole::Node, "n0") };
         let cluster_version = ClusterVersion::try_from(VERSION - 1).unwrap();
         let report = UpgradeReport { cluster_version, processes: vec![node], ..UpgradeReport::default() };

@@ -61,7 +61,7 @@ fn a_disk_with_something_at_its_end_is_not_formatted_although_a_smaller_size_is_
 }
 
 #[test]
-fn nor_is_a_file_with_something_at_its_end_although_a_larger_size_is_given() {
+fn a_file_with_something_at_its_end_is_not_formatted_although_a_larger_size_is_given() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
     let add = |name: &str, end: &[u8]| {
         let file = fs::File::create(cluster.path(name)).unwrap();

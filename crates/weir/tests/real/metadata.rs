@@ -167,12 +167,12 @@ fn survives_it_with_an_empty_extent(settings: &str, holders: &[&str]) {
 }
 
 #[test]
-fn so_does_a_backup_of_an_embedded_store_in_which_an_extent_is_empty() {
+fn a_backup_of_an_embedded_store_in_which_an_extent_is_empty_brings_back_what_it_knew() {
     survives_it_with_an_empty_extent("", &["c0"]);
 }
 
 #[test]
-fn so_does_such_a_backup_of_etcd() {
+fn a_backup_of_etcd_in_which_an_extent_is_empty_brings_back_what_it_knew() {
     survives_it_with_an_empty_extent("metadata = \"etcd\"", &["e0", "e1", "e2"]);
 }
 
@@ -247,7 +247,7 @@ fn a_backup_does_not_replace_one_of_a_store_that_has_been_lost_or_has_gone_back(
 }
 
 #[test]
-fn nor_does_it_replace_a_later_one_while_an_older_one_is_being_tried() {
+fn a_backup_does_not_replace_a_later_one_while_an_older_one_is_being_tried() {
     let cluster = start("");
     let [older, latest] = ["older", "latest"].map(|name| cluster.path(name).display().to_string());
     cluster.run(&format!("metadata backup {older}"));

@@ -111,7 +111,7 @@ fn a_volume_that_is_rolled_back_and_renamed_while_the_prompt_waits_is_not_report
 }
 
 #[test]
-fn nor_is_one_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way() {
+fn a_volume_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way_is_not_reported_as_deleted() {
     let cluster = Cluster::start(&spec("", &[128; 4]));
     cluster.run("volume create db --size 8MiB --stripe none");
     let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();

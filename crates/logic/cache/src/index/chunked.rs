@@ -95,7 +95,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn it_behaves_as_a_vector_does() {
+    fn a_chunked_vector_behaves_as_a_plain_one_does() {
         let (mut chunked, mut plain, mut rng) = (Chunked::default(), Vec::new(), SmallRng::seed_from_u64(1));
         for _ in 0..20_000 {
             let item: u16 = rng.random();

@@ -130,7 +130,7 @@ fn a_device_knows_when_its_path_leads_to_another() {
 
 /// A folder that may not be entered is like these, but that cannot be shown to root.
 #[test]
-fn and_when_its_path_can_no_longer_be_followed() {
+fn a_device_knows_when_its_path_can_no_longer_be_followed() {
     with_each_engine(async |devices, scratch| {
         let (device, folder) = (create(&*devices, scratch).await.unwrap(), scratch.join("made/on"));
         let path = folder.join("demand").display().to_string();

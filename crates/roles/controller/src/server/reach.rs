@@ -87,7 +87,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_does_one_node_that_greets_only_the_leader_keep_it_in_office() {
+    fn one_node_that_greets_only_the_leader_does_not_keep_it_in_office() {
         assert_eq!(fitness(5, Reach { direct: 1, relayed: 5 }), Fitness::Better);
         assert_eq!(fitness(8, Reach { direct: 7, relayed: 2 }), Fitness::Equal);
     }

@@ -219,7 +219,8 @@ mod tests {
     }
 
     #[test]
-    fn it_agrees_with_a_record_of_every_byte_and_after_joining_errs_only_towards_refusing() {
+    fn the_record_of_last_writers_agrees_with_one_of_every_byte_and_after_joining_errs_only_towards_refusing()
+    {
         for seed in 0..200 {
             let (rng, joins) = (&mut SmallRng::seed_from_u64(seed), seed % 2 == 0);
             let mut writers = under(5);
@@ -259,7 +260,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_are_they_for_what_earlier_connections_have_written() {
+    fn connections_are_not_refused_for_what_earlier_connections_have_written() {
         const BLOCKS: u64 = 3 * MAX_RANGES as u64;
         let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
         (0..BLOCKS)
@@ -278,7 +279,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_if_they_write_sparsely_in_what_one_has_discarded() {
+    fn connections_that_write_sparsely_in_what_one_has_discarded_are_not_refused() {
         let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
         writers.note(&(0..128 << 30), OTHER, None);
         let opened = writers.sequence();
@@ -292,7 +293,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_for_what_a_neighbour_writes_on_both_sides_of_their_region() {
+    fn a_connection_is_not_refused_for_what_a_neighbour_writes_on_both_sides_of_its_region() {
         for (side, region) in [(1u64 << 30, 1u64 << 30), (500 << 30, 2 << 30)] {
             let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
             writers.note(&(0..2 * side + region), FencingToken(9), None);
@@ -307,7 +308,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_if_a_third_writes_thinly_far_away() {
+    fn connections_in_their_own_regions_are_not_refused_if_a_third_writes_thinly_far_away() {
         const GIB: u64 = 1 << 30;
         let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
         writers.note(&(0..4200 * GIB), FencingToken(9), None);
@@ -322,7 +323,7 @@ mod tests {
     }
 
     #[test]
-    fn nor_if_the_neighbour_writes_thinly_and_a_third_densely() {
+    fn a_connection_in_its_own_region_is_not_refused_if_its_neighbour_writes_thinly_and_a_third_densely() {
         const GIB: u64 = 1 << 30;
         let (mut writers, rng) = (under(1), &mut SmallRng::seed_from_u64(1));
         writers.note(&(0..1024 * GIB), FencingToken(9), None);

@@ -270,7 +270,7 @@ fn a_node_does_not_claim_to_recall_a_deletion_that_later_ones_have_pushed_out() 
 
 /// Only the journal knows of the deletion, and the node meets the restored store without it.
 #[test]
-fn nor_does_it_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
+fn a_node_does_not_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
     let mut rig = Rig::small(1);
     rig.switch_on_this_version();
     let incarnation = rig.incarnation();
@@ -328,7 +328,7 @@ fn only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching() {
 }
 
 #[test]
-fn so_does_the_loss_of_a_disk_with_sealed_pieces() {
+fn the_loss_of_a_disk_with_sealed_pieces_ends_a_node_s_vouching() {
     let mut rig = Rig::small(1);
     rig.switch_on_this_version();
     let incarnation = rig.incarnation();

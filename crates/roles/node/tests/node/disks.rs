@@ -260,7 +260,7 @@ fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_after_a
 }
 
 #[test]
-fn so_it_does_once_a_spindle_has_come_late() {
+fn a_node_whose_only_flash_has_been_drained_still_vouches_for_its_copies_once_a_spindle_has_come_late() {
     let mut rig = Rig::small(1);
     let opened = rig.incarnation();
     rig.append(1, 20, 0..10).unwrap();
@@ -312,7 +312,7 @@ fn a_disk_that_is_being_checked_after_one_error_is_not_removed_with_its_pieces()
 }
 
 #[test]
-fn nor_is_a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full() {
+fn a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full_is_not_removed_with_its_pieces() {
     let full = DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() };
     let read_only = DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() };
     for (path, faults) in [(FLASH, full), (SPINDLE, full), (SPINDLE, read_only)] {

@@ -174,7 +174,7 @@ fn a_node_keeps_its_own_disks_when_their_mount_goes() {
 }
 
 #[test]
-fn nor_does_it_take_a_file_beneath_that_mount_at_a_command() {
+fn a_node_takes_no_file_beneath_a_mount_that_has_gone_even_at_a_command() {
     let rig = with_stray_files();
     rig.world.run_for(20 * SECOND);
     rig.drives("slow").iter().for_each(Drive::lift);
@@ -195,7 +195,7 @@ fn no_disk_is_added_while_the_next_start_would_find_none_that_names_it() {
 }
 
 #[test]
-fn nor_does_one_that_was_added_earlier_stay_active() {
+fn an_added_disk_does_not_stay_active_while_the_next_start_would_find_none_that_names_it() {
     let rig = Rig::small(1);
     let drives = [rig.drives("slow"), rig.drives(FLASH)].concat();
     add(&rig, "other/spindle", Tier::Slow, drives[0].size_bytes());
@@ -210,7 +210,7 @@ fn nor_does_one_that_was_added_earlier_stay_active() {
 // L3: once the disks that the flags name have been removed, none of them is astray.
 #[test]
 #[should_panic(expected = "no start would find it")]
-fn nor_is_it_active_again_once_the_others_have_been_removed() {
+fn an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed() {
     let rig = Rig::small(1);
     let size_bytes = rig.drives(SPINDLE)[0].size_bytes();
     add(&rig, "other/spindle", Tier::Slow, size_bytes);
@@ -536,7 +536,7 @@ fn a_term_that_has_been_validated_is_not_reported_again_after_a_start() {
 }
 
 #[test]
-fn nor_is_it_after_many_starts() {
+fn a_term_that_has_been_validated_is_not_reported_again_after_many_starts() {
     let rig = with_two_flash_devices();
     rig.switch_on_this_version();
     check_reports_no_old_term(rig, true, 130);

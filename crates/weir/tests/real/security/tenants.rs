@@ -268,7 +268,7 @@ fn a_tenants_clients_that_wait_for_one_cell_hold_up_none_in_another() {
 }
 
 #[test]
-fn nor_do_those_that_wait_for_the_directory_to_deny_a_name() {
+fn a_tenants_clients_that_wait_for_the_directory_to_deny_a_name_hold_up_no_others() {
     let cluster = Cluster::start(&spec("cells = 2\ntls = true", &[128; 8]));
     cluster.run("volume create known well --size 4MiB --tenant blue");
     let (blue, gateway) = (cluster.issue("tenant", "blue"), cluster.at("g0", "nbd"));

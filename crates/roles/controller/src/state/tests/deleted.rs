@@ -51,7 +51,7 @@ fn a_deleted_volume_keeps_its_space_for_the_whole_time_whatever_the_next_control
 }
 
 #[test]
-fn its_name_is_free_at_once_and_it_comes_back_only_under_a_free_name_and_only_once() {
+fn a_deleted_volume_s_name_is_free_at_once_and_it_comes_back_only_under_a_free_name_and_only_once() {
     let (mut rig, _, owned) = rig();
     delete(&mut rig);
     rig.cell.delete_remaining(&[owned.volume]).unwrap();
@@ -66,7 +66,7 @@ fn its_name_is_free_at_once_and_it_comes_back_only_under_a_free_name_and_only_on
 }
 
 #[test]
-fn its_owner_must_let_go_its_clients_are_shut_out_and_a_gateway_seals_what_was_left_open() {
+fn a_deleted_volume_s_owner_must_let_go_its_clients_are_shut_out_and_a_gateway_seals_what_was_left_open() {
     let (mut rig, gateway, owned @ Owned { volume, epoch }) = rig();
     let writer = Some(ConnectionId {
         fencing_token: rig.cell.lookup(&Lookup::of("v")).unwrap().fencing_token,

@@ -172,7 +172,7 @@ fn an_owner_that_has_missed_a_change_in_a_failover_is_told_again() {
 }
 
 #[test]
-fn a_gateway_that_only_forwards_a_volume_is_told_of_its_cap_too() {
+fn a_gateway_that_only_forwards_a_volume_is_told_of_its_cap() {
     let mut rig = Rig::new(&[64; 3]);
     let (_, owned) = rig.attach(copies(2));
     let [forwarder, bystander] = ["forwarder", "bystander"].map(|name| rig.join(name));

@@ -268,7 +268,7 @@ fn status_looks_at_a_sample_of_a_large_cell_and_misses_no_node_for_having_few_pi
 }
 
 #[test]
-fn the_inventory_of_a_large_node_that_has_lost_everything_is_sifted_in_slices_too() {
+fn the_inventory_of_a_large_node_that_has_lost_everything_is_sifted_in_slices() {
     let mut rig = Rig::new(&[96 << 10; 4]);
     let (_, owned) = rig.attach(copies(3));
     let extents = rig.write(owned, 50_000);

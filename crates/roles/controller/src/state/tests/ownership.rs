@@ -161,7 +161,7 @@ fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken
 // M3: it waits as one does that has always had three.
 #[test]
 #[should_panic(expected = "the grant waits")]
-fn nor_do_they_in_a_cell_that_has_shrunk_to_three() {
+fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_in_a_cell_that_has_shrunk_to_three() {
     assert!(is_granted_after_losses_and_a_blackout(6), "the grant waits");
 }
 

@@ -323,7 +323,7 @@ fn a_name_that_a_restored_cell_lists_is_not_denied() {
 
 /// The cell is back before the directory has called it again.
 #[test]
-fn nor_is_it_denied_if_the_directory_has_not_noticed_the_restore() {
+fn a_name_that_a_restored_cell_lists_is_not_denied_by_a_directory_that_has_not_noticed_the_restore() {
     for delay in 0..8 {
         let cluster = two_cells();
         assert!(create(&cluster, "db", 0));
@@ -510,7 +510,7 @@ fn a_creation_that_its_cell_refuses_holds_up_no_other_change() {
 }
 
 #[test]
-fn nor_does_it_stop_the_time_of_deleted_volumes() {
+fn a_creation_that_its_cell_refuses_does_not_stop_the_time_of_deleted_volumes() {
     let cluster = Cluster::new(1, Shape { cells: 2, keep_deleted: 60 * SECOND, ..Shape::roomy(8) });
     assert!(create(&cluster, "old", 1) && create(&cluster, "kept", 0));
     let wide = CreateVolumes { policy: copies(3), ..creation(&cluster, "wide", 0) };

@@ -193,7 +193,7 @@ fn a_node_whose_last_spindle_is_draining_or_astray_counts_as_no_room() {
 // P29: only a node's heartbeats say that its spindles are draining.
 #[test]
 #[should_panic(expected = "too few failure domains would be left")]
-fn nor_does_it_count_again_if_it_is_off_during_a_failover() {
+fn a_node_whose_last_spindle_is_draining_counts_as_no_room_if_it_is_off_during_a_failover() {
     let (cluster, _) = cluster_with_spindles(5, 1, 256);
     drain_first_spindle(&cluster, 0).unwrap();
     cluster.ask(&MaintainNode { name: "n0".into(), period: 600 * SECOND }).unwrap();
@@ -238,7 +238,7 @@ fn writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_seconds() {
 // P20: a disk that the next start would not find is no room.
 #[test]
 #[should_panic(expected = "the overwrite has not waited")]
-fn so_they_do_if_the_paths_are_away_for_minutes() {
+fn writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_minutes() {
     check_overwrite_outlasts_paths_away(3, 2, 3 * BLOCKS, 120 * SECOND);
 }
 

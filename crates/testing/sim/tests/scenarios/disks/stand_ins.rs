@@ -332,7 +332,7 @@ fn write_to_full_sets_of_former_stand_ins(
 }
 
 #[test]
-fn nor_do_full_sets_of_former_stand_ins() {
+fn full_sets_of_former_stand_ins_acknowledge_nothing_that_their_mounts_will_hide() {
     let (cluster, volume, _) = black_out_with_data(1, 5, 2);
     cluster.heal();
     write_to_full_sets_of_former_stand_ins(&cluster, &volume, |_, _| {});

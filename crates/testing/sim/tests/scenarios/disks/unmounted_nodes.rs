@@ -60,7 +60,7 @@ fn nodes_that_start_on_blank_files_together_acknowledge_nothing_that_their_mount
 }
 
 #[test]
-fn blank_files_that_an_earlier_start_has_left_get_no_data_either() {
+fn blank_files_that_an_earlier_start_has_left_get_no_data() {
     let (cluster, volume) = cluster_with_data(1, 2, BLOCKS);
     let images = || ALL.map(|node| cluster.image_of(node));
     let start_on = |images: &[DrivesImage]| {
@@ -79,7 +79,7 @@ fn blank_files_that_an_earlier_start_has_left_get_no_data_either() {
 }
 
 #[test]
-fn nodes_on_blank_disks_take_no_data_after_a_failover_either_until_an_operator_resumes_them() {
+fn nodes_on_blank_disks_take_no_data_after_a_failover_until_an_operator_resumes_them() {
     let (cluster, _) = cluster_with_data(1, 2, BLOCKS);
     let other = cluster.create_volume("other", 16, Policy::new(2, None).unwrap(), false);
     restart_with(&cluster, &ALL, Drive::wipe);

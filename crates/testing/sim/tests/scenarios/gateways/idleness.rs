@@ -116,7 +116,7 @@ fn a_gateway_keeps_a_shared_volume_that_is_used_through_another() {
 }
 
 #[test]
-fn it_keeps_it_while_that_client_is_silent_too_since_a_new_owner_would_disconnect_it() {
+fn a_gateway_keeps_a_shared_volume_whose_client_at_another_is_silent_since_a_new_owner_would_disconnect_it() {
     let (cluster, [near, far]) = two_cells(3, true);
     let _residents = [cluster.attach(&near, 0), cluster.attach(&far, 2)];
     cluster.attach(&far, 0).write(0..8);

@@ -455,7 +455,7 @@ fn forwarded_writes_that_are_more_than_a_link_may_queue_take_turns() {
 }
 
 #[test]
-fn so_do_the_appends_of_many_volumes_to_one_node() {
+fn appends_of_many_volumes_to_one_node_that_are_more_than_a_link_may_queue_take_turns() {
     let shape = Shape {
         throttle: false,
         flash_bytes: 256 * MIB,

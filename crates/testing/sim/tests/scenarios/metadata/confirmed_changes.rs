@@ -170,7 +170,7 @@ fn a_new_volume_does_not_vanish_though_the_power_fails_as_it_is_confirmed() {
 }
 
 #[test]
-fn nor_does_one_that_was_created_through_the_directory() {
+fn a_volume_created_through_the_directory_does_not_vanish_though_the_power_fails_as_it_is_confirmed() {
     for seed in 0..4 {
         let cluster = Cluster::new(seed, Shape { cells: 2, ..Shape::roomy(10) });
         cluster.world.run_for(10 * SECOND + seed as u32 * SECOND / 2);

@@ -101,7 +101,7 @@ fn nothing_stays_in_use_after_a_restore_from_before_the_only_volume() {
 }
 
 #[test]
-fn nor_on_a_node_that_was_away_until_after_a_failover() {
+fn nothing_stays_in_use_after_a_restore_on_a_node_that_was_away_until_after_a_failover() {
     let (cluster, node) = restored_from_before_its_volume();
     cluster.process(Node(node)).crash();
     cluster.world.run_for(5 * SECOND);
@@ -113,7 +113,7 @@ fn nor_on_a_node_that_was_away_until_after_a_failover() {
 
 /// Their identifiers are higher than those that the store is issuing.
 #[test]
-fn nor_after_going_back_past_earlier_restores() {
+fn nothing_stays_in_use_after_a_restore_that_goes_back_past_earlier_restores() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let first = back_up(&cluster);
     let volume = replicated(&cluster, 3, 1024);
@@ -272,7 +272,7 @@ fn nor_anything_that_it_encodes_at_version_8() {
 }
 
 #[test]
-fn nor_anything_that_a_drain_moves() {
+fn trying_an_older_backup_deletes_nothing_of_a_later_one_that_a_drain_moves() {
     check_that_a_later_backup_outlasts(settled_volume(1), |cluster| {
         let name = cluster.extents()[0].nodes[0].clone();
         cluster.ask(&DrainNode { name: name.clone() }).unwrap();
@@ -289,7 +289,7 @@ fn delete_the_volume(cluster: &Cluster) {
 }
 
 #[test]
-fn nor_the_pieces_of_a_volume_that_is_deleted() {
+fn trying_an_older_backup_keeps_the_pieces_of_a_deleted_volume_for_a_later_one() {
     check_that_a_later_backup_outlasts(settled_volume(1), delete_the_volume);
 }
 
@@ -316,7 +316,7 @@ fn tried_with_a_stripe_of_another_restore(trial: impl FnOnce(&Cluster)) -> (Clus
 }
 
 #[test]
-fn nor_does_it_delete_a_stripe_that_it_has_found_and_that_was_made_after_another_restore() {
+fn trying_an_older_backup_deletes_no_found_stripe_that_was_made_after_another_restore() {
     for trial in [delete_the_volume, |cluster: &Cluster| clean_away(cluster, 0..104)] {
         let (cluster, later) = tried_with_a_stripe_of_another_restore(trial);
         restore(&cluster, later);
@@ -326,7 +326,7 @@ fn nor_does_it_delete_a_stripe_that_it_has_found_and_that_was_made_after_another
 }
 
 #[test]
-fn such_a_stripe_goes_with_the_word() {
+fn a_found_stripe_that_was_kept_for_a_later_backup_goes_when_the_restore_is_finished() {
     let (cluster, _) = tried_with_a_stripe_of_another_restore(delete_the_volume);
     cluster.ask(&word(&cluster)).unwrap();
     cluster.world.run_for(10 * SECOND);
@@ -335,19 +335,19 @@ fn such_a_stripe_goes_with_the_word() {
 
 /// Without one copy, the takeover writes the last block again elsewhere, and seals the extent without it.
 #[test]
-fn nor_does_it_cut_off_the_end_of_a_log() {
+fn trying_an_older_backup_does_not_cut_off_the_end_of_a_log() {
     try_an_older_backup_without_a_node(false);
 }
 
 // P49: two restarted nodes may both have been rolled back, and the third may have been drained since the backup.
 #[test]
 #[should_panic(expected = "cannot tell where its log ends without")]
-fn nor_does_it_wait_for_that_copy_after_a_blackout() {
+fn trying_an_older_backup_does_not_wait_for_a_missing_copy_of_a_log_after_a_blackout() {
     try_an_older_backup_without_a_node(true);
 }
 
 #[test]
-fn nor_is_the_end_cut_off_if_that_node_is_then_forgotten() {
+fn trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_is_then_forgotten() {
     for seed in 0..4 {
         let cluster = settled_volume(seed);
         write(&cluster, 0..1, NEW);

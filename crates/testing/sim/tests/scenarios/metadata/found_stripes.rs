@@ -66,7 +66,7 @@ fn a_volume_whose_checkpoint_has_been_encoded_since_the_backup_is_back_unaided()
 }
 
 #[test]
-fn so_is_one_whose_sealed_log_has_been_encoded() {
+fn a_volume_whose_sealed_log_has_been_encoded_since_the_backup_is_back_unaided() {
     let cluster = settled_volume(1);
     write(&cluster, 32..160, NEW);
     cluster.world.run_for(ENCODE_AFTER * 3 / 4);
@@ -133,7 +133,7 @@ fn restored_without_added_nodes(last_steps: impl FnOnce(&Cluster)) -> Cluster {
 }
 
 #[test]
-fn nor_one_whose_other_pieces_are_on_nodes_that_were_added_after_the_backup() {
+fn finishing_the_restore_does_not_delete_a_stripe_whose_other_pieces_are_on_nodes_added_after_the_backup() {
     let cluster = restored_without_added_nodes(|_| {});
     cluster.ask(&word(&cluster)).unwrap();
     cluster.world.run_for(120 * SECOND);
@@ -240,7 +240,7 @@ fn a_node_with_a_piece_of_a_stripe_that_cannot_be_used_says_so_and_is_drained_on
 }
 
 #[test]
-fn so_is_a_disk() {
+fn a_disk_with_a_piece_of_a_stripe_that_cannot_be_used_is_drained_once_the_restore_is_finished() {
     let (cluster, node) = restored_with_too_little_of_a_stripe();
     cluster.ask(&DrainNode { name: Node(node).to_string() }).unwrap();
     cluster.ask(&word(&cluster)).unwrap();
@@ -265,7 +265,7 @@ fn the_drain_of_a_node_that_is_listed_for_an_extent_that_has_gone_says_so() {
 }
 
 #[test]
-fn so_does_that_of_a_node_with_an_open_extent_that_waits_for_a_loss_to_be_accepted() {
+fn the_drain_of_a_node_with_an_open_extent_that_waits_for_a_loss_to_be_accepted_says_so() {
     let cluster = settled_volume(1);
     write(&cluster, 48..104, NEW);
     restore_after_doing(&cluster, true, || clean_away(&cluster, 48..104));

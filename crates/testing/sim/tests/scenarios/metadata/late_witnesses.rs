@@ -192,7 +192,7 @@ fn nothing_is_written_with_fewer_copies_before_the_new_policy_is_saved() {
 }
 
 #[test]
-fn nor_to_a_new_volume_with_fewer_copies_than_any_other_before_that_is_saved() {
+fn nothing_is_written_to_a_new_volume_with_fewer_copies_than_any_other_before_it_is_saved() {
     let cluster = Cluster::new(1, Shape::roomy(NODES));
     cluster.attach(&replicated(&cluster, 3, 8), 0).write(0..8);
     cluster.world.run_for(30 * SECOND);
@@ -317,24 +317,24 @@ fn black_out_after_a_write(
 }
 
 #[test]
-fn nor_do_they_if_all_other_nodes_were_out_of_reach_at_the_last_write() {
+fn disks_that_went_back_serve_no_old_data_if_all_other_nodes_were_out_of_reach_at_the_last_write() {
     for (seed, nodes) in (1..9).zip([NODES, 4].into_iter().cycle()) {
         go_back_after_a_write_that_reached(2, nodes, 2, seed);
     }
 }
 
 #[test]
-fn nor_with_three_copies_if_only_four_nodes_were_within_reach() {
+fn disks_that_went_back_serve_no_old_data_of_three_copies_if_only_four_nodes_were_within_reach() {
     (0..4).for_each(|seed| go_back_after_a_write_that_reached(4, NODES, 3, seed));
 }
 
 #[test]
-fn nor_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
+fn disks_that_went_back_serve_no_old_data_in_a_cell_of_three_nodes_of_which_one_was_out_of_reach() {
     (1..9).for_each(|seed| go_back_after_a_write_that_reached(2, 3, 2, seed));
 }
 
 #[test]
-fn nor_if_the_old_store_has_the_late_node_in_maintenance() {
+fn disks_that_went_back_serve_no_old_data_if_the_old_store_has_the_late_node_in_maintenance() {
     for seed in 0..4 {
         let cluster = Cluster::new(seed, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(3) });
         let volume = replicated(&cluster, 2, 8);
@@ -355,14 +355,14 @@ fn nor_if_the_old_store_has_the_late_node_in_maintenance() {
 }
 
 #[test]
-fn nor_after_a_further_failover_or_however_late_the_other_node_is() {
+fn disks_that_went_back_serve_no_old_data_after_a_further_failover_or_however_late_the_other_node_is() {
     let (cluster, volume) = go_back_after_a_write_that_waited(20 * SECOND, 2, 3, 2, 1, |_| ());
     cluster.restart(Controller(0));
     is_read_within(&cluster, &volume, 1, 2000 * SECOND);
 }
 
 #[test]
-fn nor_with_three_copies_in_a_cell_of_five_if_one_node_has_gone_back_and_two_are_late() {
+fn a_cell_of_five_serves_no_old_data_of_three_copies_if_one_node_has_gone_back_and_two_are_late() {
     let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
     cluster.roll_back(0, &images[0]);
     power_on_all_but(&cluster, &[1, 2]);
@@ -372,7 +372,7 @@ fn nor_with_three_copies_in_a_cell_of_five_if_one_node_has_gone_back_and_two_are
 // M3: this looks like a blackout that has cost the cell one node, after which it must serve unaided.
 #[test]
 #[should_panic(expected = "not linearizable")]
-fn nor_if_two_of_them_have_gone_back_and_one_is_late() {
+fn a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late() {
     let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
     (0..2).for_each(|node| cluster.roll_back(node, &images[node]));
     power_on_all_but(&cluster, &[2]);
@@ -428,7 +428,7 @@ fn only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is
 }
 
 #[test]
-fn nor_if_all_other_nodes_had_been_declared_lost() {
+fn disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_declared_lost() {
     let (cluster, volume) = go_back_after_a_write_that_waited(700 * SECOND, 2, NODES, 2, 1, |_| ());
     cluster.heal();
     cluster.read_back(&volume, 1);
@@ -437,7 +437,7 @@ fn nor_if_all_other_nodes_had_been_declared_lost() {
 // M3: writes do not wait for nodes that have been forgotten, so the cell has become as small.
 #[test]
 #[should_panic(expected = "not linearizable")]
-fn nor_if_all_other_nodes_had_been_forgotten() {
+fn disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten() {
     let (cluster, volume) = cluster_with_a_volume(1);
     let mut images = Vec::new();
     let holders = lose_the_last_extent(&cluster, &volume, || {
@@ -450,13 +450,13 @@ fn nor_if_all_other_nodes_had_been_forgotten() {
 
 /// Four nodes are a quorum, but too few for 3 copies.
 #[test]
-fn nor_with_three_copies_if_three_of_seven_had_been_declared_lost() {
+fn disks_that_went_back_serve_no_old_data_of_three_copies_if_three_of_seven_nodes_had_been_declared_lost() {
     go_back_after_a_write_that_waited(700 * SECOND, 4, NODES, 3, 1, |_| ());
 }
 
 /// The leader does not know yet that they are out of reach, so the commands take effect.
 #[test]
-fn nor_if_nodes_had_been_put_in_maintenance_that_too_few_had_heard_of() {
+fn disks_that_went_back_serve_no_old_data_if_nodes_had_been_put_in_maintenance_that_too_few_had_heard_of() {
     go_back_after_a_write_that_waited(20 * SECOND, 2, 4, 2, 1, |cluster| {
         cluster.try_ask(&MaintainNode { name: Node(3).to_string(), period: 3600 * SECOND });
     });

@@ -140,7 +140,8 @@ fn writes_whose_open_extent_has_been_encoded_since_the_backup_do_not_read_as_old
 }
 
 #[test]
-fn nor_do_writes_whose_open_extent_has_been_cleaned_until_their_loss_is_accepted() {
+fn writes_whose_open_extent_has_been_cleaned_since_the_backup_do_not_read_as_older_bytes_until_their_loss_is_accepted()
+ {
     for seed in 0..4 {
         let cluster = settled_volume(seed);
         write(&cluster, 48..104, NEW);
@@ -218,14 +219,14 @@ fn a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_
 
 /// The takeover looks those blocks up, to write them again.
 #[test]
-fn nor_do_the_last_writes_to_such_a_leaf_hang_the_volume_while_one_of_their_copies_is_away() {
+fn the_last_writes_to_a_lost_leaf_do_not_hang_the_volume_while_one_of_their_copies_is_away() {
     write_to_a_lost_leaf_while_a_copy_is_away(true);
 }
 
 // P49: a node that has deleted the leaf cannot vouch for an empty extent.
 #[test]
 #[should_panic(expected = "has an intact copy")]
-fn nor_do_they_ever_need_a_loss_to_be_accepted() {
+fn the_last_writes_to_a_lost_leaf_need_no_loss_to_be_accepted() {
     write_to_a_lost_leaf_while_a_copy_is_away(false);
 }
 
@@ -270,7 +271,7 @@ fn going_on_without_a_leaf(seed: u64) -> Cluster {
 }
 
 #[test]
-fn nor_do_later_writes_to_it_hang_a_takeover_once_the_acceptance_is_used_up() {
+fn later_writes_to_a_lost_leaf_hang_no_takeover_once_the_acceptance_is_used_up() {
     for seed in 0..4 {
         let cluster = going_on_without_a_leaf(seed);
         for (nth, byte) in [(0, 1), (1, 2), (2, 3)] {
@@ -287,7 +288,7 @@ fn nor_do_later_writes_to_it_hang_a_takeover_once_the_acceptance_is_used_up() {
 }
 
 #[test]
-fn nor_do_they_keep_their_extents_from_being_cleaned() {
+fn writes_to_a_lost_leaf_do_not_keep_their_extents_from_being_cleaned() {
     for seed in 0..4 {
         let cluster = going_on_without_a_leaf(seed);
         let ids = || Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
@@ -368,7 +369,7 @@ fn copies_out_of_extents_that_a_lost_leaf_keeps_alive_do_not_fill_the_cell() {
 
 /// The leaf's extent cannot be rebuilt, so it names the dead node for ever.
 #[test]
-fn nor_does_a_dead_node_of_that_leaf_stop_the_cleaning() {
+fn a_dead_node_of_a_lost_leaf_does_not_stop_the_cleaning() {
     let (cluster, holder) = with_lost_blocks_among_sound_ones();
     cluster.process(Node(holder)).crash();
     restart_gateway(&cluster);
@@ -382,7 +383,7 @@ fn nor_does_a_dead_node_of_that_leaf_stop_the_cleaning() {
 
 /// A write counts out the block's old place only once its leaf has been read.
 #[test]
-fn nor_does_it_keep_other_leaves_from_being_read_for_their_writes() {
+fn a_dead_node_of_a_lost_leaf_does_not_keep_other_leaves_from_being_read_for_their_writes() {
     let (cluster, holder) = with_lost_blocks_among_sound_ones();
     cluster.process(Node(holder)).crash();
     let ids = || Vec::from_iter(cluster.extents().into_iter().map(|extent| extent.id));
@@ -487,7 +488,7 @@ pub fn run_all_for(cluster: &Cluster, time: Duration) {
 }
 
 #[test]
-fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
+fn a_restore_needs_no_acceptance_if_the_nodes_have_restarted_and_an_open_extent_is_empty() {
     let cluster = settled_volume(1);
     (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
     restore_after(&cluster, Duration::ZERO, true);
@@ -496,14 +497,15 @@ fn nor_does_it_if_the_nodes_have_restarted_and_one_of_those_extents_is_empty() {
 
 /// The gateway gives the empty extent up, and its nodes are told to delete pieces that they never had.
 #[test]
-fn nor_does_it_if_a_node_of_the_empty_extent_has_been_slow_since() {
+fn a_restore_needs_no_acceptance_if_a_node_of_an_empty_extent_has_been_slow_and_the_nodes_have_restarted() {
     restore_after_a_node_was_slow(true);
 }
 
 // P49: a node that has not restarted remembers that deletion, and cannot tell it from that of a piece which it has lost.
 #[test]
 #[should_panic(expected = "nothing has been written since the backup")]
-fn nor_does_it_then_if_the_nodes_have_kept_running() {
+fn a_restore_needs_no_acceptance_if_a_node_of_an_empty_extent_has_been_slow_and_the_nodes_have_kept_running()
+{
     restore_after_a_node_was_slow(false);
 }
 
@@ -523,7 +525,7 @@ fn restore_after_a_node_was_slow(restarts_nodes: bool) {
 // P49: a node knows when it last deleted a piece, but not which.
 #[test]
 #[should_panic(expected = "nothing of this volume has gone")]
-fn nor_does_it_if_pieces_of_another_volume_have_been_deleted_since() {
+fn a_restore_needs_no_acceptance_if_pieces_of_another_volume_have_been_deleted_since() {
     let cluster = busy_volume(1);
     restore_after_doing(&cluster, true, || {
         let other = cluster.create_volume("other", 256, Policy::new(3, None).unwrap(), false);
@@ -536,7 +538,7 @@ fn nor_does_it_if_pieces_of_another_volume_have_been_deleted_since() {
 
 /// The controller has made a spare by then, and only a gateway that comes later knows of it.
 #[test]
-fn nor_does_it_if_a_node_of_the_open_extents_is_late() {
+fn a_restore_needs_no_acceptance_if_a_node_of_the_open_extents_is_late() {
     for seed in 0..4 {
         let cluster = settled_volume(seed);
         write(&cluster, 0..4, NEW);
@@ -554,7 +556,7 @@ fn nor_does_it_if_a_node_of_the_open_extents_is_late() {
 }
 
 #[test]
-fn nor_does_it_if_they_answer_in_turns() {
+fn a_restore_needs_no_acceptance_if_the_nodes_of_the_open_extents_answer_in_turns() {
     let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(8) });
     cluster.create_volume("disk", 256, Policy::new(2, None).unwrap(), false);
     write(&cluster, 0..4, NEW);
@@ -573,7 +575,7 @@ fn nor_does_it_if_they_answer_in_turns() {
 }
 
 #[test]
-fn nor_does_it_if_everything_restarts_again_just_after_the_restore() {
+fn a_restore_needs_no_acceptance_if_everything_restarts_again_just_after_it() {
     for seed in 0..4 {
         let cluster = busy_volume(seed);
         restore(&cluster, back_up(&cluster));
@@ -585,7 +587,7 @@ fn nor_does_it_if_everything_restarts_again_just_after_the_restore() {
 }
 
 #[test]
-fn nor_does_the_controller_need_it_to_end_those_extents_itself() {
+fn the_controller_needs_no_acceptance_to_end_open_extents_itself_after_a_restore() {
     let cluster = busy_volume(1);
     let extents = cluster.extents().len();
     restore(&cluster, back_up(&cluster));
@@ -643,7 +645,8 @@ fn a_node_whose_disks_go_back_too_does_not_make_a_lost_extent_look_empty() {
 }
 
 #[test]
-fn nor_does_a_node_that_was_away_while_it_was_written_and_encoded() {
+fn a_node_that_was_away_while_an_extent_was_written_and_encoded_does_not_make_it_look_empty_after_a_restore()
+{
     for (node, written_first) in (0..8).flat_map(|node| [(node, 48), (node, 56)]) {
         let cluster = settled_volume(1);
         (48..written_first).for_each(|block| write(&cluster, block..block + 1, NEW));
@@ -733,7 +736,7 @@ fn a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8() {
 // P49: nodes speak only for the last restore.
 #[test]
 #[should_panic(expected = "nothing has changed since the backup")]
-fn nor_do_two_restores_in_a_row() {
+fn two_restores_in_a_row_that_have_lost_nothing_need_no_acceptance() {
     let cluster = busy_volume(1);
     (0..2).for_each(|_| restore(&cluster, back_up(&cluster)));
     run_all_for(&cluster, SECOND);
@@ -756,7 +759,7 @@ fn warnings_about_a_deleted_volume() -> String {
 // P49: a deletion leaves the volume's extents open until a gateway adopts it, and an orderly stop does not seal them.
 #[test]
 #[should_panic(expected = "nothing has changed since the backup")]
-fn nor_do_they_for_a_volume_that_was_deleted_just_before_an_orderly_stop() {
+fn restores_need_no_acceptance_for_a_volume_that_was_deleted_just_before_an_orderly_stop() {
     assert!(
         !warnings_about_a_deleted_volume().contains("accept-loss"),
         "nothing has changed since the backup"
@@ -793,7 +796,7 @@ fn a_volume_that_was_last_written_just_before_the_backup_is_read_after_the_resto
 // P49: the cleaner merges the extents of a volume that has fallen idle, and deletes those that the backup names.
 #[test]
 #[should_panic(expected = "no client has changed it since the backup")]
-fn so_is_one_whose_extents_are_small() {
+fn a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore() {
     assert!(is_whole_after_a_restore(2, 8, 120 * SECOND));
     assert!(is_whole_after_a_restore(2, 8, Duration::ZERO), "no client has changed it since the backup");
 }

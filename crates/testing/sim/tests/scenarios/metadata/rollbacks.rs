@@ -196,7 +196,7 @@ fn a_rollback_does_not_cut_short_the_lease_of_a_gateway_that_had_been_silent() {
 
 /// As above, but the nodes hear nothing of the renewal: they are cut off, or the controller changes just then.
 #[test]
-fn a_rollback_that_no_node_could_expose_does_not_cut_short_a_lease_either() {
+fn a_rollback_that_no_node_could_expose_does_not_cut_short_a_lease() {
     for seed in 0..120 {
         let cluster = Cluster::new(seed, Shape::roomy(4));
         let stage = Stage::after_a_silence(&cluster, 2, seed as u32 * 20 * MILLISECOND, || ());

@@ -290,7 +290,7 @@ fn a_move_does_not_put_a_false_copy_in_the_place_of_a_true_one_that_is_slow_or_a
 }
 
 #[test]
-fn nor_does_it_after_a_failover() {
+fn a_move_after_a_failover_does_not_put_a_false_copy_in_the_place_of_a_true_one() {
     let cluster = cluster_with_data(Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) }, copies(2));
     (0..2).for_each(|gateway| cluster.stop_gateway(gateway));
     cluster.world.run_for(20 * SECOND);

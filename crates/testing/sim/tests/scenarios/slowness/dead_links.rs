@@ -142,7 +142,7 @@ fn lose_another_node_long_after_one_was_hidden(from_nodes_too: bool) {
 }
 
 #[test]
-fn its_copies_count_since_other_nodes_can_fetch_them() {
+fn the_copies_of_a_node_that_no_gateway_can_call_count_since_other_nodes_can_fetch_them() {
     lose_another_node_long_after_one_was_hidden(false);
 }
 
@@ -152,14 +152,14 @@ fn a_node_that_only_the_controller_can_call_has_its_pieces_rebuilt() {
 }
 
 #[test]
-fn so_has_a_failure_domain_whose_nodes_can_also_call_each_other() {
+fn a_hidden_failure_domain_whose_nodes_can_call_each_other_has_its_pieces_rebuilt() {
     hide_two_nodes_that_reach_each_other(2);
 }
 
 // R3: each of them passes the check through the other.
 #[test]
 #[should_panic(expected = "the data is out of reach")]
-fn so_have_two_failure_domains_behind_one_firewall() {
+fn two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt() {
     hide_two_nodes_that_reach_each_other(1);
 }
 
@@ -317,7 +317,7 @@ fn a_wrong_mtu_at_a_standby_or_at_nodes_costs_no_failover() {
 
 /// A node whose link loses some of its large packets looks like this to each leader in turn.
 #[test]
-fn nor_does_one_between_the_leader_and_a_single_node() {
+fn a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover() {
     for seed in 0..4 {
         let (cluster, _) = with_standbys(seed);
         let (leader, term) = (cluster.active_controller(), cluster.status().term);
@@ -330,7 +330,7 @@ fn nor_does_one_between_the_leader_and_a_single_node() {
 // P15: one node of three is a third of them.
 #[test]
 #[should_panic(expected = "a healthy leader has been replaced")]
-fn nor_does_it_in_a_cell_of_three_nodes() {
+fn a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(3) });
     cluster.world.run_for(10 * SECOND);
     let (leader, term) = (cluster.active_controller(), cluster.status().term);

@@ -88,7 +88,7 @@ fn a_gateway_with_a_slow_link_does_not_fill_it_with_repeated_appends() {
 // P14: what is in flight when the link turns out to be slow is still abandoned once, and carried in vain.
 #[test]
 #[should_panic(expected = "a write has no answer")]
-fn nor_does_it_waste_the_first_of_them() {
+fn a_gateway_with_a_slow_link_does_not_waste_its_first_appends() {
     write_over_a_slow_link(20 * SECOND);
 }
 

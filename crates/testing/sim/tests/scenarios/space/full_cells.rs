@@ -104,7 +104,7 @@ fn cleaning_on_a_small_full_cell_does_not_use_up_its_reserve_for_good() {
 
 /// The extents are so large that a round opens its output before it has read all its victims.
 #[test]
-fn nor_does_it_open_extents_for_ever_for_a_victim_in_which_only_pages_are_live() {
+fn cleaning_does_not_open_extents_for_ever_for_a_victim_in_which_only_pages_are_live() {
     check_that_none_fails(8, |&seed| {
         let cluster = Cluster::new(seed, shape(&[96; 4], 4096));
         let guests = fill(&cluster, 1, 3);
@@ -211,7 +211,7 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_away_for_maintenance() {
 }
 
 #[test]
-fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
+fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed() {
     for seed in 0..8 {
         let cluster = Cluster::new(seed, shape(&[8, 8, 4, 4, 4, 4], 32));
         let guests = fill(&cluster, 3, 3);
@@ -230,7 +230,7 @@ fn they_go_on_too_while_that_node_is_back_and_not_yet_resumed() {
 // P20: cleaning moves data off the node in maintenance, and so uses up the room that repair has left on the others.
 #[test]
 #[should_panic(expected = "a Trim failed: no space left")]
-fn nor_do_they_stop_once_they_have_made_the_cleaner_work() {
+fn trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work() {
     for seed in 0..4 {
         let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
         let guests = fill(&cluster, 1, 2);
@@ -285,7 +285,7 @@ fn a_full_cell_takes_overwrites_of_a_volume_that_was_written_at_random() {
 // P20: the cleaner stores the map's pages again and again, and hardly gets to the blocks.
 #[test]
 #[should_panic(expected = "an overwrite was refused or had no answer")]
-fn it_takes_them_too_if_that_has_one_block_in_each_leaf() {
+fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
     check_takes_overwrites_of_blocks_at(16 << 20);
 }
 
@@ -535,7 +535,7 @@ fn trim_all_at_once(cluster: &Cluster, volumes: &[String]) -> usize {
 }
 
 #[test]
-fn it_takes_them_too_in_all_clones_at_once() {
+fn a_full_cell_takes_trims_of_a_snapshot_s_blocks_in_all_clones_at_once() {
     let cluster = Cluster::new(1, shape(&[32; 5], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 100);
     let neighbour = fill_with_another_volume(&cluster);
@@ -545,7 +545,7 @@ fn it_takes_them_too_in_all_clones_at_once() {
 }
 
 #[test]
-fn it_takes_them_too_in_clones_that_were_kept_as_deleted_while_it_filled() {
+fn a_full_cell_takes_trims_of_a_snapshot_s_blocks_in_clones_that_were_kept_as_deleted_while_it_filled() {
     let cluster = Cluster::new(1, Shape { keep_deleted: 86_400 * SECOND, ..shape(&[32; 5], 32) });
     let snapshot = scattered_snapshot(&cluster);
     let clones = Vec::from_iter((0..100).map(|nth| cluster.clone_snapshot(&snapshot, &format!("c{nth}"))));
@@ -643,7 +643,7 @@ fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss() {
 // P20: the loss leaves the headroom whole, and beside it only what overwrites need.
 #[test]
 #[should_panic(expected = "a trim was refused")]
-fn it_takes_them_too_after_a_loss_that_leaves_it_little_but_its_headroom() {
+fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss_that_leaves_it_little_but_its_headroom() {
     let cluster = Cluster::new(1, shape(&[6, 32, 32, 32, 32, 32], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 3);
     fill_with_another_volume(&cluster);
@@ -760,7 +760,7 @@ fn a_full_cell_takes_overwrites_after_it_has_admitted_new_blocks_against_thin_ga
 }
 
 #[test]
-fn it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot() {
+fn a_full_cell_takes_overwrites_if_the_volume_whose_thin_garbage_it_counted_on_is_asked_for_a_snapshot() {
     for seed in 0..24 {
         assert_eq!(overwrites_taken(seed, true), 20, "overwrites that were taken in seed {seed}");
     }
@@ -768,7 +768,7 @@ fn it_does_so_too_if_the_volume_with_that_garbage_is_asked_for_a_snapshot() {
 
 /// The snapshot is accepted, and then waits for the other volume's gateway while the first volume makes garbage.
 #[test]
-fn it_does_so_too_if_that_garbage_is_made_between_the_order_for_a_snapshot_and_its_cut() {
+fn a_full_cell_takes_overwrites_if_thin_garbage_is_made_between_the_order_for_a_snapshot_and_its_cut() {
     const BLOCKS: u32 = 7000;
     check_that_none_fails(12, |&seed| {
         let cluster = Cluster::new(seed, shape(&[32; 5], 64));

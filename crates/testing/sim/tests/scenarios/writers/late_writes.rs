@@ -214,7 +214,7 @@ fn the_first_write_of_a_migration_that_was_aborted_does_not_land_on_the_source_s
 }
 
 #[test]
-fn nor_does_that_of_a_migration_that_failed_if_it_refuses_late_writes() {
+fn the_first_write_of_a_migration_that_failed_does_not_land_on_the_source_s_if_it_refuses_late_writes() {
     resume_the_source_of_a_migration(false, false);
 }
 

@@ -52,7 +52,7 @@ fn the_uri_of_a_renamed_volume_is_accepted_however_long_a_commit_takes() {
 }
 
 #[test]
-fn it_needs_neither_the_directory_nor_the_cell_that_has_its_old_name() {
+fn the_uri_of_a_renamed_volume_needs_neither_the_directory_nor_the_cell_that_has_its_old_name() {
     for is_name_taken_again in [false, true] {
         let cluster = Cluster::new(1, Shape { cells: 3, gateways: 1, ..Shape::roomy(12) });
         let volume = cluster.create_volume("disk", 64, Policy::new(3, None).unwrap(), false);

@@ -462,7 +462,7 @@ fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
 // P15: the same for an attachment that does not accept late writes, which is the usual kind.
 #[test]
 #[should_panic(expected = "an attachment was disconnected")]
-fn nor_does_it_cost_a_usual_attachment_its_connection() {
+fn an_owner_that_restarted_long_ago_costs_a_usual_shared_attachment_no_connection() {
     let (cluster, volume) = shared_volume(1);
     let guest = cluster.connect(&volume, &cluster.uri_of_sharer(&volume, 1)).unwrap();
     guest.write(0..8);

@@ -332,7 +332,7 @@ fn evict_all_while_a_write_is_on_its_way(
 /// The longer delay outlasts the link, so the client's gateway has given the write up by the time that it arrives, or
 /// has been restarted.
 #[test]
-fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
+fn an_eviction_is_not_confirmed_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
     evict_all_while_a_write_is_on_its_way(2 * SECOND, SECOND / 10, false, |_| ());
     evict_all_while_a_write_is_on_its_way(12 * SECOND, 8 * SECOND, false, |_| ());
     evict_all_while_a_write_is_on_its_way(12 * SECOND, 8 * SECOND, false, |it| it.restart(Gateway(1)));
@@ -340,7 +340,8 @@ fn nor_while_the_write_of_a_client_that_has_gone_is_on_its_way_to_the_owner() {
 }
 
 #[test]
-fn nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped() {
+fn an_eviction_is_not_confirmed_while_a_write_may_land_whose_client_accepts_late_writes_and_whose_gateway_has_stopped()
+ {
     evict_all_while_a_write_is_on_its_way(12 * SECOND, SECOND / 10, true, |it| it.stop_gateway(1));
     evict_all_while_a_write_is_on_its_way(12 * SECOND, 8 * SECOND, true, |it| it.restart(Gateway(1)));
     evict_all_while_a_write_is_on_its_way(12 * SECOND, 3 * SECOND, true, |it| {
@@ -350,7 +351,7 @@ fn nor_if_that_client_accepts_late_writes_and_its_gateway_has_stopped() {
 }
 
 #[test]
-fn nor_if_the_owner_has_the_write_and_has_not_heard_that_its_gateway_has_stopped() {
+fn an_eviction_is_not_confirmed_while_the_owner_has_a_write_and_has_not_heard_that_its_gateway_has_stopped() {
     let cluster = Cluster::new(1, Shape::roomy(5));
     let _client = client_with_a_write_in_the_log(&cluster, true, 1);
     cluster.partition(Gateway(0), Gateway(1));
@@ -388,7 +389,7 @@ fn an_attachment_that_accepts_late_writes_writes_again_over_a_new_connection_aft
 }
 
 #[test]
-fn nor_does_a_write_land_after_a_change_of_attachments_or_of_tenant_or_a_deletion() {
+fn no_write_on_its_way_lands_after_a_change_of_attachments_or_of_tenant_or_a_deletion() {
     for way in 0..4 {
         let cluster = Cluster::new(1, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(5) });
         let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), false);
@@ -566,7 +567,7 @@ fn a_client_that_has_just_connected_keeps_its_volume_in_use_if_its_gateway_fails
 
 /// The renewals that arrive while the lookup waits for the store cannot name the client yet.
 #[test]
-fn so_does_one_whose_lookup_a_slow_store_has_held_up() {
+fn a_client_whose_lookup_a_slow_store_has_held_up_keeps_its_volume_in_use_if_its_gateway_fails() {
     for seed in 0..4 {
         let cluster = Cluster::new(seed, Shape::roomy(5));
         replicated(&cluster, 3, BLOCKS);
