@@ -11,10 +11,12 @@ mod election;
 mod history;
 mod leadership;
 mod rounds;
+mod seal;
 pub mod store;
 
 pub use backup::{Backup, Overwrite, Records, RestoreError, backup, last_restore, restore};
 pub use election::{Fitness, Replica};
 pub use history::{Damage, Follower, ReadError};
 pub use leadership::{Deposed, Leadership, WritePosition};
+pub use seal::{Seal, Unsealed};
 pub use store::{MemoryStore, Store, StoreError};

@@ -14,6 +14,7 @@ use crate::control::{Answer, VolumeInfo};
 use crate::disk::{DiskAction, DiskCommand};
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
+use crate::recorder::{RecoverMetadata, Recovery};
 use crate::seen::{Bearer, FindBearers, Seen};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
@@ -69,6 +70,7 @@ crate::service! {
         457: ListQuotas by Operator => Answer<Quotas>,
         458: ListAllocations by Controller | Operator => Answer<Allocations>,
         470: EvictClients by Operator => Answer<ClientList>,
+        770: RecoverMetadata by Operator => Answer<Recovery>,
         460: DismissObjection by Operator => Outcome<bool>,
         475: FindBearers by Operator => Outcome<Vec<Bearer>>,
         471: AcceptLoss by Operator => Outcome<()>,

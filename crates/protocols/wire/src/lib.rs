@@ -18,6 +18,7 @@ pub mod loss;
 pub mod names;
 pub mod node;
 pub mod outline;
+pub mod recorder;
 pub mod rpc;
 #[cfg(test)]
 mod samples;
@@ -36,6 +37,7 @@ pub use controllers::{Controllers, Unreachable};
 /// Shows `visitor` every call of every service.
 pub fn visit_calls(visitor: &mut impl rpc::Visitor) {
     node::NodeCall::visit(visitor);
+    recorder::RecorderCall::visit(visitor);
     forward::GatewayCall::visit(visitor);
     control::ControlCall::visit(visitor);
     admin::AdminCall::visit(visitor);

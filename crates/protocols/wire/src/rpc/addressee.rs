@@ -28,6 +28,12 @@ impl Addressee {
         Self { store, node: Some(name.into()) }
     }
 
+    /// Means the node of that name, whichever store it knows and whether or not a controller has accepted it. A
+    /// controller that has lost its store asks for the node's copy of the metadata in this way.
+    pub fn node_of_any_cell(name: &str) -> Self {
+        Self::node(StoreId(0), name)
+    }
+
     /// Any server of the cell will do, because the calls themselves say the rest.
     pub fn in_cell_of(store: StoreId) -> Self {
         Self { store, node: None }

@@ -1,0 +1,38 @@
+//! What keeps a recorder from forging the metadata, or learning its secrets.
+
+use std::borrow::Cow;
+
+/// Controllers share a seal, and nodes lack it.
+pub trait Seal {
+    /// Returns a signature of at most 64 bytes.
+    fn sign(&self, bytes: &[u8]) -> Vec<u8>;
+
+    fn verify(&self, bytes: &[u8], signature: &[u8]) -> bool;
+
+    /// Returns a record's value as recorders may see it.
+    fn hide<'a>(&self, key: &[u8], value: &'a [u8]) -> Cow<'a, [u8]>;
+
+    /// Undoes [`Self::hide`]. Returns None if that takes a secret which this seal lacks.
+    fn reveal<'a>(&self, key: &[u8], hidden: &'a [u8]) -> Option<Cow<'a, [u8]>>;
+}
+
+/// The seal of a cluster without credentials. It is a checksum, and hides nothing.
+pub struct Unsealed;
+
+impl Seal for Unsealed {
+    fn sign(&self, bytes: &[u8]) -> Vec<u8> {
+        weir_core::checksum(bytes).to_le_bytes().into()
+    }
+
+    fn verify(&self, bytes: &[u8], signature: &[u8]) -> bool {
+        self.sign(bytes) == signature
+    }
+
+    fn hide<'a>(&self, _: &[u8], value: &'a [u8]) -> Cow<'a, [u8]> {
+        value.into()
+    }
+
+    fn reveal<'a>(&self, _: &[u8], hidden: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        Some(hidden.into())
+    }
+}

@@ -1,0 +1,172 @@
+//! The calls to a **recorder**, which is a node that keeps a copy of its cell's metadata.
+//!
+//! To the recorder a copy is a run of opaque bytes with a [`Label`]. The leader lengthens it as the metadata changes.
+//! To shorten it, the leader writes a **draft** beside it, which takes the copy's place when it gets a label.
+//! [`Recorder`] has the rules by which a node takes or refuses these calls.
+
+mod rules;
+
+use std::time::Duration;
+
+pub use rules::{Kept, Recorder, Target, Write};
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Gate;
+use weir_core::{MetadataVersion, StoreId, TermNonce};
+
+crate::service! {
+    /// A recorder carries these out one at a time, in the order in which they came.
+    RecorderCall at Node {
+        760: Canvass by Controller => Result<Standing, RecorderError>,
+        761: Record by Controller => Result<(), RecorderError>,
+        762: FetchCopy by Controller => Result<(), RecorderError>,
+    }
+}
+
+/// No call carries or asks for more of a copy than this.
+pub const MAX_CALL_BYTES: u32 = 1 << 20;
+
+/// Orders the leaders that recorders have heard from. Terms cannot, since a store that goes back repeats them.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Ballot {
+    pub number: u64,
+    pub term_nonce: TermNonce,
+}
+
+/// A ballot, with the proof that a controller made it. A recorder that has promised it refuses all lower ones.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Promise {
+    pub store: StoreId,
+    pub ballot: Ballot,
+    pub signature: Vec<u8>,
+}
+
+/// Tells one run of bytes from all others. It is drawn at random for each draft.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct CopyId(pub u64);
+
+/// Says what a copy holds.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Label {
+    pub copy: CopyId,
+    pub bytes: u64,
+    /// The ballot of the leader that wrote the label.
+    pub ballot: Ballot,
+    /// The copy has the whole state as of this version.
+    pub version: MetadataVersion,
+    /// What else controllers must know, such as who the recorders are, and their signature of the whole label.
+    pub note: Vec<u8>,
+}
+
+impl Label {
+    pub const MAX_NOTE_BYTES: usize = 1024;
+
+    /// Of any two copies, the one that ranks higher has every saved change that the other has.
+    pub fn rank(&self) -> (Ballot, u64) {
+        (self.ballot, self.version.revision)
+    }
+}
+
+/// The right by which a leader calls.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Mandate {
+    pub promise: Promise,
+    /// This rises with each call under the ballot, so that one which was left on an old connection does nothing.
+    pub serial: u64,
+    /// A leader says this only once it has validated its store.
+    pub pace: Option<Pace>,
+}
+
+/// How far a leader has come, as against its recorders.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Pace {
+    /// The last revision in its store.
+    pub revision: u64,
+    /// Too few recorders can save, and it lets gateways read on the strength of changes that only its store has.
+    pub runs_ahead: bool,
+}
+
+/// Asks what the recorder has. With a mandate, the recorder first makes that promise durable.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Canvass {
+    pub gate: Gate<10>,
+    pub mandate: Option<Mandate>,
+}
+
+/// The reply to [`Canvass`].
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Standing {
+    pub kept: Kept,
+    /// No leader has found the copy up to date since it was read from its disk, which may have gone back.
+    pub has_restarted: bool,
+    /// For how long it has known that no leader runs ahead.
+    pub in_step_for: Duration,
+    /// How long ago a leader with a validated store last called, if one has since the recorder started.
+    pub leaderless_for: Option<Duration>,
+}
+
+/// Adds the payload to the copy or to the draft. A new identifier `at` 0 begins a new draft, in place of any other.
+///
+/// Without a label, nothing need be durable yet. With one, the bytes so far become the copy and are durable, all at
+/// once. Bytes beyond the copy's label count for nothing, and are dropped by a call that begins at the label.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Record {
+    pub gate: Gate<10>,
+    pub mandate: Mandate,
+    pub copy: CopyId,
+    pub at: u64,
+    pub label: Option<Label>,
+}
+
+/// Reads bytes that the copy's label covers. They are the payload of the reply.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct FetchCopy {
+    pub gate: Gate<10>,
+    pub copy: CopyId,
+    pub at: u64,
+    pub bytes: u32,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize, thiserror::Error)]
+pub enum RecorderError {
+    #[error("it has promised a higher ballot")]
+    Outvoted(Promise),
+    #[error("it records another metadata store")]
+    OtherStore,
+    #[error("the call does not fit what it has")]
+    Misplaced,
+    #[error("it has no room for the metadata")]
+    Full,
+    #[error("the disk for its copy has failed or is missing")]
+    NoDisk,
+}
+
+/// Has the active controller replace its store with the recorders' copy, if the store is empty or lacks what they have.
+/// The reply comes at once. Repeat the call until it is [`Recovery::Whole`].
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RecoverMetadata {
+    pub gate: Gate<10>,
+    /// The nodes whose copies are gone for good. Whatever only they had saved is lost.
+    pub without: Vec<String>,
+}
+
+/// How far the recovery of a store has come.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recovery {
+    /// The recorders have confirmed that the store lacks nothing.
+    Whole,
+    /// More of these recorders must answer. None is named while no node with a copy has been found.
+    WaitingFor(Vec<String>),
+    /// The recorders are still called by the leader of another store, so this is probably the wrong one.
+    LedElsewhere,
+    Fetching {
+        from: String,
+        done_bytes: u64,
+        total_bytes: u64,
+    },
+    Writing {
+        done_bytes: u64,
+        total_bytes: u64,
+    },
+    /// Nothing that the recorders have would help, for this reason.
+    Impossible(String),
+}
