@@ -49,7 +49,7 @@ test: fuzz/Cargo.lock
 
 # Writes the samples of this version's messages and formats. See docs/changing-formats.md first.
 samples:
-	WEIR_WRITE_SAMPLES=1 cargo test --quiet --workspace --lib formats_match_their_samples
+	WEIR_WRITE_SAMPLES=1 cargo test --quiet --workspace --lib -- formats_match_their_samples the_reference_page_lists
 
 # These have the stable compiler report coverage to libFuzzer. Naming the target keeps them from build scripts.
 FUZZ_FLAGS := -Cpasses=sancov-module -Cllvm-args=-sanitizer-coverage-level=4 \

@@ -89,6 +89,7 @@ fuzz_target!(|steps: Vec<Step>| {
             garbage: volumes,
             dying,
             waits: vec![],
+            has_codes: Default::default(),
             activity: vec![Activity { volume, revision: 0, usage: Default::default() }],
             shut_outs: vec![],
             in_use: Default::default(),

@@ -12,6 +12,7 @@ use weir_wire::control::Answer;
 use weir_wire::health_report::{Monitor, RoleMetrics};
 use weir_wire::rpc::Call;
 use weir_wire::status::Status;
+use weir_wire::warning;
 
 use crate::volumes::Volumes;
 
@@ -80,7 +81,14 @@ impl Source {
             numbered.clone().filter_map(|(cell, answer)| Some((cell, answer.as_ref().ok()?))),
         );
         let silent = numbered.filter_map(|(cell, answer)| {
-            Some(format!("cell {cell} is left out of every figure here: {}.", answer.as_ref().err()?))
+            Some(
+                warning!(
+                    CellUnreachable,
+                    "cell {cell} is left out of every figure here: {}.",
+                    answer.as_ref().err()?
+                )
+                .cell(cell),
+            )
         });
         status.warnings.splice(..0, silent);
         Ok(status)

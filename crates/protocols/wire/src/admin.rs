@@ -10,6 +10,7 @@ use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
 
+pub use crate::codes::UNSAVED;
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::{DiskAction, DiskCommand};
 use crate::loss::AcceptLoss;
@@ -80,10 +81,6 @@ crate::service! {
 
 /// The reply to a call that can be refused. The error is one clear line for a person to read.
 pub type Outcome<T> = Answer<Result<T, String>>;
-
-/// The error with which [`ForgetNode`] is answered if it has been carried out, but could not be confirmed.
-pub const UNSAVED: &str = "the change has been made, but too few nodes have saved it, so a rollback of the metadata \
-                           store could still undo it unnoticed: see `weir status`";
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStatus;

@@ -1,12 +1,15 @@
 //! Adds up the statuses of several cells into one for the cluster.
 
+use crate::Warning;
 use crate::status::{LeftOut, RebalanceReport, ScrubReport, SpaceReport, Status};
 
 impl Status {
     /// Sums the statuses of the given numbered cells. The controller that it names is the first cell's.
     pub fn of_cells<'a>(cells: impl IntoIterator<Item = (usize, &'a Status)>) -> Status {
+        let in_cell =
+            |cell, warning: &Warning| warning.clone().cell(cell).reworded(|it| format!("cell {cell}: {it}"));
         let labelled = cells.into_iter().map(|(cell, status)| Status {
-            warnings: status.warnings.iter().map(|warning| format!("cell {cell}: {warning}")).collect(),
+            warnings: status.warnings.iter().map(|warning| in_cell(cell, warning)).collect(),
             no_bound_reason: status.no_bound_reason.as_ref().map(|why| format!("in cell {cell}, {why}")),
             ..status.clone()
         });

@@ -15,6 +15,7 @@ use weir_core::{
     VolumeId,
 };
 
+use crate::Warning;
 use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::loss::ReportLoss;
@@ -248,8 +249,10 @@ pub struct Renew {
     pub garbage: Vec<(VolumeId, Garbage)>,
     /// Extents that have so few live slots left that they will be cleaned rather than encoded.
     pub dying: Vec<ExtentId>,
-    /// What the gateway is waiting for rather than risk a wrong answer, in plain words.
-    pub waits: Vec<String>,
+    /// What the gateway is waiting for rather than risk a wrong answer.
+    pub waits: Vec<Warning>,
+    /// This puts the renewal in a format in which `waits` have their codes.
+    pub has_codes: Added<10, ()>,
     /// The volumes that have been used since the last such report. It is sent about once a second.
     pub activity: Vec<Activity>,
     pub shut_outs: Vec<ShutOuts>,
@@ -271,6 +274,7 @@ impl Renew {
             garbage: Vec::new(),
             dying: Vec::new(),
             waits: Vec::new(),
+            has_codes: Added::default(),
             activity: Vec::new(),
             shut_outs: Vec::new(),
             in_use: Added::default(),

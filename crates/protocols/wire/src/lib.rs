@@ -6,6 +6,7 @@
 
 pub mod admin;
 mod cluster_status;
+pub mod codes;
 pub mod control;
 mod controllers;
 pub mod directory;
@@ -32,6 +33,7 @@ pub mod usage;
 pub mod versions;
 pub mod writers;
 
+pub use codes::{AdminError, ErrorClass, ErrorCode, Subject, Warning, WarningCode};
 pub use controllers::{Controllers, Unreachable};
 
 /// Shows `visitor` every call of every service.

@@ -10,6 +10,7 @@ use weir_core::{Incarnation, Term};
 use crate::disk::DiskReport;
 use crate::latency::Latencies;
 use crate::upgrade::UpgradeReport;
+use crate::{Subject, Warning, WarningCode};
 
 /// Stands for no bound at all. It is a number, so that whoever compares it with a deadline gets the right answer.
 pub const NO_BOUND_SECONDS: u64 = u32::MAX as u64;
@@ -51,8 +52,35 @@ pub struct Status {
     pub extents: u64,
     pub gateways: Vec<String>,
     pub nodes: Vec<NodeReport>,
-    /// What is wrong or being waited for, and what would help, in plain words.
-    pub warnings: Vec<String>,
+    /// What is wrong or being waited for, and what would help. JSON has only their messages here.
+    #[serde(serialize_with = "messages_in_json")]
+    pub warnings: Vec<Warning>,
+}
+
+fn messages_in_json<S: Serializer>(warnings: &[Warning], serializer: S) -> Result<S::Ok, S::Error> {
+    match serializer.is_human_readable() {
+        true => serializer.collect_seq(warnings.iter().map(|warning| &warning.message)),
+        false => warnings.serialize(serializer),
+    }
+}
+
+impl Status {
+    /// Returns the first warning that has this code.
+    pub fn warning(&self, code: WarningCode) -> Option<&Warning> {
+        self.warnings.iter().find(|warning| warning.code == code)
+    }
+
+    pub fn warning_about(&self, code: WarningCode, subject: Subject, name: &str) -> Option<&Warning> {
+        self.warnings.iter().find(|warning| warning.code == code && warning.is_about(subject, name))
+    }
+
+    pub fn warns(&self, code: WarningCode) -> bool {
+        self.warning(code).is_some()
+    }
+
+    pub fn warns_about(&self, code: WarningCode, subject: Subject, name: &str) -> bool {
+        self.warning_about(code, subject, name).is_some()
+    }
 }
 
 /// The deleted volumes that can still be brought back. Their space counts as used.

@@ -13,6 +13,7 @@ use weir_core::{CellId, MetadataVersion, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::directory::Permit;
+use weir_wire::{Warning, warning};
 
 use crate::context::Context;
 use crate::records::{CellRecord, Key};
@@ -216,17 +217,15 @@ impl CellInfo {
     }
 
     /// Returns warnings of callers that are refused for what they have seen, and do not stop the cell.
-    pub fn turned_away(&self, now: Instant) -> impl Iterator<Item = String> {
+    pub fn turned_away(&self, now: Instant) -> impl Iterator<Item = Warning> {
         let stray = recent(&self.foreign_caller, now).filter(|_| self.is_known_to_a_member);
         let stray = stray.or(recent(&self.outdated_caller, now)).map(|caller| {
-            format!(
-                "{caller} is turned away: it knows another metadata store, and so belongs to another cell or cluster. \
+            warning!(CallerTurnedAway, "{caller} is turned away: it knows another metadata store, and so belongs to another cell or cluster. \
                  Give it that cell's controllers. To join this cell, a node needs erased disks and a gateway a restart."
             )
         });
         let dismissed = recent(&self.dismissed_caller, now).map(|caller| {
-            format!(
-                "{caller} is turned away: it says that it has seen a newer metadata store, which has been dismissed. \
+            warning!(CallerTurnedAway, "{caller} is turned away: it says that it has seen a newer metadata store, which has been dismissed. \
                  To join again, a node needs erased disks and a gateway a restart."
             )
         });
@@ -234,20 +233,22 @@ impl CellInfo {
     }
 
     /// Returns why the store is not trusted and what would help, or None if it is trusted.
-    pub fn stale_store(&self, now: Instant) -> Option<String> {
+    pub fn stale_store(&self, now: Instant) -> Option<Warning> {
         const STOPPED: &str = "Nothing is granted, repaired or deleted.";
         if let Some(caller) = &self.record.rolled_back {
             let doubt = match self.objectors().count() {
                 1 => format!("If {caller} is not to be believed, see `weir metadata dismiss`."),
                 count => format!("{count} processes say so."),
             };
-            return Some(format!(
+            return Some(warning!(
+                StoreRolledBack,
                 "The metadata store is older than one that {caller} has seen. {STOPPED} \
                  Bring back the newer store, or accept the loss by restoring a backup. {doubt}"
             ));
         }
         recent(&self.foreign_caller, now).filter(|_| !self.is_known_to_a_member).map(|caller| {
-            format!(
+            warning!(
+                WrongStore,
                 "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
                  Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere. \
                  If that store is gone for good with all its nodes, run `weir metadata dismiss {}`.",
@@ -302,7 +303,7 @@ impl CellInfo {
 
     /// Fails with the reason if the store is not trusted.
     pub fn check_store(&self, now: Instant) -> Result<(), String> {
-        self.stale_store(now).map_or(Ok(()), Err)
+        self.stale_store(now).map_or(Ok(()), |why| Err(why.message))
     }
 }
 

@@ -5,6 +5,7 @@
 //! by the flag of whichever controller leads.
 
 use std::collections::BTreeSet;
+use weir_wire::{Warning, warning};
 
 use crate::records::Records;
 use crate::{Config, FailureDomain};
@@ -15,7 +16,7 @@ pub fn recorded(records: &Records) -> Option<FailureDomain> {
 
 /// Returns the level for a term of this controller, and a warning if that is less than it has asked for. The widest extent
 /// has `most_pieces`.
-pub fn choose(config: &Config, records: &Records, most_pieces: usize) -> (FailureDomain, Option<String>) {
+pub fn choose(config: &Config, records: &Records, most_pieces: usize) -> (FailureDomain, Option<Warning>) {
     let wanted = config.failure_domain;
     match recorded(records) {
         Some(level) if level > wanted && !config.may_lower_failure_domain => (level, None),
@@ -23,7 +24,8 @@ pub fn choose(config: &Config, records: &Records, most_pieces: usize) -> (Failur
             Ok(()) => (wanted, None),
             Err(why) => {
                 let (name, level_name, wanted) = (&config.name, level.name(), wanted.name());
-                let warning = format!(
+                let warning = warning!(
+                    FailureDomainNotRaised,
                     "{name} was started with --failure-domain {wanted}, but pieces are still kept apart only by \
                      {level_name}, because {why}. Mend that and restart {name}, or change its flag."
                 );

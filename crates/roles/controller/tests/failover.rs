@@ -38,6 +38,7 @@ fn start_with(world: &World, store: &MemoryStore, config: Config) -> Process {
 fn renew(session: SessionId) -> Renew {
     let counters = Counters::default();
     Renew {
+        has_codes: Default::default(),
         session,
         seen: None,
         cursor: None,

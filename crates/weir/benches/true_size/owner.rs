@@ -51,6 +51,7 @@ impl Session {
                     waits,
                     activity,
                     shut_outs: Vec::new(),
+                    has_codes: Default::default(),
                     in_use: Default::default(),
                     unreached_nodes: Default::default(),
                 };

@@ -12,6 +12,7 @@ use weir_wire::directory::{FindCell, GetRoom, ListCellStores};
 use weir_wire::rpc::Call;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
+use weir_wire::{Warning, warning};
 
 use super::sighting::gate_of;
 use super::{Client, Peer};
@@ -75,10 +76,10 @@ impl Client {
 
     /// Returns why this cell would refuse its directory's calls, such as for having been started under another number
     /// or none.
-    pub async fn objection_to_directory(&self) -> Option<String> {
+    pub async fn objection_to_directory(&self) -> Option<Warning> {
         let Peer::Cell(cell) = self.peer else { return None };
         let why = self.ask(&GetRoom { cell, copies: 2 }).await.ok()?.err()?;
-        Some(format!("The directory cannot use cell {cell}: {why}."))
+        Some(warning!(CellRefusesDirectory, "The directory cannot use cell {cell}: {why}.").cell(cell))
     }
 
     /// Returns the cells for a command that changes them. Unless the directory is down, they keep to their own stores.

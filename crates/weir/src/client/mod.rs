@@ -197,7 +197,7 @@ impl Client {
         }
         objection.take().map_or(Ok(()), Err)?;
         if let Some(status) = self.status_of_active_controller().await {
-            let why = status.warnings.first().map_or("See `weir status`.", String::as_str);
+            let why = status.warnings.first().map_or("See `weir status`.", |warning| &warning.message);
             bail!("the controller gave no answer in time, so a change may or may not have been made. {why}");
         }
         let whom = match self.peer {

@@ -4,8 +4,9 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use weir_core::size::Size;
 use weir_wire::admin::CommandDisk;
-use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier, stuck_drain};
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_wire::status::Status;
+use weir_wire::{Subject, Warning, WarningCode};
 
 use super::node::find;
 use crate::client::Client;
@@ -168,8 +169,10 @@ impl<'a> NodeDisk<'a> {
             if disk.used_bytes == 0 {
                 return Ok(());
             }
-            if let Some(why) = warnings.iter().find(|warning| warning.contains(&stuck_drain(self.node))) {
-                bail!("{} is not empty. {}", self.path, why.trim_end_matches('.'));
+            if let Some(why) = warnings.iter().find(|warning| {
+                warning.code == WarningCode::DiskDrainStuck && warning.is_about(Subject::Node, self.node)
+            }) {
+                bail!("{} is not empty. {}", self.path, why.message.trim_end_matches('.'));
             }
             let done = total.saturating_sub(disk.used_bytes);
             progress.show(ProgressUpdate {
@@ -186,7 +189,7 @@ impl<'a> NodeDisk<'a> {
     async fn until_reported(
         &self,
         is_as_ordered: impl Fn(&DiskReport) -> bool,
-    ) -> Result<(DiskReport, Vec<String>)> {
+    ) -> Result<(DiskReport, Vec<Warning>)> {
         for _ in 0..MAX_POLLS {
             let status = self.cell.next_status().await?;
             let mut disks = find(&status, self.node)?.disks.iter();

@@ -7,8 +7,9 @@ use serde_json::json;
 use weir_core::compat::Added;
 use weir_core::size::Size;
 use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode, UNSAVED};
-use weir_wire::disk::{DiskAction, DiskReport, stuck_node_drain};
+use weir_wire::disk::{DiskAction, DiskReport};
 use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::{Subject, WarningCode};
 
 use super::disk::NodeDisk;
 use crate::client::Client;
@@ -117,7 +118,7 @@ impl Command {
                 }
                 client.order(&ResumeNode { name: name.clone() }).await?;
                 let warnings = client.status().await.map(|status| status.warnings).unwrap_or_default();
-                for doubt in warnings.iter().filter(|warning| warning.contains("--former-disks-gone")) {
+                for doubt in warnings.iter().filter(|warning| warning.code == WarningCode::DisksInDoubt) {
                     eprintln!("weir: {doubt}");
                 }
                 output
@@ -152,8 +153,8 @@ pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(ProgressUpda
             node.state != NodeState::Lost,
             "{name} was lost while draining: its pieces are being rebuilt"
         );
-        if let Some(why) = status.warnings.iter().find(|warning| warning.contains(&stuck_node_drain(name))) {
-            bail!("{name} is not empty. {}", why.trim_end_matches('.'));
+        if let Some(why) = status.warning_about(WarningCode::NodeDrainStuck, Subject::Node, name) {
+            bail!("{name} is not empty. {}", why.message.trim_end_matches('.'));
         }
         if node.used_bytes != left {
             (total, left) = (node.used_bytes.max(total), node.used_bytes);

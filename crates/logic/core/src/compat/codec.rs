@@ -48,13 +48,13 @@ pub enum DecodeError {
 
 /// Encodes a value in the oldest format that can hold it.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    in_oldest_format(|format| postcard::to_extend(value, vec![format]).expect(PLAIN_DATA))
+    in_oldest_format(FIRST_VERSION, |format| postcard::to_extend(value, vec![format]).expect(PLAIN_DATA))
 }
 
-/// Like [`encode`], but appends to a buffer.
-pub fn append(value: &impl Serialize, buffer: &mut BytesMut) {
+/// Like [`encode`], but appends to a buffer, and uses no format before `oldest`.
+pub fn append(value: &impl Serialize, oldest: u8, buffer: &mut BytesMut) {
     let start = buffer.len();
-    in_oldest_format(|format| {
+    in_oldest_format(oldest, |format| {
         buffer.truncate(start);
         buffer.extend_from_slice(&[format]);
         postcard::to_io(value, (&mut *buffer).writer()).expect(PLAIN_DATA);
@@ -86,10 +86,10 @@ pub fn with_format<T>(format: u8, work: impl FnOnce() -> T) -> T {
 /// Runs `encode` in the oldest format that will do. Nearly every value fits the first. Any other raises the
 /// format on the way, and is encoded once more.
 #[inline]
-fn in_oldest_format<T>(mut encode: impl FnMut(u8) -> T) -> T {
-    let (encoded, needed) = with_format(FIRST_VERSION, || (encode(FIRST_VERSION), current()));
+fn in_oldest_format<T>(oldest: u8, mut encode: impl FnMut(u8) -> T) -> T {
+    let (encoded, needed) = with_format(oldest, || (encode(oldest), current()));
     match needed {
-        Some(format) if format > FIRST_VERSION => with_format(format, || encode(format)),
+        Some(format) if format > oldest => with_format(format, || encode(format)),
         _ => encoded,
     }
 }
@@ -98,6 +98,11 @@ fn in_oldest_format<T>(mut encode: impl FnMut(u8) -> T) -> T {
 #[inline]
 pub(super) fn current() -> Option<u8> {
     FORMAT.get()
+}
+
+/// Whether the value under way is in this format or a later one. It is for a part that can be sent in a poorer form.
+pub fn format_is_at_least(format: u8) -> bool {
+    current() >= Some(format)
 }
 
 /// Notes that the value being encoded does not fit an older format than this.

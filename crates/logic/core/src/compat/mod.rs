@@ -13,7 +13,9 @@ mod codec;
 use std::fmt;
 
 pub use additions::{Added, Gate, LATER_ADDITION, NotSwitchedOn};
-pub use codec::{DecodeError, UnknownFormat, append, decode, encode, max_encoded_bytes, with_format};
+pub use codec::{
+    DecodeError, UnknownFormat, append, decode, encode, format_is_at_least, max_encoded_bytes, with_format,
+};
 use serde::{Deserialize, Serialize, Serializer};
 
 /// This release's version. The first change to a format after a release raises it by one.

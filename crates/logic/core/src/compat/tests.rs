@@ -46,7 +46,7 @@ fn a_field_that_is_filled_in_raises_the_format_of_all_that_holds_it() {
     let bytes = encode(&mixed);
     assert_eq!(decode::<Vec<Old>>(&bytes), Err(UnknownFormat::Later(NEXT).into()));
     let mut buffer = BytesMut::from(&b"before"[..]);
-    append(&mixed, &mut buffer);
+    append(&mixed, FIRST_VERSION, &mut buffer);
     assert_eq!(buffer, [b"before", &bytes[..]].concat());
     assert_eq!(decode_later(&bytes), Ok(mixed));
 }

@@ -4,6 +4,7 @@ use std::process::Command;
 
 use weir_wire::health_report::{HealthReport, RoleMetrics};
 use weir_wire::status::{NodeState, Status};
+use weir_wire::{Warning, WarningCode};
 
 use crate::rig::{HOSTILE, active, serve, status};
 
@@ -59,7 +60,7 @@ fn a_thousand_nodes_are_grouped_by_size_and_those_in_trouble_are_named() {
 fn names_and_warnings_are_text_and_never_markup() {
     let mut status = status(8);
     (status.nodes[5].name, status.active_controller) = (HOSTILE.into(), HOSTILE.into());
-    status.warnings.push(HOSTILE.repeat(5));
+    status.warnings.push(Warning::new(WarningCode::Unknown, HOSTILE.repeat(5)));
     let page = browse("hostile", active(&status));
     assert_says(&page, &["Degraded", "&lt;img src=x onerror=alert(1)&gt;"]);
     assert!(!page.contains("<img"), "{page}");

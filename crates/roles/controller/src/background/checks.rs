@@ -20,6 +20,7 @@ use weir_core::{NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::node::{Announce, Build, Digest, DigestPiece, DryRun, JobError, NodeError};
+use weir_wire::{Warning, warning};
 
 use super::{FailureCause, Job, JobId};
 use crate::context::{Context, NodeCommand};
@@ -229,10 +230,11 @@ impl FailedChecks {
         CheckFailure { cause, description: doubt.description }
     }
 
-    pub(super) fn warning(&self, now: Instant) -> Option<String> {
+    pub(super) fn warning(&self, now: Instant) -> Option<Warning> {
         let (_, description) =
             self.last_contradiction.as_ref().filter(|(at, _)| now - *at < REMEMBERED_FOR)?;
-        Some(format!(
+        Some(warning!(
+            JobFailedCheck,
             "A job has failed its check, {description}. The old pieces are kept. A node that is named again and again \
              is faulty, or its key has been stolen. `weir scrub` finds old pieces whose parity is wrong."
         ))

@@ -15,6 +15,7 @@ use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
+use weir_wire::Warning;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::log_end::SPARE;
 use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target, Witness};
@@ -412,7 +413,7 @@ impl Jobs {
         job.check.as_mut()?.note(now, nodes, &mut self.failed_checks, evidence)
     }
 
-    pub fn check_warning(&self, now: Instant) -> Option<String> {
+    pub fn check_warning(&self, now: Instant) -> Option<Warning> {
         self.failed_checks.warning(now)
     }
 

@@ -10,6 +10,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
 use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY, WatchCell};
+use weir_wire::{Warning, warning};
 
 use super::{CALLER_COUNTS_FOR, CellInfo};
 use crate::context::Context;
@@ -120,29 +121,26 @@ impl CellInfo {
         self.unsettled(cx).is_none_or(|unsettled| !unsettled.is_restored && !unsettled.shared.contains(name))
     }
 
-    pub fn directory_warnings(&self, cx: &Context) -> Vec<String> {
+    pub fn directory_warnings(&self, cx: &Context) -> Vec<Warning> {
         let mut warnings = Vec::new();
         if self.directory_refused_at.is_some_and(|at| cx.now - at < CALLER_COUNTS_FOR) {
             warnings.push(
-                "A second directory is turned away: it has another metadata store than the one that this cell obeys. \
-                 Give all directory processes the same store."
-                    .into(),
+                warning!(SecondDirectory, "A second directory is turned away: it has another metadata store than the one that this cell obeys. \
+                 Give all directory processes the same store."),
             );
         }
         let Some(Unsettled { is_restored, shared, .. }) = self.unsettled(cx) else { return warnings };
         if *is_restored {
             warnings.push(
-                "This cell has been restored, and opens no volume until the directory has compared its names with \
-                 those of every other cell. Start the directory, and any cell that is down."
-                    .into(),
+                warning!(NamesUnchecked, "This cell has been restored, and opens no volume until the directory has compared its names with \
+                 those of every other cell. Start the directory, and any cell that is down."),
             );
         }
         if let Some(name) = shared.first() {
-            warnings.push(format!(
-                "{} of this cell's names, such as '{name}', are also those of volumes in another cell, so no client can \
+            warnings.push(warning!(NamesClash, "{} of this cell's names, such as '{name}', are also those of volumes in another cell, so no client can \
                  open them. `weir volume rename` renames one of the two volumes, and leaves the name to the other.",
                 shared.len()
-            ));
+            ).volumes(shared));
         }
         warnings
     }

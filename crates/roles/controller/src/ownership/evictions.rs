@@ -13,6 +13,7 @@ use weir_host::Instant;
 use weir_wire::control::{Notification, PollId, VolumeInfo};
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::writers::Whom;
+use weir_wire::{Warning, warning};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
@@ -179,8 +180,11 @@ impl Volumes {
         ))
     }
 
-    pub fn eviction_warnings(&self, now: Instant, sessions: &Sessions) -> Vec<String> {
-        let overdue = self.evictions.keys().filter_map(|&id| self.overdue_eviction(now, sessions, id));
-        overdue.map(|what| format!("The {what}.")).collect()
+    pub fn eviction_warnings(&self, now: Instant, sessions: &Sessions) -> Vec<Warning> {
+        let warn = |&id| {
+            let what = self.overdue_eviction(now, sessions, id)?;
+            Some(warning!(EvictionOverdue, "The {what}.").volume(&self[id].record.info.name))
+        };
+        self.evictions.keys().filter_map(warn).collect()
     }
 }

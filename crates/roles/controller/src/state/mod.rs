@@ -35,6 +35,7 @@ use status::Expiries;
 pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, Term, VolumeId};
 use weir_host::Instant;
+use weir_wire::Warning;
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 
@@ -92,7 +93,7 @@ pub struct ControllerState {
     latencies: Latencies,
     expiries: Expiries,
     /// Why the failure domain is not the one that this controller was started with.
-    failure_domain_warning: Option<String>,
+    failure_domain_warning: Option<Warning>,
 }
 
 impl ControllerState {

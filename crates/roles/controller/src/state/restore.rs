@@ -9,6 +9,7 @@ use weir_core::{ExtentId, NodeId, PieceId};
 use weir_wire::admin::FinishRestore;
 use weir_wire::control::Extent;
 use weir_wire::disk::{stuck_drain, stuck_node_drain};
+use weir_wire::{Warning, warning};
 
 use super::ControllerState;
 use crate::extents::is_open;
@@ -64,11 +65,10 @@ impl ControllerState {
         }
     }
 
-    pub(super) fn unfinished_restore_warning(&self) -> Option<String> {
+    pub(super) fn unfinished_restore_warning(&self) -> Option<Warning> {
         self.space.keeps_pieces_for_restore().then(|| {
-            "The restore has not been finished, so every piece from before it is kept. Until then, overwriting, \
-             trimming, deleting or moving that data gives no room back, and a full cell refuses writes."
-                .into()
+            warning!(RestoreUnfinished, "The restore has not been finished, so every piece from before it is kept. Until then, overwriting, \
+             trimming, deleting or moving that data gives no room back, and a full cell refuses writes.")
         })
     }
 
@@ -99,7 +99,7 @@ impl ControllerState {
     }
 
     /// Returns a warning if the node's draining disks have nothing left but pieces that no layout names and that stay.
-    pub fn stuck_drain_on(&self, id: NodeId) -> Option<String> {
+    pub fn stuck_drain_on(&self, id: NodeId) -> Option<Warning> {
         let (node, left) = (&self.nodes[id], &self.nodes[id].disks.evacuating);
         if left.is_empty() || left.iter().any(|piece| node.pieces.contains_key(piece)) {
             return None;
@@ -111,13 +111,14 @@ impl ControllerState {
         };
         let stays = |piece: &PieceId| waiting.contains(piece) || self.space.is_foreign(&self.cell, *piece);
         let start = stuck_drain(node.name());
-        left.iter()
-            .all(stays)
-            .then(|| format!("{start}, since this metadata store has no record of it. {advice}"))
+        left.iter().all(stays).then(|| {
+            warning!(DiskDrainStuck, "{start}, since this metadata store has no record of it. {advice}")
+                .node(node.name())
+        })
     }
 
     /// Such a node must not look empty, since it would then be taken away.
-    pub(super) fn stuck_node_drain_warning(&self, id: NodeId) -> Option<String> {
+    pub(super) fn stuck_node_drain_warning(&self, id: NodeId) -> Option<Warning> {
         let node = &self.nodes[id];
         let stays = |(piece, extent): (&PieceId, &ExtentId)| match is_open(&self.extents[extent]) {
             true => self.volumes.awaits_acceptance(self.cx.now, extent.volume),
@@ -134,14 +135,16 @@ impl ControllerState {
         let start = stuck_node_drain(node.name());
         if !self.waiting_pieces_on(id).is_empty() {
             let advice = self.advice_on_found_pieces();
-            return Some(format!("{start}, which is of stripes from after the backup. {advice}."));
+            return Some(
+                warning!(NodeDrainStuck, "{start}, which is of stripes from after the backup. {advice}.")
+                    .node(node.name()),
+            );
         }
         (!node.pieces.is_empty()).then(|| {
-            format!(
-                "{start}. The node is listed for pieces that cannot be rebuilt. Bring back any nodes and disks that \
+            warning!(NodeDrainStuck, "{start}. The node is listed for pieces that cannot be rebuilt. Bring back any nodes and disks that \
                  are away, and accept any loss that status names. Otherwise delete the volumes that have lost data, or \
                  stop the node and forget it."
-            )
+            ).node(node.name())
         })
     }
 }

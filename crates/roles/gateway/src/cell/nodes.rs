@@ -17,6 +17,7 @@ use weir_wire::control::NodeView;
 use weir_wire::node::Probe;
 use weir_wire::rpc::{Relays, Role};
 use weir_wire::status::NodeState;
+use weir_wire::{Warning, warning};
 
 use super::Node;
 use super::hedge_budget::HedgeBudget;
@@ -103,13 +104,19 @@ impl Nodes {
     }
 
     /// Returns a warning for status, if some nodes can be reached only through others.
-    pub fn dead_link_warning(&self) -> Option<String> {
+    pub fn dead_link_warning(&self) -> Option<Warning> {
         let known = self.known.borrow();
         let mut names: Vec<String> =
             known.values().filter(|node| node.is_relayed()).map(|node| node.name()).collect();
         names.sort();
-        let names = (!names.is_empty()).then(|| names.join(", "))?;
-        Some(format!("reaches {names} only through other nodes. Mend the network between them."))
+        let listed = (!names.is_empty()).then(|| names.join(", "))?;
+        Some(
+            warning!(
+                NodeLinkDead,
+                "reaches {listed} only through other nodes. Mend the network between them."
+            )
+            .nodes(names),
+        )
     }
 
     /// Waits until some nodes have been ejected, or have gone into maintenance. Each such change is announced once.

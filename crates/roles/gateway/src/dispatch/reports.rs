@@ -43,6 +43,7 @@ impl Dispatcher {
                 cursor: _,
                 counters: _,
                 latencies: _,
+                has_codes: _,
                 in_use: _,
                 unreached_nodes: _,
             } = part;
@@ -58,6 +59,7 @@ impl Dispatcher {
             }
         }
         if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
+            renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
             renew.in_use = Added::if_switched_on(settings.cluster_version, in_use);
             renew.unreached_nodes =
                 Added::if_switched_on(settings.cluster_version, Vec::from_iter(unreached_nodes));

@@ -5,6 +5,7 @@
 //! them. Otherwise each would be squeezed again and again, and would stay for good as a small extent.
 
 use weir_wire::versions::FinishFlatten;
+use weir_wire::warning;
 
 use super::victims::{Candidate, MAX_VICTIMS};
 use super::{Collector, Step};
@@ -36,7 +37,10 @@ impl Collector {
 
         let has_room = ownership.has_ample_room();
         if is_flattening && !has_room {
-            ownership.report_wait("cannot be flattened until there is more free space".into());
+            ownership.report_wait(warning!(
+                FlatteningAwaitsSpace,
+                "cannot be flattened until there is more free space"
+            ));
         }
         let is_its_turn = is_flattening || self.scheduler.is_ready(Class::Compaction);
         if !has_room || !is_its_turn || ownership.cell.nodes.are_overloaded() {

@@ -8,6 +8,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentNumber, Restoration};
 use weir_host::Instant;
 use weir_wire::loss::ReportLoss;
+use weir_wire::warning;
 
 use crate::extents::Location;
 use crate::ownership::Ownership;
@@ -80,8 +81,10 @@ impl Loss {
                 true => "The restored backup names pieces that have gone since. To go on without them",
                 false => "It goes on if the disks that had them return. If they never will",
             };
-            ownership
-                .report_wait(format!("{why}. {hope}, {first}{next}run `weir volume accept-loss {volume}`"));
+            ownership.report_wait(warning!(
+                LossAwaitsAcceptance,
+                "{why}. {hope}, {first}{next}run `weir volume accept-loss {volume}`"
+            ));
         }
         ownership.fail_early_requests(!is_accepted && self.is_from_backup(extent));
         is_accepted

@@ -21,6 +21,7 @@ pub use limits::VolumeLimits;
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{Epoch, SessionId};
 use weir_host::{Host, Instant, Signal, Task};
+use weir_wire::Warning;
 use weir_wire::control::{Answer, Refusal, VolumeInfo, WriteAdmission};
 use weir_wire::node::Flow;
 use weir_wire::rpc::Call;
@@ -65,7 +66,7 @@ pub struct Ownership {
     progressed_at: Cell<Instant>,
     tasks: RefCell<Vec<Task>>,
     /// What the volume is waiting for rather than risk a wrong answer, and when that was last reported.
-    waits: RefCell<BTreeMap<String, Instant>>,
+    waits: RefCell<BTreeMap<Warning, Instant>>,
 }
 
 impl Ownership {
@@ -255,14 +256,15 @@ impl Ownership {
     }
 
     /// Makes status show `what`, for as long as it keeps being reported.
-    pub fn report_wait(&self, what: String) {
+    pub fn report_wait(&self, what: Warning) {
         self.waits.borrow_mut().insert(what, self.host.now());
     }
 
-    /// Appends a sentence for each wait that status should show.
-    pub fn list_waits(&self, sentences: &mut Vec<String>) {
+    /// Appends a warning for each wait that status should show.
+    pub fn list_waits(&self, warnings: &mut Vec<Warning>) {
         self.waits.borrow_mut().retain(|what, reported_at| {
-            sentences.push(format!("volume {} {what}", self.info.name));
+            let name = &self.info.name;
+            warnings.push(what.clone().volume(name).reworded(|what| format!("volume {name} {what}")));
             self.host.now() - *reported_at < WAIT_SHOWN_FOR
         });
     }

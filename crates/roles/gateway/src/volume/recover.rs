@@ -11,6 +11,7 @@ use futures::channel::oneshot;
 use futures::future::{join_all, select};
 use weir_core::ExtentNumber;
 use weir_wire::control::{ExtentState, Grant};
+use weir_wire::warning;
 
 use super::replay::{UnderReplicated, read_summary, replay};
 use super::{Volume, tasks};
@@ -75,7 +76,7 @@ pub async fn recover_and_serve(
     {
         // Another recovery would find the same, so it is right to wait.
         for _ in 0..TIMES_REPORTED {
-            ownership.report_wait(format!("cannot be attached: {error}"));
+            ownership.report_wait(warning!(VolumeCannotOpen, "cannot be attached: {error}"));
             ownership.host.sleep(REPORT_EVERY).await;
         }
     }
@@ -252,11 +253,10 @@ async fn watch_lacking(
             return if ended.iter().all(is_as_long) { Ok(false) } else { Err(IoError::Closed) };
         }
         for copy in ended.iter().flat_map(|end| &end.lacking).filter(|_| has_no_room) {
-            ownership.report_wait(format!(
-                "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one. It goes on \
+            ownership.report_wait(warning!(LogCopyUnplaced, "has nowhere to put a copy of its last writes, which {} lacks: start the node, or add one. It goes on \
                  without once the node is lost",
                 copy.node.name()
-            ));
+            ).node(copy.node.name()));
         }
     }
 }

@@ -6,6 +6,7 @@
 use std::time::Duration;
 
 use weir_core::size::Size;
+use weir_wire::warning;
 
 use super::Volume;
 use crate::blocks::BLOCK;
@@ -18,8 +19,7 @@ impl Volume {
     pub(super) async fn until_size_covers_writes(&self) -> Result<(), IoError> {
         while let Some(end) = self.end_of_writes_beyond_size().await? {
             let (name, mebibytes) = (&self.ownership.info.name, (end * BLOCK).div_ceil(ADVISED_UNIT_BYTES));
-            self.ownership.report_wait(format!(
-                "seems to have been written beyond its {} after the backup that was restored. It takes no snapshots until it has \
+            self.ownership.report_wait(warning!(VolumeTooSmall, "seems to have been written beyond its {} after the backup that was restored. It takes no snapshots until it has \
                  its size again: at least `weir volume grow {name} --size {mebibytes}MiB`",
                 Size(self.ownership.limits.size_bytes())
             ));

@@ -12,6 +12,7 @@ use serde::Serialize;
 use weir_core::size::Size;
 use weir_wire::admin::GetStatus;
 use weir_wire::status::{NodeState, Status};
+use weir_wire::{Warning, WarningCode};
 
 use self::cells::CellStatus;
 use crate::client::Client;
@@ -32,6 +33,8 @@ pub struct Args {
 struct Report {
     #[serde(flatten)]
     status: Status,
+    /// The same warnings as in the status, with their codes.
+    warning_details: Vec<Warning>,
     /// This is empty if there is only one cell.
     #[serde(skip_serializing_if = "Vec::is_empty")]
     cells: Vec<CellStatus>,
@@ -42,13 +45,18 @@ impl Report {
     async fn gather(client: &Client) -> Result<Self> {
         let mut answers = client.ask_each(&GetStatus).await?;
         if answers.len() == 1 || answers.iter().all(Result::is_err) {
-            return Ok(Self { status: answers.remove(0)?, cells: Vec::new() });
+            return Ok(Self { status: answers.remove(0)?, warning_details: Vec::new(), cells: Vec::new() });
         }
         let cells: Vec<_> = answers.into_iter().enumerate().map(CellStatus::new).collect();
         let answered = cells.iter().enumerate().filter_map(|(id, cell)| Some((id, cell.status.as_ref()?)));
         let mut status = Status::of_cells(answered);
-        status.warnings.splice(..0, cells.iter().filter_map(|cell| cell.error.clone()));
-        Ok(Self { status, cells })
+        status.warnings.splice(
+            ..0,
+            cells.iter().enumerate().filter_map(|(id, cell)| {
+                Some(Warning::new(WarningCode::CellUnreachable, cell.error.as_ref()?).cell(id))
+            }),
+        );
+        Ok(Self { status, warning_details: Vec::new(), cells })
     }
 }
 
@@ -63,7 +71,11 @@ impl Args {
         client.add_standbys(&mut status.upgrade, STANDBYS_ANSWER_WITHIN).await?;
         // No process reports an operator's certificate.
         let own = client.host().tls().and_then(|tls| tls.expiries().into_iter().next());
-        status.warnings.extend(own.filter(|own| own.is_due).map(|own| own.warning("")));
+        status.warnings.extend(
+            own.filter(|own| own.is_due)
+                .map(|own| Warning::new(WarningCode::CertificateDue, own.warning(""))),
+        );
+        report.warning_details = status.warnings.clone();
         status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
         status.gateways.sort_by_cached_key(|name| in_counting_order(name));
         output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;

@@ -6,6 +6,7 @@ use std::time::Duration;
 use weir_core::Expiry;
 use weir_host::Instant;
 use weir_wire::control::ReportExpiries;
+use weir_wire::{Warning, WarningCode};
 
 use super::warnings::list;
 
@@ -31,7 +32,7 @@ impl Expiries {
     }
 
     /// Returns one for the authority and one for all others, however many have reported them.
-    pub(super) fn warnings(&self, now: Instant) -> impl Iterator<Item = String> {
+    pub(super) fn warnings(&self, now: Instant) -> impl Iterator<Item = Warning> {
         let recent = self.by_reporter.values().filter(|(at, _)| now - *at < KEPT_FOR);
         let as_of_now = recent.flat_map(|(at, due)| {
             let passed = (now - *at).as_secs().cast_signed();
@@ -43,7 +44,7 @@ impl Expiries {
             let first = group.iter().min_by_key(|expiry| expiry.seconds_left)?;
             let others =
                 list(group.iter().map(|it| it.holder.as_str()).filter(|&holder| holder != first.holder));
-            Some(first.warning(&others))
+            Some(Warning::new(WarningCode::CertificateDue, first.warning(&others.to_string())))
         })
     }
 }

@@ -6,6 +6,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::writers::{ShutOuts, WriteRefusal};
+use weir_wire::{Warning, warning};
 
 use crate::state::ControllerState;
 
@@ -14,7 +15,7 @@ const SINGLE_SHOWN_FOR: Duration = Duration::from_secs(60);
 const MAX_VOLUMES_SHOWN: usize = 16;
 
 impl ControllerState {
-    pub(super) fn shut_out_warnings(&self) -> Vec<String> {
+    pub(super) fn shut_out_warnings(&self) -> Vec<Warning> {
         let mut by_volume = BTreeMap::<VolumeId, Vec<(&str, &ShutOuts)>>::new();
         for session in self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some()) {
             for report in &session.shut_outs {
@@ -33,37 +34,37 @@ impl ControllerState {
 }
 
 /// A gateway cannot report the true reason yet, but on a shared volume there is only one.
-fn warning_before_version_9(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<String> {
+fn warning_before_version_9(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
     let (gateway, latest) = reports.iter().find(|(_, report)| report.last_age < SINGLE_SHOWN_FOR)?;
-    Some(format!(
-        "A write to volume {volume} by {} at {gateway} was refused {} s ago, and the client disconnected: {}, \
+    Some(warning!(WriteRefused, "A write to volume {volume} by {} at {gateway} was refused {} s ago, and the client disconnected: {}, \
          after `weir upgrade finish`.",
         latest.last_client,
         latest.last_age.as_secs(),
         WriteRefusal::OVERWRITES,
-    ))
+    ).volume(volume))
 }
 
 /// Each report comes with the name of its gateway.
-fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<String> {
+fn warning(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
     let who = |(gateway, report): &(&str, &ShutOuts)| format!("{} at {gateway}", report.last_client);
     let latest = reports.iter().min_by_key(|(_, report)| report.last_age)?;
     let (age, reason) = (latest.1.last_age, &latest.1.last_reason);
     let turns: u64 = reports.iter().map(|(_, report)| u64::from(report.superseded)).sum();
     if turns >= 2 {
-        return Some(format!(
-            "Clients take turns writing to volume {volume}, which corrupts a file system: {turns} were shut out in \
+        return Some(warning!(WritersTakeTurns, "Clients take turns writing to volume {volume}, which corrupts a file system: {turns} were shut out in \
              {} min, the last {} s ago ({}). Stop all but one, and use `weir volume attach` to prevent it.",
             ShutOuts::REMEMBERED_FOR.as_secs() / 60,
             age.as_secs(),
             reports.iter().map(who).collect::<Vec<_>>().join(", "),
-        ));
+        ).volume(volume));
     }
     (age < SINGLE_SHOWN_FOR).then(|| {
-        format!(
+        warning!(
+            WriteRefused,
             "A write to volume {volume} by {} was refused {} s ago, and the client disconnected: {reason}.",
             who(latest),
             age.as_secs()
         )
+        .volume(volume)
     })
 }

@@ -1,11 +1,13 @@
 //! What is wrong or being waited for, and what would help. The gravest comes first.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::fmt;
 
 use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_core::{ExtentId, Scheme};
 use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
+use weir_wire::{Subject, Warning, WarningCode, warning};
 
 use super::disks::has_lost_every_slow_disk;
 use crate::state::ControllerState;
@@ -17,8 +19,8 @@ const MAX_EXAMPLES: usize = 256;
 const MAX_GATEWAY_WAITS: usize = 32;
 
 impl ControllerState {
-    pub(super) fn warnings(&self) -> Vec<String> {
-        let mut warnings: Vec<String> = self
+    pub(super) fn warnings(&self) -> Vec<Warning> {
+        let mut warnings: Vec<Warning> = self
             .cell
             .stale_store(self.cx.now)
             .into_iter()
@@ -28,9 +30,8 @@ impl ControllerState {
         warnings.extend(self.cell.directory_warnings(&self.cx));
         if self.cell.awaits_directory_to_undelete(&self.cx) && !self.trash.is_empty() {
             warnings.push(
-                "The time of deleted volumes stands still, since the directory or one of its cells is down or failing. \
-                 `weir volume purge` frees their space all the same."
-                    .into(),
+                warning!(PurgingPaused, "The time of deleted volumes stands still, since the directory or one of its cells is down or failing. \
+                 `weir volume purge` frees their space all the same."),
             );
         }
         self.warn_of_data(&mut warnings);
@@ -40,14 +41,14 @@ impl ControllerState {
         self.warn_of_room(&mut warnings);
         let deleted = self.trash.deleted_report(&self.volumes);
         if deleted.raw_bytes > 0 && self.space.is_tight() {
-            warnings.push(format!(
-                "Space is short, and deleted volumes still hold {} of raw space. `weir volume purge` frees it.",
+            warnings.push(warning!(DeletedVolumesHoldSpace, "Space is short, and deleted volumes still hold {} of raw space. `weir volume purge` frees it.",
                 Size(deleted.raw_bytes)
             ));
         }
         let snapshots = self.volumes.snapshot_count();
         if snapshots >= MAX_SNAPSHOTS / 10 * 9 {
-            warnings.push(format!(
+            warnings.push(warning!(
+                ManySnapshots,
                 "This cell has {snapshots} snapshots, and takes no more than {MAX_SNAPSHOTS}. Delete some."
             ));
         }
@@ -61,31 +62,30 @@ impl ControllerState {
         warnings
     }
 
-    fn warn_of_data(&self, warnings: &mut Vec<String>) {
+    fn warn_of_data(&self, warnings: &mut Vec<Warning>) {
         let repairs = &self.repairs;
         // No inventory is taken before the store is validated, so even nodes that run may count as away.
         if !repairs.critical().is_empty() && self.is_validated() {
             let pieces =
                 repairs.critical().iter().take(MAX_EXAMPLES).flat_map(|id| self.extents[id].layout.pieces());
             let absent = pieces.map(|piece| &self.nodes[piece.node]).filter(|node| !node.is_up());
-            let help = match list(absent.map(|node| node.name())) {
-                nodes if nodes.is_empty() => "Their slots that are still sound can be read".into(),
-                nodes => format!("Bring back {nodes}"),
+            let (absent, volumes) =
+                (list(absent.map(|node| node.name())), self.volumes_of(repairs.critical()));
+            let help = match absent.is_empty() {
+                true => "Their slots that are still sound can be read".into(),
+                false => format!("Bring back {absent}"),
             };
-            warnings.push(format!(
-                "{} extents of {} have too few good pieces left to be rebuilt, so no bound holds for them. {help}.",
+            warnings.push(warning!(TooFewPieces, "{} extents of {volumes} have too few good pieces left to be rebuilt, so no bound holds for them. {help}.",
                 repairs.critical().len(),
-                self.volumes_of(repairs.critical()),
-            ));
+            ).volumes(volumes.iter()).nodes(absent.iter()));
         }
         let in_doubt = list(self.nodes.iter().filter(|(_, it)| it.swap.is_in_doubt).map(|(_, it)| it.name()));
         // No command is taken before the store is validated, and another warning says what ends that wait.
         if !in_doubt.is_empty() && self.is_validated() {
-            warnings.push(format!(
-                "{in_doubt} came back on other disks, which are not mounted as before, or with more nodes doing so \
+            warnings.push(warning!(DisksInDoubt, "{in_doubt} came back on other disks, which are not mounted as before, or with more nodes doing so \
                  than a policy survives. They take no new data, which a late mount would hide. Start them on their \
                  own disks, or if those are gone for good, give `weir node resume --former-disks-gone` for each."
-            ));
+            ).nodes(in_doubt.iter()));
         }
         warnings.extend(self.trust_warning());
         let is_signed =
@@ -93,34 +93,32 @@ impl ControllerState {
         let (signed, inconsistent): (Vec<_>, Vec<_>) =
             self.scrubbing.inconsistent().iter().partition(is_signed);
         if !signed.is_empty() {
-            warnings.push(format!(
-                "{} stripes of {} hold data that disagrees with their parity, though every checksum is right. All \
+            warnings.push(warning!(ParityMismatch, "{} stripes of {} hold data that disagrees with their parity, though every checksum is right. All \
                  their pieces are kept until a gateway has found the false one. If this lasts, see that a gateway \
                  and all nodes run, and scrub again.",
                 signed.len(),
-                self.volumes_of(signed),
-            ));
+                self.volumes_of(signed.iter().copied()),
+            ).volumes(self.volumes_of(signed).iter()));
         }
         if !inconsistent.is_empty() {
-            warnings.push(format!(
-                "{} stripes of {} hold data that disagrees with all of their parity, though every checksum is \
+            warnings.push(warning!(ParityMismatchUnrepairable, "{} stripes of {} hold data that disagrees with all of their parity, though every checksum is \
                  right. That is not repaired: check the data against a backup.",
                 inconsistent.len(),
-                self.volumes_of(inconsistent),
-            ));
+                self.volumes_of(inconsistent.iter().copied()),
+            ).volumes(self.volumes_of(inconsistent).iter()));
         }
         warnings.extend(self.jobs.check_warning(self.cx.now));
         if !repairs.crowded().is_empty() {
-            warnings.push(format!(
-                "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",
+            warnings.push(warning!(PiecesCrowded, "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",
                 repairs.crowded().len(),
                 self.volumes_of(repairs.crowded()),
                 self.cx.config.failure_domain.name(),
-            ));
+            ).volumes(self.volumes_of(repairs.crowded()).iter()));
         }
         warnings.extend(self.failure_domain_warning.clone());
         if !repairs.unplaceable().is_empty() {
-            warnings.push(format!(
+            warnings.push(warning!(
+                NoRoomToRebuild,
                 "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
                  Bring back a node, add one, or delete data.",
                 repairs.unplaceable().len()
@@ -129,12 +127,12 @@ impl ControllerState {
         let unchecked = self.nodes.iter().filter(|(_, node)| node.is_unchecked() && !node.pieces.is_empty());
         let unchecked = list(unchecked.map(|(_, node)| node.name()));
         if !unchecked.is_empty() {
-            warnings.push(format!(
-                "This controller has just taken over. Until it has checked {unchecked}, the data there counts as degraded."
-            ));
+            warnings.push(warning!(NodesUnchecked, "This controller has just taken over. Until it has checked {unchecked}, the data there counts as degraded."
+            ).nodes(unchecked.iter()));
         }
         if let Some(until) = repairs.held_off_until().filter(|_| self.check_store().is_ok()) {
-            warnings.push(format!(
+            warnings.push(warning!(
+                RepairHeldOff,
                 "Many nodes vanished at once, which is probably the network. \
                  For {} s more, only data with no redundancy left is repaired.",
                 (until - self.cx.now).as_secs()
@@ -142,43 +140,57 @@ impl ControllerState {
         }
     }
 
-    fn warn_of_gateways(&self, warnings: &mut Vec<String>) {
+    fn warn_of_gateways(&self, warnings: &mut Vec<Warning>) {
         let missed = list(self.nodes.missing_quorum_members(self.cx.now).map(|node| node.name()));
         if !missed.is_empty() {
-            warnings.push(format!(
-                "No volume can be attached, since too few nodes reach the controller to witness it. \
+            warnings.push(
+                warning!(
+                    AttachingAwaitsWitnesses,
+                    "No volume can be attached, since too few nodes reach the controller to witness it. \
                  Bring back some of {missed}, or forget those that are gone for good."
-            ));
+                )
+                .nodes(missed.iter()),
+            );
             let renewing = self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
             let unleased = renewing.filter(|session| session.lease.lasts() < 2 * HEARTBEAT_INTERVAL);
             let unleased = list(unleased.map(|session| session.record.name.as_str()));
             if !unleased.is_empty() {
-                warnings.push(format!("The lease of {unleased} cannot be renewed, for the same reason."));
+                warnings.push(
+                    warning!(
+                        LeaseNotRenewed,
+                        "The lease of {unleased} cannot be renewed, for the same reason."
+                    )
+                    .naming(Subject::Gateway, unleased.iter()),
+                );
             }
         }
         if let Some(left) = self.nodes.grace_period_left(self.cx.now) {
-            warnings.push(format!(
-                "This controller has just taken over, and too few nodes have vouched for its store. \
+            warnings.push(warning!(AwaitingOldLeases, "This controller has just taken over, and too few nodes have vouched for its store. \
                  No volume changes gateways for up to {} s, until the leases that it may not know of have ended.",
                 left.as_secs() + 1
             ));
         }
         let live = || self.sessions.values().filter(|session| session.steady_for(self.cx.now).is_some());
         let waits = live().flat_map(|session| session.waits.iter().map(|wait| (&session.record.name, wait)));
-        warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| format!("{gateway}: {wait}")));
+        warnings.extend(waits.take(MAX_GATEWAY_WAITS).map(|(gateway, wait)| {
+            let mut wait = wait.clone().gateway(gateway).reworded(|wait| format!("{gateway}: {wait}"));
+            if wait.code == WarningCode::Unknown {
+                wait.code = WarningCode::GatewayWaits;
+            }
+            wait
+        }));
         if live().next().is_none() {
             self.warn_of_open_extents(warnings);
             let unconverted = self.volumes_of(self.rewrites.conversions().open_extents());
             if !unconverted.is_empty() {
-                warnings.push(format!(
-                    "Open extents of {unconverted} get their new policy only once a gateway seals them. Start a gateway."
-                ));
+                warnings.push(warning!(NeedsGateway, "Open extents of {unconverted} get their new policy only once a gateway seals them. Start a gateway."
+                ).volumes(unconverted.iter()));
             }
         }
     }
 
     /// Says what a gateway would say if one were running, or that one is needed.
-    fn warn_of_open_extents(&self, warnings: &mut Vec<String>) {
+    fn warn_of_open_extents(&self, warnings: &mut Vec<Warning>) {
         let mut by_awaited = BTreeMap::<_, Vec<_>>::new();
         if Gate::<9>::open(self.cell.cluster_version()).is_err() {
             self.repairs.open().keys().for_each(|id| by_awaited.entry(None).or_default().push(id));
@@ -187,18 +199,16 @@ impl ControllerState {
         for (awaited, ids) in by_awaited.into_iter().take(MAX_GATEWAY_WAITS) {
             let volumes = self.volumes_of(ids);
             warnings.push(match awaited {
-                None => format!(
-                    "Open extents of {volumes} cannot be repaired until a gateway seals them. Start a gateway."
-                ),
-                Some(nodes) => format!(
-                    "The log of {volumes} cannot be ended without {nodes}. Bring back what is missing. If a node \
+                None => warning!(NeedsGateway, "Open extents of {volumes} cannot be repaired until a gateway seals them. Start a gateway."
+                ).volumes(volumes.iter()),
+                Some(nodes) => warning!(LogEndUnknown, "The log of {volumes} cannot be ended without {nodes}. Bring back what is missing. If a node \
                      will never return, `weir node forget` gives up what it may hold."
-                ),
+                ).volumes(volumes.iter()),
             });
         }
     }
 
-    fn warn_of_room(&self, warnings: &mut Vec<String>) {
+    fn warn_of_room(&self, warnings: &mut Vec<Warning>) {
         let (domains, deficit_bytes) = (self.space.domains(), self.space.deficit_bytes());
         let is_at_risk = |copies: u8| {
             domains <= usize::from(copies) + 1 || !self.space.map().keeps_headroom_after_largest_loss()
@@ -209,12 +219,11 @@ impl ControllerState {
             domains > copies.into() && !self.nodes.expects_savers_for_writes(self.cx.now, copies)
         };
         warnings.extend(either(refused().filter(lacks_witnesses)).map(|copies| {
-            format!("Writes to volumes with {copies} copies are refused, since too few nodes can save a new extent.")
+            warning!(WritesLackWitnesses, "Writes to volumes with {copies} copies are refused, since too few nodes can save a new extent.")
         }));
         let unplaced = refused().filter(|copies| !lacks_witnesses(copies));
         warnings.extend(either(unplaced).map(|copies| {
-            format!(
-                "Writes or trims of volumes with {copies} copies are refused, since too few nodes have had the room and \
+            warning!(WritesUnplaced, "Writes or trims of volumes with {copies} copies are refused, since too few nodes have had the room and \
                  the flash to take them. Bring back a node or its flash, add a node, or delete a volume or a snapshot."
             )
         }));
@@ -244,20 +253,17 @@ impl ControllerState {
             };
             let volumes = format!("volumes with {copies} copies");
             warnings.push(match write_admission {
-                WriteAdmission::Nothing => format!(
-                    "All writes to {volumes} are refused: {}. Bring back a node, add one, or delete data.",
+                WriteAdmission::Nothing => warning!(AllWritesRefused, "All writes to {volumes} are refused: {}. Bring back a node, add one, or delete data.",
                     shortage()
                 ),
                 WriteAdmission::Paused => {
-                    format!("Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
+                    warning!(WritesPaused, "Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
                 }
-                WriteAdmission::Overwrites => format!(
-                    "Writes to new blocks of {volumes} are refused, or wait while cleaning may make room: the rest \
+                WriteAdmission::Overwrites => warning!(NewBlocksRefused, "Writes to new blocks of {volumes} are refused, or wait while cleaning may make room: the rest \
                      of the space is needed to rebuild after a failure and to clean, or has no partner on other \
                      nodes. Add nodes, or trim or delete data."
                 ),
-                WriteAdmission::Everything => format!(
-                    "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
+                WriteAdmission::Everything => warning!(LossCouldStopWrites, "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \
                      Add nodes to be sure that it will not."
                 ),
             });
@@ -267,84 +273,100 @@ impl ControllerState {
         };
         if self.volumes.copies_in_use().any(is_short_of_entries) {
             warnings.push(
-                "The nodes hold so many small pieces that their tables will be full before their disks, and free \
-                 space is reported accordingly. Add disks or nodes, or delete small volumes and snapshots."
-                    .into(),
+                warning!(PieceTablesFilling, "The nodes hold so many small pieces that their tables will be full before their disks, and free \
+                 space is reported accordingly. Add disks or nodes, or delete small volumes and snapshots."),
             );
         }
     }
 
-    fn striping_warning(&self) -> Option<String> {
+    fn striping_warning(&self) -> Option<Warning> {
         let is_used = |policy| self.volumes.policies().any(|used| used == policy);
         let unstriped = || self.space.useless_stripes().iter().filter(|&(&policy, _)| is_used(policy));
         let copies = either(unstriped().map(|(policy, _)| policy.copies()))?;
         let reasons: Vec<_> = unstriped().map(|(_, why)| why.to_string()).collect();
-        Some(format!("Data stays as {copies} copies: {}. More nodes would help.", reasons.join("; ")))
+        Some(warning!(
+            NotStriped,
+            "Data stays as {copies} copies: {}. More nodes would help.",
+            reasons.join("; ")
+        ))
     }
 
-    fn warn_of_nodes(&self, warnings: &mut Vec<String>) {
+    fn warn_of_nodes(&self, warnings: &mut Vec<Warning>) {
         for (name, why) in self.nodes.refusals() {
-            warnings.push(format!("A node named {name:?} is turned away: {why}."));
+            warnings
+                .push(warning!(NodeTurnedAway, "A node named {name:?} is turned away: {why}.").node(name));
         }
         for (node, left) in self.nodes.iter().filter_map(|(_, node)| Some((node, node.record.maintenance?))) {
-            warnings.push(format!(
-                "{0} is in maintenance for up to {1} min more. It takes no new data, and while it is away only \
+            warnings.push(warning!(NodeInMaintenance, "{0} is in maintenance for up to {1} min more. It takes no new data, and while it is away only \
                  data with no redundancy left is rebuilt. End that with `weir node resume {0}`.",
                 node.name(),
                 left.as_secs() / 60 + 1
-            ));
+            ).node(node.name()));
         }
         for (id, node) in self.nodes.iter().filter(|(_, node)| node.answers(self.cx.now)) {
             if node.cannot_be_called() {
-                warnings.push(format!(
-                    "{} sends heartbeats, but cannot be called at {}. Mend the network or its firewall.",
-                    node.name(),
-                    node.record.profile.address
-                ));
+                warnings.push(
+                    warning!(
+                        NodeCannotBeCalled,
+                        "{} sends heartbeats, but cannot be called at {}. Mend the network or its firewall.",
+                        node.name(),
+                        node.record.profile.address
+                    )
+                    .node(node.name()),
+                );
             }
             if node.is_hidden_from_nodes() {
-                warnings.push(format!(
-                    "{} answers the controller, but other nodes cannot call it at {}{}. Mend the network or its firewall.",
+                warnings.push(warning!(NodeHiddenFromNodes, "{} answers the controller, but other nodes cannot call it at {}{}. Mend the network or its firewall.",
                     node.name(),
                     node.record.profile.address,
                     if node.is_isolated() { ", and nor can a gateway" } else { "" }
-                ));
+                ).node(node.name()));
             }
             // The warning about a disk that is lost says what follows from that.
             if let Some(trouble) = node.trouble.as_ref().filter(|_| !has_lost_every_slow_disk(node)) {
-                warnings.push(format!("{} can store nothing: {trouble}.", node.name()));
+                warnings.push(
+                    warning!(NodeCannotStore, "{} can store nothing: {trouble}.", node.name())
+                        .node(node.name()),
+                );
             }
             if self.space.misplaced_bytes_on(id) > 0 {
-                warnings.push(format!(
-                    "{} holds {} that the records have on other nodes. It is kept until they no longer need it. \
+                warnings.push(warning!(MisplacedPieces, "{} holds {} that the records have on other nodes. It is kept until they no longer need it. \
                      If it has another node's disks, start it under that node's name.",
                     node.name(),
                     Size(self.space.misplaced_bytes_on(id))
-                ));
+                ).node(node.name()));
             }
             if self.space.foreign_bytes_on(id) > 0 {
-                warnings.push(format!(
-                    "{} holds {} that this metadata store has no record of, as after a restore. \
+                warnings.push(
+                    warning!(
+                        UnrecordedPieces,
+                        "{} holds {} that this metadata store has no record of, as after a restore. \
                      {}.",
-                    node.name(),
-                    Size(self.space.foreign_bytes_on(id)),
-                    self.advice_on_foreign_pieces()
-                ));
+                        node.name(),
+                        Size(self.space.foreign_bytes_on(id)),
+                        self.advice_on_foreign_pieces()
+                    )
+                    .node(node.name()),
+                );
             }
             if self.space.found_bytes_on(id) > 0 {
-                warnings.push(format!(
-                    "{} holds {} of stripes from after the backup that cannot be used yet. {}.",
-                    node.name(),
-                    Size(self.space.found_bytes_on(id)),
-                    self.advice_on_found_pieces()
-                ));
+                warnings.push(
+                    warning!(
+                        FoundStripesUnusable,
+                        "{} holds {} of stripes from after the backup that cannot be used yet. {}.",
+                        node.name(),
+                        Size(self.space.found_bytes_on(id)),
+                        self.advice_on_found_pieces()
+                    )
+                    .node(node.name()),
+                );
             }
             warnings.extend(self.stuck_node_drain_warning(id));
-            warnings.extend(self.stuck_drain_on(id).map(|why| why + "."));
+            warnings.extend(self.stuck_drain_on(id).map(|why| why.reworded(|why| format!("{why}."))));
         }
     }
 
-    fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> String {
+    fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> Names<'_> {
         list(
             extents
                 .into_iter()
@@ -354,10 +376,28 @@ impl ControllerState {
     }
 }
 
-pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> String {
-    let names: Vec<&str> = names.collect::<BTreeSet<_>>().into_iter().collect();
-    let more = if names.len() > MAX_NAMES { " and more" } else { "" };
-    names[..names.len().min(MAX_NAMES)].join(", ") + more
+/// The names that a warning is about. Its message shows the first few.
+pub(super) struct Names<'a>(BTreeSet<&'a str>);
+
+pub(super) fn list<'a>(names: impl Iterator<Item = &'a str>) -> Names<'a> {
+    Names(names.collect())
+}
+
+impl<'a> Names<'a> {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn iter(&self) -> impl Iterator<Item = &'a str> {
+        self.0.iter().copied()
+    }
+}
+
+impl fmt::Display for Names<'_> {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        let more = if self.0.len() > MAX_NAMES { " and more" } else { "" };
+        write!(f, "{}{more}", Vec::from_iter(self.iter().take(MAX_NAMES)).join(", "))
+    }
 }
 
 /// Returns `2`, or `2 or 3`.

@@ -3,42 +3,46 @@
 use super::warnings::{either, list};
 use crate::membership::Node;
 use crate::state::ControllerState;
+use weir_wire::{Warning, WarningCode, warning};
 
 impl ControllerState {
-    pub(super) fn witness_warnings(&self) -> Vec<String> {
-        let mut warnings: Vec<String> = self.validation_warning().into_iter().collect();
+    pub(super) fn witness_warnings(&self) -> Vec<Warning> {
+        let mut warnings: Vec<Warning> = self.validation_warning().into_iter().collect();
         if self.check_store().is_err() && self.nodes.has_validated_store() && self.volumes.heads() > 0 {
-            warnings.push(
+            warnings.push(warning!(
+                StoreMustBeKept,
                 "This store had been validated before that, and may hold the only record of newer writes. \
                  Keep it, and read docs/metadata-store.md before you put in another."
-                    .into(),
-            );
+            ));
         }
         let missing = list(self.nodes.missing_witnesses(self.cx.now).map(Node::name));
         if !missing.is_empty() && self.is_validated() {
             let do_writes_wait = !self.may_open_extents() || self.nodes.do_writes_wait_for_saves();
             let unused = if do_writes_wait { ", and writes wait" } else { "" };
-            warnings.push(format!(
-                "Too few nodes can save a change to the metadata, so no command is confirmed{unused}. \
+            warnings.push(
+                warning!(
+                    ChangesUnsaved,
+                    "Too few nodes can save a change to the metadata, so no command is confirmed{unused}. \
                  Bring back some of {missing}, or forget those that are gone for good."
-            ));
+                )
+                .nodes(missing.iter()),
+            );
         }
         if self.nodes.does_quorum_rest_on_doubt(self.cx.now) && self.is_validated() {
             warnings.push(
-                "Too few nodes are on disks that no mount can hide, so only commands about nodes are confirmed.".into(),
+                warning!(DisksInDoubt, "Too few nodes are on disks that no mount can hide, so only commands about nodes are confirmed."),
             );
         }
         let lacking = list(self.nodes.witnesses_that_writes_lack(self.cx.now).map(Node::name));
         if missing.is_empty() && !lacking.is_empty() && self.is_validated() {
-            warnings.push(format!(
-                "Too few nodes can save a new extent or writer, so writes wait. Bring back some of {lacking}, \
+            warnings.push(warning!(WritesAwaitWitnesses, "Too few nodes can save a new extent or writer, so writes wait. Bring back some of {lacking}, \
                  or forget those that are gone for good."
-            ));
+            ).nodes(lacking.iter()));
         }
         warnings
     }
 
-    fn validation_warning(&self) -> Option<String> {
+    fn validation_warning(&self) -> Option<Warning> {
         // Nodes that refuse the store are unheard too, and must not be forgotten for that.
         if self.cell.objectors().next().is_some() {
             return None;
@@ -77,6 +81,9 @@ impl ControllerState {
                 list(emptied.into_iter().map(Node::name))
             );
         }
-        Some(warning)
+        Some(
+            Warning::new(WarningCode::StoreUnvalidated, warning)
+                .nodes(self.nodes.unheard_nodes().map(Node::name)),
+        )
     }
 }

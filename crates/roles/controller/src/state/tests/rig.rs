@@ -416,6 +416,7 @@ impl Rig {
             garbage: vec![],
             dying: vec![],
             waits: vec![],
+            has_codes: Default::default(),
             activity: vec![],
             shut_outs: vec![],
             in_use: Default::default(),
@@ -574,7 +575,7 @@ impl Rig {
     }
 
     pub fn warns(&mut self, words: &str) -> bool {
-        self.cell.status().warnings.iter().any(|warning| warning.contains(words))
+        self.cell.status().warnings.iter().any(|warning| warning.message.contains(words))
     }
 
     /// Nothing is degraded or leaked, and the store, the table, the space map and the live disks all agree.

@@ -180,7 +180,7 @@ fn directories_with_different_stores_give_no_name_out_twice() {
     assert!(create(&cluster, "db", 0));
     create_at(&cluster, Directory(1), "db", 1);
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
-    assert!(cluster.status().warnings.iter().any(|warning| warning.contains("A second directory")));
+    assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("A second directory")));
 }
 
 #[test]
@@ -343,7 +343,7 @@ fn a_name_that_a_restored_cell_lists_is_not_denied_by_a_directory_that_has_not_n
 }
 
 fn warns_of(cluster: &Cluster, cell: usize, words: &str) -> bool {
-    cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|warning| warning.contains(words))
+    cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|warning| warning.message.contains(words))
 }
 
 #[test]
@@ -869,7 +869,8 @@ fn a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_be
     cluster.ensure_running(Directory(0));
     assert!(!create(&cluster, "early", 0), "an empty store is believed against a gateway's word");
 
-    let warnings = cluster.ask_cell(1, &GetStatus).warnings.concat();
+    let warnings =
+        cluster.ask_cell(1, &GetStatus).warnings.iter().map(ToString::to_string).collect::<String>();
     let (_, advice) = warnings.split_once("`weir metadata dismiss ").expect("status shows a way out");
     let name = advice.split('`').next().unwrap().into();
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();

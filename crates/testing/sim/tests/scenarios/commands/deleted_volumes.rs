@@ -62,7 +62,9 @@ fn the_time_of_a_deleted_volume_does_not_run_while_the_directory_or_another_cell
         cluster.process(if is_directory { Directory(0) } else { Controller(1 - cell) }).crash();
         cluster.world.run_for(200 * SECOND);
         assert_eq!(cluster.ask_cell(cell, &ListDeleted).len(), 1, "volumes that are kept");
-        assert!(cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|it| it.contains("stands still")));
+        assert!(
+            cluster.ask_cell(cell, &GetStatus).warnings.iter().any(|it| it.message.contains("stands still"))
+        );
 
         cluster.heal();
         cluster.world.run_for(20 * SECOND);

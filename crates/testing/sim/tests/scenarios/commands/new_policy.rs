@@ -134,7 +134,7 @@ fn status_asks_for_a_gateway_if_a_conversion_waits_for_one() {
     gateways.for_each(|gateway| cluster.process(gateway).lose_power());
     cluster.try_ask(&to_three_copies(&volume));
     cluster.world.run_for(20 * SECOND);
-    assert!(cluster.status().warnings.iter().any(|it| it.contains("Start a gateway")));
+    assert!(cluster.status().warnings.iter().any(|it| it.message.contains("Start a gateway")));
 }
 
 #[test]

@@ -115,7 +115,7 @@ fn misname_for_a_while(name_for: impl Fn(usize) -> String) {
     cluster.wait_until("the nodes to be up", || all_are_up(&cluster));
     cluster.read_back(&volume, 0);
     assert!(
-        warnings.iter().any(|it| it.contains("its disks are those of n0: start it as n0")),
+        warnings.iter().any(|it| it.message.contains("its disks are those of n0: start it as n0")),
         "{warnings:?}"
     );
 }

@@ -132,7 +132,8 @@ fn a_node_that_began_anew_beneath_a_late_mount_takes_the_blank_disk_that_is_then
     cluster.process(Node(homes[0])).lose_power();
     power_on_with(&cluster, &homes[..1], "slow/spindle-1", Drive::revive);
     cluster.wait_until("the blank disk to be taken", || is_whole(&cluster, homes[0]));
-    let is_in_doubt = || cluster.status().warnings.iter().any(|it| it.contains("came back on other disks"));
+    let is_in_doubt =
+        || cluster.status().warnings.iter().any(|it| it.message.contains("came back on other disks"));
     cluster.wait_until("the doubt to end", || !is_in_doubt());
     cluster.read_back(&volume, 1);
 }
@@ -290,7 +291,7 @@ fn former_stand_ins_that_come_again_acknowledge_nothing_that_their_mounts_will_h
         cluster.heal();
         cluster.read_back(&volume, 1);
         cluster.world.run_for(120 * SECOND);
-        assert_eq!(cluster.status().warnings, [""; 0]);
+        assert_eq!(cluster.status().warnings, []);
     }
 }
 
@@ -315,7 +316,7 @@ fn write_to_full_sets_of_former_stand_ins(
         operate(node, "");
         cluster.world.run_for(120 * SECOND);
     }
-    assert_eq!(cluster.status().warnings.iter().find(|it| it.contains("disk")), None);
+    assert_eq!(cluster.status().warnings.iter().find(|it| it.message.contains("disk")), None);
     for node in 0..3 {
         restart_with(node, "", Drive::lift);
         cluster.restart(cluster.active_controller());
@@ -326,9 +327,12 @@ fn write_to_full_sets_of_former_stand_ins(
     cluster.heal();
     cluster.world.run_for(120 * SECOND);
     let warnings = cluster.status().warnings;
-    assert!(!warnings.iter().any(|it| it.contains("too few good pieces")), "the mounts have hidden data");
+    assert!(
+        !warnings.iter().any(|it| it.message.contains("too few good pieces")),
+        "the mounts have hidden data"
+    );
     cluster.read_back(volume, 1);
-    assert_eq!(warnings.iter().find(|it| it.contains("disk")), None);
+    assert_eq!(warnings.iter().find(|it| it.message.contains("disk")), None);
 }
 
 #[test]
@@ -359,10 +363,10 @@ fn nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished() {
 fn a_former_stand_in_is_used_once_the_disk_that_it_stands_in_for_is_given_up() {
     let (cluster, _) = cluster_with_former_stand_ins();
     (0..2).for_each(|node| restart_with_spindles(&cluster, node, Drive::lift));
-    assert!(cluster.status().warnings.iter().any(|it| it.starts_with("n1 came back on other disks")));
+    assert!(cluster.status().warnings.iter().any(|it| it.message.starts_with("n1 came back on other disks")));
     cluster.give_up_former_disks(1);
     cluster.world.run_for(120 * SECOND);
-    assert_eq!(cluster.status().warnings, [""; 0]);
+    assert_eq!(cluster.status().warnings, []);
 }
 
 fn cluster_at_version_8() -> (Cluster, Rc<Volume>) {
@@ -389,7 +393,7 @@ fn cluster_with_former_stand_ins_at_version_8() -> (Cluster, Rc<Volume>) {
         }
         cluster.world.run_for(60 * SECOND);
     }
-    assert_eq!(cluster.status().warnings.iter().find(|it| it.contains("disk")), None);
+    assert_eq!(cluster.status().warnings.iter().find(|it| it.message.contains("disk")), None);
     (cluster, volume)
 }
 
@@ -424,11 +428,11 @@ fn nor_do_former_stand_ins_acknowledge_that_before_an_upgrade_is_finished() {
 fn former_stand_ins_are_used_on_an_operator_s_word_before_an_upgrade_is_finished() {
     let (cluster, volume) = cluster_with_former_stand_ins_at_version_8();
     (0..2).for_each(|node| restart_with_spindles(&cluster, node, Drive::lift));
-    assert!(cluster.status().warnings.iter().any(|it| it.contains("n1 came back on other disks")));
+    assert!(cluster.status().warnings.iter().any(|it| it.message.contains("n1 came back on other disks")));
     (0..2).for_each(|node| cluster.give_up_former_disks(node));
     cluster.world.run_for(120 * SECOND);
     assert!(!lacks_a_disk(&cluster, 0) && !lacks_a_disk(&cluster, 1));
-    assert_eq!(cluster.status().warnings.iter().find(|it| it.contains("disk")), None);
+    assert_eq!(cluster.status().warnings.iter().find(|it| it.message.contains("disk")), None);
     cluster.read_back(&volume, 1);
 }
 

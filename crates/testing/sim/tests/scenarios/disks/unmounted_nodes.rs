@@ -89,7 +89,7 @@ fn nodes_on_blank_disks_take_no_data_after_a_failover_until_an_operator_resumes_
     let guest = cluster.attach(&other, 0);
     assert_ne!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
     let warnings = cluster.status().warnings;
-    assert!(warnings.iter().any(|warning| warning.contains("--former-disks-gone")), "{warnings:?}");
+    assert!(warnings.iter().any(|warning| warning.message.contains("--former-disks-gone")), "{warnings:?}");
     (0..4).for_each(|node| cluster.give_up_former_disks(node));
     cluster.wait_until("a write", || guest.try_write(0..16) == Outcome::Done);
     guest.verify(0..16);
@@ -199,7 +199,7 @@ fn a_volume_whose_creation_only_nodes_in_doubt_have_saved_is_not_lost_unnoticed(
     cluster.world.run_for(30 * SECOND);
     let is_denied = cluster.try_ask(&ListVolumes).is_some_and(|volumes| volumes.len() == 1);
     assert!(!(is_confirmed && is_denied), "a volume that was confirmed is gone");
-    assert!(warnings.iter().any(|it| it.contains("only commands about nodes")), "{warnings:?}");
+    assert!(warnings.iter().any(|it| it.message.contains("only commands about nodes")), "{warnings:?}");
 }
 
 /// Each resume comes twice, as it does after a lost reply.
@@ -248,7 +248,7 @@ fn drained_nodes_that_come_back_on_their_own_disks_together_are_in_no_doubt() {
     [0, 1].into_iter().for_each(|node| assert!(drain_and_restart_with(&cluster, node, Drive::unmount)));
     restart_with(&cluster, &[0, 1], Drive::revive);
     cluster.world.run_for(30 * SECOND);
-    assert_eq!(cluster.status().warnings, [""; 0]);
+    assert_eq!(cluster.status().warnings, []);
 }
 
 fn is_draining(cluster: &Cluster, node: usize) -> bool {
@@ -345,7 +345,7 @@ fn the_disks_of_all_nodes_are_replaced_in_turn_and_only_new_file_systems_need_a_
             if is_new {
                 cluster.give_up_former_disks(node);
             }
-            assert_eq!(cluster.status().warnings, [""; 0]);
+            assert_eq!(cluster.status().warnings, []);
         }
         cluster.read_back(&volume, 1);
     }
@@ -355,7 +355,7 @@ fn the_disks_of_all_nodes_are_replaced_in_turn_and_only_new_file_systems_need_a_
 fn a_node_on_other_mounts_stays_in_doubt_through_a_failover_until_it_is_resumed() {
     let (cluster, volume) = cluster_with_data(1, 2, BLOCKS);
     let is_in_doubt =
-        || cluster.status().warnings.iter().any(|it| it.starts_with("n0 came back on other disks"));
+        || cluster.status().warnings.iter().any(|it| it.message.starts_with("n0 came back on other disks"));
     restart_with(&cluster, &[0], Drive::unmount);
     cluster.restart(cluster.active_controller());
     cluster.world.run_for(30 * SECOND);
@@ -395,7 +395,7 @@ fn one_node_on_a_new_file_system_takes_data_unasked_and_the_next_once_the_first_
     [0, 1].into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::displace));
     assert_eq!([0, 1].map(takes_data), [true, false]);
     let warnings = cluster.status().warnings;
-    assert!(warnings.iter().any(|it| it.starts_with("n0 took new disks unasked")), "{warnings:?}");
+    assert!(warnings.iter().any(|it| it.message.starts_with("n0 took new disks unasked")), "{warnings:?}");
 
     cluster.ask(&MaintainNode { name: "n0".into(), period: 600 * SECOND }).unwrap();
     resume(0);
@@ -424,7 +424,7 @@ fn a_node_that_is_back_on_its_own_file_system_holds_up_no_other() {
     for node in ALL {
         restart_with(&cluster, &[node], Drive::displace);
         cluster.settle();
-        assert_eq!(cluster.status().warnings, [""; 0]);
+        assert_eq!(cluster.status().warnings, []);
         restart_with(&cluster, &[node], Drive::revive);
         cluster.settle();
     }
@@ -445,7 +445,7 @@ fn running_nodes_acknowledge_nothing_on_disks_that_blank_ones_are_mounted_over()
         cluster.world.run_for(30 * SECOND);
         assert_ne!(cluster.world.try_block_on(30 * SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
         let warnings = cluster.status().warnings;
-        assert!(warnings.iter().any(|it| it.contains("no longer leads")), "{warnings:?}");
+        assert!(warnings.iter().any(|it| it.message.contains("no longer leads")), "{warnings:?}");
         assert!(cluster.ask(&CommandDisk::give_up_former_disks("n0".into())).is_err());
 
         let add = DiskAction::Add { tier, file_bytes: None, overwrite: false };
@@ -527,7 +527,7 @@ fn a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished() {
     cluster.world.run_for(30 * SECOND);
     cluster.ask(&ResumeNode { name: "n1".into() }).unwrap();
     let warnings = cluster.status().warnings;
-    assert!(warnings.iter().any(|it| it.contains("n1 came back on other disks")), "{warnings:?}");
+    assert!(warnings.iter().any(|it| it.message.contains("n1 came back on other disks")), "{warnings:?}");
 }
 
 #[test]

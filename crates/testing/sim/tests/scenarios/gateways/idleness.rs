@@ -147,7 +147,7 @@ fn a_store_that_is_rolled_back_while_a_gateway_is_away_is_exposed_when_it_return
 
     let warnings = cluster.ask_cell(1, &GetStatus).warnings;
     assert!(
-        warnings.iter().any(|warning| warning.contains("older than one that g0 has seen")),
+        warnings.iter().any(|warning| warning.message.contains("older than one that g0 has seen")),
         "{warnings:?}"
     );
     residents[0].write(0..8);

@@ -34,7 +34,7 @@ fn black_out_and_roll_back(cluster: &Cluster, old: Image) -> bool {
     cluster.stores[0].replace(old);
     cluster.heal();
     cluster.world.run_for(30 * SECOND);
-    !cluster.status().warnings.iter().any(|warning| warning.contains("store is older"))
+    !cluster.status().warnings.iter().any(|warning| warning.message.contains("store is older"))
 }
 
 /// Nodes save what they have heard every 3 s, so each seed waits a quarter of a second longer than the last.
@@ -180,7 +180,7 @@ fn a_volume_created_through_the_directory_does_not_vanish_though_the_power_fails
         old.into_iter().enumerate().for_each(|(cell, old)| cluster.stores[cell].replace(old));
         cluster.heal();
         cluster.world.run_for(30 * SECOND);
-        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is older")));
+        assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("store is older")));
     }
 }
 
@@ -198,7 +198,7 @@ fn a_change_that_no_node_has_saved_is_neither_confirmed_nor_shown_to_clients() {
     for _ in 0..300 {
         assert_eq!(cluster.try_ask(&grow), None);
     }
-    assert!(cluster.status().warnings[0].contains("no command is confirmed"));
+    assert!(cluster.status().warnings[0].message.contains("no command is confirmed"));
     assert!(cluster.try_attach(&volume, 0, 5 * SECOND).is_none());
     assert_eq!(
         cluster.ask(&ForgetNode { name: empty.to_string(), even_with_last_copies: Default::default() }),

@@ -46,7 +46,10 @@ fn status_says_that_a_restore_is_unfinished_while_the_nodes_that_keep_its_pieces
     (0..5).for_each(|node| cluster.process(Node(node)).lose_power());
     cluster.world.run_for(10 * SECOND);
     let warnings = cluster.status().warnings;
-    assert!(warnings.iter().any(|it| it.contains("The restore has not been finished")), "{warnings:?}");
+    assert!(
+        warnings.iter().any(|it| it.message.contains("The restore has not been finished")),
+        "{warnings:?}"
+    );
 }
 
 pub fn word(cluster: &Cluster) -> FinishRestore {
@@ -93,7 +96,7 @@ fn nothing_stays_in_use_after_a_restore_from_before_the_only_volume() {
     let kept_bytes = bytes_on_spindles(&cluster);
     cluster.world.run_for(600 * SECOND);
     assert!(kept_bytes > 0 && bytes_on_spindles(&cluster) == kept_bytes);
-    assert!(cluster.status().warnings.iter().any(|it| it.contains("`weir metadata finish-restore`")));
+    assert!(cluster.status().warnings.iter().any(|it| it.message.contains("`weir metadata finish-restore`")));
 
     cluster.ask(&word(&cluster)).unwrap();
     cluster.world.run_for(10 * SECOND);
@@ -228,14 +231,17 @@ fn a_later_backup_does_not_take_what_went_with_those_spindles_for_unwritten() {
             run_all_for(&cluster, 60 * SECOND);
             assert_eq!(read(&cluster, 0), None);
             let warnings = cluster.status().warnings;
-            assert!(warnings.iter().any(|it| it.contains("may have lost its last writes")), "{warnings:?}");
+            assert!(
+                warnings.iter().any(|it| it.message.contains("may have lost its last writes")),
+                "{warnings:?}"
+            );
             restore(&cluster, back_up(&cluster));
         }
     }
 }
 
 fn warns_of_kept_pieces(cluster: &Cluster) -> bool {
-    cluster.status().warnings.iter().any(|it| it.contains("`weir metadata finish-restore`"))
+    cluster.status().warnings.iter().any(|it| it.message.contains("`weir metadata finish-restore`"))
 }
 
 /// Both backups name the same pieces, and `trial` is done on the older one.

@@ -7,6 +7,7 @@ use weir_core::Policy;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Shape};
+use weir_wire::Warning;
 use weir_wire::admin::{DrainNode, FinishRestore};
 use weir_wire::disk::{DiskAction, stuck_drain, stuck_node_drain};
 use weir_wire::loss::AcceptLoss;
@@ -198,7 +199,7 @@ fn drain_fullest_spindle(cluster: &Cluster, node: usize) -> String {
 }
 
 fn warns(cluster: &Cluster, words: &[&str]) -> bool {
-    cluster.status().warnings.iter().any(|warning| words.iter().all(|&word| warning.contains(word)))
+    cluster.status().warnings.iter().any(|warning| words.iter().all(|&word| warning.message.contains(word)))
 }
 
 /// Returns a node with a piece of a stripe of which only three are left.
@@ -348,7 +349,7 @@ fn restored_after_cleaning(blocks: Range<u64>) -> Cluster {
 fn a_volume_whose_checkpoint_has_been_cleaned_since_the_backup_gives_errors_and_says_so() {
     let cluster = restored_after_cleaning(64..120);
     assert_eq!(read(&cluster, 0), None);
-    let says_so = |warning: &String| warning.contains("checkpoint is on no node");
+    let says_so = |warning: &Warning| warning.message.contains("checkpoint is on no node");
     cluster.wait_until("status to say so", || cluster.status().warnings.iter().any(says_so));
 }
 

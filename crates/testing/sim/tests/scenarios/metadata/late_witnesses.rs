@@ -129,7 +129,7 @@ fn forgetting_a_node_that_never_returns_ends_the_wait() {
     power_on_all_but(&cluster, &gone);
     for &node in &gone[1..] {
         assert!(!is_read_within(&cluster, &volume, 1, 400 * SECOND));
-        assert!(cluster.status().warnings[0].contains("Forget those that are gone for good"));
+        assert!(cluster.status().warnings[0].message.contains("Forget those that are gone for good"));
         cluster.forget(node);
     }
     assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
@@ -161,8 +161,8 @@ fn nodes_that_started_on_empty_disks_are_heard_once_their_own_return() {
     cluster.heal();
     assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
     let warnings = cluster.status().warnings;
-    assert!(warnings[0].contains("Only the former disks of"));
-    assert!(!warnings.iter().any(|warning| warning.contains("`weir node resume")), "{warnings:?}");
+    assert!(warnings[0].message.contains("Only the former disks of"));
+    assert!(!warnings.iter().any(|warning| warning.message.contains("`weir node resume")), "{warnings:?}");
 
     homes.iter().zip(&own).for_each(|(&node, image)| cluster.roll_back(node, image));
     cluster.heal();
@@ -237,7 +237,7 @@ fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_
         assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
         cluster.restart(Controller(0));
         assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
-        assert!(cluster.status().warnings[0].contains("give it up with `weir disk remove`"));
+        assert!(cluster.status().warnings[0].message.contains("give it up with `weir disk remove`"));
 
         match are_given_up {
             true => cluster.command_disk(nodes[0], "flash/journal", DiskAction::Remove).unwrap(),
@@ -410,8 +410,8 @@ fn status_blames_no_node_that_runs_for_that_wait() {
     power_on_all_but(&cluster, &holders[..1]);
     cluster.world.run_for(30 * SECOND);
     let warnings = cluster.status().warnings;
-    assert!(warnings[0].contains(&format!("Start n{}, ", holders[0])), "{warnings:?}");
-    assert!(!warnings.iter().any(|it| it.contains(&format!("n{}", holders[1]))), "{warnings:?}");
+    assert!(warnings[0].message.contains(&format!("Start n{}, ", holders[0])), "{warnings:?}");
+    assert!(!warnings.iter().any(|it| it.message.contains(&format!("n{}", holders[1]))), "{warnings:?}");
 }
 
 #[test]
@@ -422,7 +422,7 @@ fn only_a_cell_of_three_waits_for_one_node_after_a_blackout_and_only_until_it_is
     }
     let (cluster, volume, dead) = black_out_and_lose_a_node_without_data(3, 2);
     cluster.world.run_for(10 * SECOND);
-    assert!(cluster.status().warnings[0].contains(&format!("Start n{dead}, ")));
+    assert!(cluster.status().warnings[0].message.contains(&format!("Start n{dead}, ")));
     cluster.forget(dead);
     assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
@@ -477,7 +477,7 @@ fn writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so() {
             assert_eq!(cluster.world.try_block_on(20 * SECOND, &mut write), None);
             let warnings = cluster.status().warnings;
             assert!(
-                warnings.iter().any(|it| it.contains("writes wait. Bring back some of n")),
+                warnings.iter().any(|it| it.message.contains("writes wait. Bring back some of n")),
                 "{warnings:?}"
             );
 
@@ -506,7 +506,10 @@ fn once_those_nodes_are_lost_writes_are_refused_and_reads_go_on_until_they_retur
             let outcome = cluster.world.try_block_on(600 * SECOND, guest.begin_write(0..8));
             assert_eq!(outcome, Some(Outcome::NoSpace), "{nodes} nodes, {copies} copies");
             let warnings = cluster.status().warnings;
-            assert!(warnings.iter().any(|it| it.contains("forget those that are gone")), "{warnings:?}");
+            assert!(
+                warnings.iter().any(|it| it.message.contains("forget those that are gone")),
+                "{warnings:?}"
+            );
             guest.verify(0..8);
 
             match do_they_return {

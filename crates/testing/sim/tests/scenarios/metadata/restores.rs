@@ -13,6 +13,7 @@ use weir_metastore::{Backup, Overwrite};
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
+use weir_wire::Warning;
 use weir_wire::admin::GrowVolume;
 use weir_wire::loss::AcceptLoss;
 
@@ -86,7 +87,7 @@ pub fn restart_gateway(cluster: &Cluster) {
 }
 
 pub fn accept_loss(cluster: &Cluster) {
-    let advises = |warning: &String| warning.contains("`weir volume accept-loss disk`");
+    let advises = |warning: &Warning| warning.message.contains("`weir volume accept-loss disk`");
     cluster.wait_until("status to advise", || cluster.status().warnings.iter().any(advises));
     let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
     cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id }).unwrap();
@@ -117,7 +118,13 @@ fn writes_beyond_the_size_in_the_backup_are_kept_for_their_volume_and_hide_in_no
             assert_eq!(read(&cluster, 0), Some(OLD));
             let snapshot = cluster.begin_snapshot(std::slice::from_ref(&volume), name);
             assert!(cluster.wait("a refusal", snapshot).is_err(), "a snapshot hides the write");
-            assert!(cluster.status().warnings.iter().any(|it| it.contains("`weir volume grow disk --size")));
+            assert!(
+                cluster
+                    .status()
+                    .warnings
+                    .iter()
+                    .any(|it| it.message.contains("`weir volume grow disk --size"))
+            );
             restart_gateway(&cluster);
         }
         assert_eq!(read(&cluster, 0), Some(OLD));
@@ -248,7 +255,7 @@ fn write_to_a_lost_leaf_while_a_copy_is_away(accepts_doubt: bool) {
         cluster.process(Node(away)).crash();
         cluster.world.run_for(60 * SECOND);
         // Unlike a trim, the writes need no leaf. But a node that has deleted that cannot vouch for an empty extent.
-        let doubts_an_end = |warning: &String| warning.contains("has an intact copy");
+        let doubts_an_end = |warning: &Warning| warning.message.contains("has an intact copy");
         if trims || accepts_doubt && cluster.status().warnings.iter().any(doubts_an_end) {
             accept_loss(&cluster);
         }
@@ -753,7 +760,7 @@ fn warnings_about_a_deleted_volume() -> String {
     (0..cluster.shape.gateways).for_each(|gateway| cluster.stop_gateway(gateway));
     (0..2).for_each(|_| restore(&cluster, back_up(&cluster)));
     run_all_for(&cluster, 60 * SECOND);
-    cluster.status().warnings.concat()
+    cluster.status().warnings.iter().map(ToString::to_string).collect::<String>()
 }
 
 // P49: a deletion leaves the volume's extents open until a gateway adopts it, and an orderly stop does not seal them.

@@ -58,7 +58,7 @@ fn a_rolled_back_store_serves_no_old_data_to_a_gateway_that_is_up_before_the_nod
         cluster.ensure_running(Gateway(0));
         cluster.world.run_for(100 * MILLISECOND);
         assert!(!is_read_within(&cluster, &volume, 0, 20 * SECOND));
-        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is current")));
+        assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("store is current")));
         cluster.heal();
         assert!(!is_read_within(&cluster, &volume, 0, 20 * SECOND));
     }
@@ -76,8 +76,11 @@ fn status_does_not_advise_forgetting_the_nodes_that_refuse_an_old_store() {
     cluster.heal();
     cluster.world.run_for(15 * SECOND);
     let warnings = cluster.status().warnings;
-    assert!(warnings[0].contains("store is older"));
-    assert!(!warnings.iter().any(|it| it.contains("Forget") || it.contains("vanished")), "{warnings:?}");
+    assert!(warnings[0].message.contains("store is older"));
+    assert!(
+        !warnings.iter().any(|it| it.message.contains("Forget") || it.message.contains("vanished")),
+        "{warnings:?}"
+    );
 }
 
 #[test]
@@ -108,7 +111,7 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND));
         cluster.heal();
         assert!(!is_read_within(&cluster, &volume, 1, 10 * SECOND));
-        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("store is older")));
+        assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("store is older")));
 
         cluster.black_out();
         cluster.stores[0].replace(current);
@@ -130,7 +133,11 @@ fn a_gateway_exposes_a_store_that_has_forgotten_giving_it_a_volume() {
     (0..4).for_each(|node| cluster.partition(Controller(0), Node(node)));
     cluster.ensure_running(Controller(0));
     cluster.wait_until("the rollback to come to light", || {
-        cluster.status().warnings.iter().any(|warning| warning.contains("older than one that g0 has seen"))
+        cluster
+            .status()
+            .warnings
+            .iter()
+            .any(|warning| warning.message.contains("older than one that g0 has seen"))
     });
 }
 
@@ -241,7 +248,7 @@ fn a_gateway_whose_renewal_too_few_nodes_know_of_waits_and_status_says_so() {
         (holders..nodes).for_each(|node| cut_off(&cluster, Node(node)));
         cluster.world.run_for(5 * SECOND);
         assert_eq!(cluster.world.try_block_on(3 * SECOND, stage.guest.begin_read(0..8)), None);
-        assert!(cluster.status().warnings.iter().any(|warning| warning.contains("The lease of g0")));
+        assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("The lease of g0")));
         stage.roll_back();
         cluster.world.heal();
         stage.write_elsewhere(seed as u32 * 7 * MILLISECOND, 3 * SECOND);
@@ -397,7 +404,7 @@ fn status_says_what_to_do_when_too_few_nodes_are_left_to_record_a_grant() {
     }
     cluster.process(Node(6)).lose_power();
     cluster.wait_until("status to say what would help", || {
-        cluster.status().warnings.iter().any(|warning| warning.contains("forget those that are gone"))
+        cluster.status().warnings.iter().any(|warning| warning.message.contains("forget those that are gone"))
     });
     (0..4).for_each(|node| cluster.forget(node));
     cluster.attach(&volume, 0).verify(0..8);
@@ -559,6 +566,6 @@ fn a_leader_that_wakes_waits_for_the_suspect_nodes_that_its_lost_successor_may_h
         assert!(!is_read_within(&cluster, &volume, 1, 60 * SECOND), "seed {seed}");
         let names = format!("Start {}, {}, or", Node(suspects[0]), Node(suspects[1]));
         let warnings = cluster.status().warnings;
-        assert!(warnings[0].contains(&names), "seed {seed}: {warnings:?}");
+        assert!(warnings[0].message.contains(&names), "seed {seed}: {warnings:?}");
     }
 }

@@ -27,7 +27,7 @@ fn put_in(cluster: &Cluster, store: Image) -> Image {
 fn assert_accepted(cluster: &Cluster) {
     cluster.world.run_for(5 * SECOND);
     let warnings = cluster.status().warnings;
-    assert!(!warnings.iter().any(|warning| warning.contains("metadata store")), "{warnings:?}");
+    assert!(!warnings.iter().any(|warning| warning.message.contains("metadata store")), "{warnings:?}");
 }
 
 #[test]

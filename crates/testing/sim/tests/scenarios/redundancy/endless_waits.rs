@@ -122,7 +122,7 @@ fn black_out_for_good(cluster: &Cluster) -> (Rc<Volume>, usize, usize) {
 }
 
 fn says(cluster: &Cluster, words: &str) -> bool {
-    cluster.status().warnings.iter().any(|warning| warning.contains(words))
+    cluster.status().warnings.iter().any(|warning| warning.message.contains(words))
 }
 
 /// The survivor has restarted, and so might have gone back unnoticed. Only the operator can give up the other copy.
@@ -259,7 +259,11 @@ fn a_write_is_answered_when_two_of_four_nodes_have_lost_their_flash() {
     assert_eq!(answer(&cluster, "a write", guest.begin_write(8..16)), Outcome::NoSpace);
     let status = cluster.status();
     assert_eq!(status.free_bytes["3"], 0);
-    assert!(status.warnings.iter().any(|warning| warning.contains("are refused")), "{:?}", status.warnings);
+    assert!(
+        status.warnings.iter().any(|warning| warning.message.contains("are refused")),
+        "{:?}",
+        status.warnings
+    );
 
     cluster.heal();
     cluster.wait_until("writes to be taken", || guest.try_write(8..16) == Outcome::Done);

@@ -108,7 +108,7 @@ fn forge_stripes(cluster: &Cluster, node: usize) {
 }
 
 fn warns_of_parity(cluster: &Cluster) -> bool {
-    cluster.status().warnings.iter().any(|warning| warning.contains("parity"))
+    cluster.status().warnings.iter().any(|warning| warning.message.contains("parity"))
 }
 
 #[test]

@@ -17,7 +17,7 @@ fn with_standbys(seed: u64) -> (Cluster, Rc<Volume>) {
 }
 
 fn is_warned_of(cluster: &Cluster, text: &str) -> bool {
-    cluster.status().warnings.iter().any(|warning| warning.contains(text))
+    cluster.status().warnings.iter().any(|warning| warning.message.contains(text))
 }
 
 #[test]

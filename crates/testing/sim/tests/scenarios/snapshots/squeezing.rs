@@ -5,6 +5,7 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
+use weir_wire::Warning;
 use weir_wire::snapshots::FlattenVolume;
 
 use crate::redundancy::false_slots::forge_at;
@@ -79,7 +80,7 @@ fn a_scrub_has_the_piece_with_a_false_bitmap_rebuilt() {
         cluster.scrub();
         found += cluster.status().scrub.damaged_pieces;
         cluster.settle();
-        assert!(!cluster.status().warnings.iter().any(|warning| warning.contains("parity")));
+        assert!(!cluster.status().warnings.iter().any(|warning| warning.message.contains("parity")));
     }
     assert!(found > 0);
     cluster.attach(&clone, 1).verify(0..BLOCKS);
@@ -226,7 +227,7 @@ fn a_flatten_that_runs_out_of_room_says_so_leaves_the_reserves_alone_and_goes_on
         cluster.ask(&FlattenVolume { name: clone.name.clone(), cancel: false, seen: Default::default() })
     };
     clones.iter().for_each(|clone| flatten(clone).unwrap());
-    let is_waiting = |warning: &String| warning.contains("cannot be flattened");
+    let is_waiting = |warning: &Warning| warning.message.contains("cannot be flattened");
     cluster.wait_until("a warning", || cluster.status().warnings.iter().any(is_waiting));
     assert!(flatten(&volume).unwrap_err().contains("needs"));
     cluster.check_headroom();

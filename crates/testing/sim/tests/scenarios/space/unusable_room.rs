@@ -130,7 +130,7 @@ fn a_cell_that_is_full_of_small_pieces_says_so_takes_overwrites_and_can_rebuild_
     let status = cluster.status();
     assert!(status.free_bytes["3"] < 1 << 18, "{:?} bytes are offered", status.free_bytes);
     assert!(status.nodes.iter().all(|node| node.used_bytes < node.capacity_bytes / 2));
-    assert!(status.warnings.iter().any(|it| it.contains("their tables")), "{:#?}", status.warnings);
+    assert!(status.warnings.iter().any(|it| it.message.contains("their tables")), "{:#?}", status.warnings);
 
     let guest = cluster.attach(&volume, 0);
     (0..1024).step_by(16).for_each(|first| guest.write(first..first + 16));

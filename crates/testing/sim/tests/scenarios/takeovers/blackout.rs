@@ -289,7 +289,7 @@ fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
         let mut read = Box::pin(guest.begin_read(0..16));
         assert_eq!(cluster.world.try_block_on(60 * SECOND, &mut read), None);
         let awaited = format!("without n{}", homes[0]);
-        assert!(cluster.status().warnings.iter().any(|warning| warning.contains(&awaited)));
+        assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains(&awaited)));
         cluster.heal();
         assert_eq!(cluster.wait("the read", read), Outcome::Done);
     }

@@ -8,6 +8,7 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
+use weir_wire::Warning;
 use weir_wire::admin::{ForgetNode, ResumeNode};
 use weir_wire::loss::AcceptLoss;
 use weir_world::DrivesImage;
@@ -90,7 +91,7 @@ impl Stage {
     }
 
     fn await_advice(&self) {
-        let advises = |warning: &String| warning.contains("`weir volume accept-loss disk`");
+        let advises = |warning: &Warning| warning.message.contains("`weir volume accept-loss disk`");
         self.cluster.wait_until("status to advise", || self.cluster.status().warnings.iter().any(advises));
     }
 

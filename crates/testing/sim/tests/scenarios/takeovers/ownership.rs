@@ -167,7 +167,7 @@ fn a_takeover_waits_and_says_why_while_the_only_copy_in_reach_may_be_short() {
     assert_eq!(cluster.world.try_block_on(60 * SECOND, &mut read), None);
     let (warnings, missing) = (cluster.status().warnings, Node(homes[1]).to_string());
     assert!(
-        warnings.iter().any(|warning| warning.contains("disk") && warning.contains(&missing)),
+        warnings.iter().any(|warning| warning.message.contains("disk") && warning.message.contains(&missing)),
         "{warnings:?}"
     );
 
@@ -184,7 +184,7 @@ fn giving_a_node_up_is_advised_only_once_it_has_been_waited_for_in_vain() {
     cluster.black_out();
     cluster.heal();
     cluster.process(Node(away)).lose_power();
-    let warns = |words| cluster.status().warnings.iter().any(|warning| warning.contains(words));
+    let warns = |words| cluster.status().warnings.iter().any(|warning| warning.message.contains(words));
 
     cluster.wait_until("the takeover to wait", || warns("cannot tell where its log ends"));
     assert!(!warns("weir node forget"));
@@ -227,7 +227,7 @@ fn a_takeover_with_one_copy_wiped_and_the_other_rotten_says_so_rather_than_go_ba
     cluster.heal();
     cluster.wait_until("the volume to be given up for now", || {
         cluster.drives_of(homes[1], "").iter().for_each(|disk| (0..200).for_each(|_| disk.flip_random_bit()));
-        cluster.status().warnings.iter().any(|warning| warning.contains("cannot be attached"))
+        cluster.status().warnings.iter().any(|warning| warning.message.contains("cannot be attached"))
     });
 
     let guest = cluster.attach(&volume, 1);
@@ -306,7 +306,7 @@ fn a_volume_is_read_though_too_few_nodes_are_left_to_write_on() {
     cluster.process(Gateway(0)).crash();
     homes[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.wait_until("status to say what would help", || {
-        cluster.status().warnings.iter().any(|warning| warning.contains("start the node, or add one"))
+        cluster.status().warnings.iter().any(|warning| warning.message.contains("start the node, or add one"))
     });
 
     homes[..2].iter().for_each(|&node| cluster.forget(node));
@@ -326,7 +326,7 @@ fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_misse
         cluster.forget(node);
     }
     cluster.wait_until("status to say what would help", || {
-        cluster.status().warnings.iter().any(|warning| warning.contains("start the node"))
+        cluster.status().warnings.iter().any(|warning| warning.message.contains("start the node"))
     });
 
     cluster.ensure_running(Node(homes[0]));
@@ -348,7 +348,7 @@ fn a_takeover_that_is_only_slow_does_not_ask_for_another_node() {
     let mut write = Box::pin(guest.begin_write(0..1));
     cluster.wait_until("the takeover", || {
         let warnings = cluster.status().warnings;
-        assert!(!warnings.iter().any(|warning| warning.contains("nowhere to put")), "{warnings:?}");
+        assert!(!warnings.iter().any(|warning| warning.message.contains("nowhere to put")), "{warnings:?}");
         cluster.world.try_block_on(MILLISECOND, &mut write).is_some()
     });
 }

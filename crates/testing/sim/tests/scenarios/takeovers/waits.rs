@@ -93,7 +93,7 @@ fn a_takeover_that_lacks_room_says_so_and_does_not_advise_giving_up_a_node_for_a
         lose_the_first_gateway(&cluster);
         cluster.process(Node(1)).lose_power();
         cluster.world.run_for(2 * LEASE);
-        let warnings = cluster.status().warnings.join("\n");
+        let warnings = cluster.status().warnings.iter().map(ToString::to_string).collect::<String>();
         let is_right = warnings.contains("has nowhere to put") && !warnings.contains("cannot tell where");
         assert!(is_right, "seed {seed}: {warnings}");
     }

@@ -296,7 +296,7 @@ fn attachments_that_never_stop_overwriting_each_other_s_blocks_all_get_their_tur
         let writing = join_all(uris.map(write_until_all_have_finished));
         assert!(cluster.world.try_block_on(20 * SECOND, writing).is_some(), "an attachment was kept out");
         cluster.world.run_for(5 * SECOND);
-        assert!(!cluster.status().warnings.iter().any(|warning| warning.contains("volume disk")));
+        assert!(!cluster.status().warnings.iter().any(|warning| warning.message.contains("volume disk")));
     }
 }
 
@@ -311,7 +311,8 @@ fn an_attachment_that_does_not_connect_again_holds_its_blocks_only_for_a_while_a
     assert_eq!(cluster.wait("a write", accepted), Outcome::Done);
 
     other.write(0..8);
-    let advises = || cluster.status().warnings.iter().any(|warning| warning.contains("reconnect-delay"));
+    let advises =
+        || cluster.status().warnings.iter().any(|warning| warning.message.contains("reconnect-delay"));
     cluster.wait_until("status to explain", advises);
     other.verify(0..16);
 }

@@ -29,7 +29,7 @@ fn attach(cluster: &Cluster, volume: &Rc<Volume>, gateway: usize, mode: AttachMo
 }
 
 fn warns(cluster: &Cluster, words: &str) -> bool {
-    cluster.status().warnings.iter().any(|warning| warning.contains(words))
+    cluster.status().warnings.iter().any(|warning| warning.message.contains(words))
 }
 
 /// The old connection never hangs up, and is never silent for long. That is what a proxy makes of an abandoned one.
@@ -310,8 +310,9 @@ fn a_migration_hands_over_once_even_if_its_source_has_reconnected_since_the_targ
 
         if !accepts_late_writes {
             assert_eq!(target.try_write(0..4), Outcome::Disconnected);
-            let advises =
-                || cluster.status().warnings.iter().any(|warning| warning.contains("reconnect-delay"));
+            let advises = || {
+                cluster.status().warnings.iter().any(|warning| warning.message.contains("reconnect-delay"))
+            };
             cluster.wait_until("status to explain", advises);
             target = cluster.connect(&volume, &to).unwrap();
         }

@@ -8,6 +8,7 @@ use futures::future::join_all;
 use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Volume};
+use weir_wire::Warning;
 use weir_world::Latency;
 
 use crate::{MILLISECOND, SECOND};
@@ -314,7 +315,7 @@ fn the_plain_uri_closes_a_connection_only_for_bytes_that_another_has_written_sin
         one.write_part(8, 1);
 
         assert_eq!(cluster.wait("a trim", one.begin_trim_part(8, 0)), Outcome::Disconnected);
-        let advises = |warning: &String| warning.contains("weir volume attach");
+        let advises = |warning: &Warning| warning.message.contains("weir volume attach");
         cluster.wait_until("status to explain", || cluster.status().warnings.iter().any(advises));
         cluster.attach(&volume, gateway).trim_part(8, 0);
         other.verify(0..108);

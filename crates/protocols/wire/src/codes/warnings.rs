@@ -1,0 +1,170 @@
+//! What status warns of. A code that has been released keeps its name and its meaning.
+
+use super::{Coded, codes};
+
+/// What is wrong or being waited for, and what would help.
+pub type Warning = Coded<WarningCode>;
+
+/// Makes a [`Warning`] from a code and the arguments of `format!`, as in
+/// `warning!(NodeCannotStore, "{name} can store nothing.").node(name)`.
+#[macro_export]
+macro_rules! warning {
+    ($code:ident, $($message:tt)+) => {
+        $crate::Warning::new($crate::WarningCode::$code, ::std::fmt::format(format_args!($($message)+)))
+    };
+}
+
+codes! {
+    WarningCode, with (), shown by std::convert::identity;
+
+    () => {
+        /// The metadata store is older than one that a process has seen, so the cell has stopped.
+        StoreRolledBack = "store_rolled_back",
+        /// The metadata store is empty, or not the one that a process knows, so the cell has stopped.
+        WrongStore = "wrong_store",
+        /// The refused metadata store may hold the only record of newer writes.
+        StoreMustBeKept = "store_must_be_kept",
+        /// Too few nodes have confirmed that the metadata store is current.
+        StoreUnvalidated = "store_unvalidated",
+        /// Too few nodes can save a change to the metadata, so no command is confirmed.
+        ChangesUnsaved = "changes_unsaved",
+        /// Too few nodes can save a new extent or writer, so writes wait.
+        WritesAwaitWitnesses = "writes_await_witnesses",
+        /// Too few nodes reach the controller for a volume to be attached.
+        AttachingAwaitsWitnesses = "attaching_awaits_witnesses",
+        /// A gateway's lease cannot be renewed, since too few nodes reach the controller.
+        LeaseNotRenewed = "lease_not_renewed",
+        /// A new controller waits for leases that it may not know of.
+        AwaitingOldLeases = "awaiting_old_leases",
+        /// A process is turned away for the metadata store that it has seen.
+        CallerTurnedAway = "caller_turned_away",
+
+        /// A cell does not answer, and is left out of the figures.
+        CellUnreachable = "cell_unreachable",
+        /// The directory cannot use a cell.
+        CellRefusesDirectory = "cell_refuses_directory",
+        /// A directory with another metadata store is turned away.
+        SecondDirectory = "second_directory",
+        /// A restored cell opens no volume until the directory has compared its names with those of the others.
+        NamesUnchecked = "names_unchecked",
+        /// Volumes in two cells have the same name, so neither can be opened.
+        NamesClash = "names_clash",
+        /// Deleted volumes do not expire while the directory or one of its cells is down.
+        PurgingPaused = "purging_paused",
+
+        /// Some extents have too few good pieces left to be rebuilt.
+        TooFewPieces = "too_few_pieces",
+        /// Stripes disagree with their parity, and a gateway is looking for the false piece.
+        ParityMismatch = "parity_mismatch",
+        /// Stripes disagree with their parity, and Weir cannot tell which piece is false.
+        ParityMismatchUnrepairable = "parity_mismatch_unrepairable",
+        /// What a node has built has failed its check. The old pieces are kept.
+        JobFailedCheck = "job_failed_check",
+        /// Some extents have two pieces in one failure domain.
+        PiecesCrowded = "pieces_crowded",
+        /// Pieces are kept apart at a lower level than the controller was started with.
+        FailureDomainNotRaised = "failure_domain_not_raised",
+        /// Some extents have no node with room to be rebuilt on.
+        NoRoomToRebuild = "no_room_to_rebuild",
+        /// A new controller has not yet checked what some nodes hold.
+        NodesUnchecked = "nodes_unchecked",
+        /// Many nodes vanished at once, so only the most urgent repairs are made for a while.
+        RepairHeldOff = "repair_held_off",
+        /// Open extents cannot be repaired or converted until a gateway runs.
+        NeedsGateway = "needs_gateway",
+
+        /// The end of a volume's log cannot be found without nodes that are away.
+        LogEndUnknown = "log_end_unknown",
+        /// A volume may have lost its last writes, and waits for its nodes or for `weir volume accept-loss`.
+        LossAwaitsAcceptance = "loss_awaits_acceptance",
+        /// A volume has nowhere to put a copy of its last writes.
+        LogCopyUnplaced = "log_copy_unplaced",
+        /// Reads of a volume wait for nodes that are out of reach.
+        ReadsWait = "reads_wait",
+        /// A gateway cannot recover a volume, so it cannot be attached.
+        VolumeCannotOpen = "volume_cannot_open",
+        /// A restored volume has been written beyond its recorded size, and must be grown.
+        VolumeTooSmall = "volume_too_small",
+        /// A volume cannot be flattened until there is more free space.
+        FlatteningAwaitsSpace = "flattening_awaits_space",
+        /// A gateway waits for what the message says. Until `weir upgrade finish`, all that gateways report has this code.
+        GatewayWaits = "gateway_waits",
+        /// A client's write was refused and the client disconnected, since it had no right to write.
+        WriteRefused = "write_refused",
+        /// Clients take turns writing to a volume that is not shared.
+        WritersTakeTurns = "writers_take_turns",
+        /// A change to a volume waits for a gateway to disconnect the old clients.
+        EvictionOverdue = "eviction_overdue",
+
+        /// The cell has too little room or too few failure domains for any write.
+        AllWritesRefused = "all_writes_refused",
+        /// The cell is full. Blocks that have been written can still be overwritten.
+        NewBlocksRefused = "new_blocks_refused",
+        /// Writes wait for nodes, cleaning or encoding to make room.
+        WritesPaused = "writes_paused",
+        /// Writes are refused, since too few nodes have had the room and the flash for them.
+        WritesUnplaced = "writes_unplaced",
+        /// Writes are refused, since too few nodes can save a new extent.
+        WritesLackWitnesses = "writes_lack_witnesses",
+        /// Losing the largest failure domain would lose no data, but could stop writes.
+        LossCouldStopWrites = "loss_could_stop_writes",
+        /// The nodes' tables of pieces will be full before their disks.
+        PieceTablesFilling = "piece_tables_filling",
+        /// Space is short, and `weir volume purge` would free some.
+        DeletedVolumesHoldSpace = "deleted_volumes_hold_space",
+        /// A cell is close to its limit of snapshots.
+        ManySnapshots = "many_snapshots",
+        /// Data keeps its old policy, because there is no room for the new one.
+        ConversionAwaitsSpace = "conversion_awaits_space",
+        /// Data stays as copies, because the cell has too few nodes for its stripes.
+        NotStriped = "not_striped",
+
+        /// Every piece from before a restore is kept until the restore is finished.
+        RestoreUnfinished = "restore_unfinished",
+        /// A node holds pieces of which the metadata store has no record.
+        UnrecordedPieces = "unrecorded_pieces",
+        /// A node holds stripes from after the backup that cannot be used yet.
+        FoundStripesUnusable = "found_stripes_unusable",
+        /// What is left on a draining node cannot be moved.
+        NodeDrainStuck = "node_drain_stuck",
+        /// What is left on a node's draining disks cannot be moved.
+        DiskDrainStuck = "disk_drain_stuck",
+
+        /// A node is not allowed to join.
+        NodeTurnedAway = "node_turned_away",
+        /// A node is in maintenance, and takes no new data.
+        NodeInMaintenance = "node_in_maintenance",
+        /// A node sends heartbeats, but the controller cannot call it.
+        NodeCannotBeCalled = "node_cannot_be_called",
+        /// A node answers the controller, but other nodes cannot call it.
+        NodeHiddenFromNodes = "node_hidden_from_nodes",
+        /// A node can store nothing.
+        NodeCannotStore = "node_cannot_store",
+        /// A node holds pieces that the records have on other nodes.
+        MisplacedPieces = "misplaced_pieces",
+        /// Nodes or gateways reach the active controller only through a standby.
+        ControllerLinkDead = "controller_link_dead",
+        /// A gateway reaches some nodes only through others.
+        NodeLinkDead = "node_link_dead",
+
+        /// Nodes have come back on other disks, over which their own could still be mounted.
+        DisksInDoubt = "disks_in_doubt",
+        /// A disk has failed.
+        DiskFailed = "disk_failed",
+        /// A disk is missing.
+        DiskMissing = "disk_missing",
+        /// A disk's path no longer leads to it.
+        DiskPathChanged = "disk_path_changed",
+        /// A disk has been drained, and can be removed.
+        DiskDrained = "disk_drained",
+        /// A disk has had many errors.
+        DiskErrors = "disk_errors",
+        /// More disks need attention than status lists.
+        MoreDisks = "more_disks",
+
+        /// A certificate is due for renewal, or has expired.
+        CertificateDue = "certificate_due",
+        /// The warning comes from a controller of release 0.2.0, which gives no codes.
+        Unknown = "unknown",
+    }
+}
