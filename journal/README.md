@@ -113,6 +113,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-old-policy-for-new-writes](bug-old-policy-for-new-writes.md) (L5): new writes and a pending snapshot kept the old policy
 - [bug-forgotten-failure-domain](bug-forgotten-failure-domain.md) (L6): a controller without `--failure-domain` put both copies in one rack
 - [bug-guessed-log-end](bug-guessed-log-end.md) (L7): a takeover guessed where the log ended
+- [bug-migration](bug-migration.md) (W2): a migration could undo a write, or take a running guest's disk away
 - [bug-foreign-owner](bug-foreign-owner.md) (L8): a gateway of another cluster was taken for a volume's owner
 - [bug-foreign-cell](bug-foreign-cell.md) (L8): a cell of another cluster was taken for one's own
 - [bug-flash-drain](bug-flash-drain.md) (L9): a crash during a flash drain lost the last writes

@@ -49,3 +49,5 @@ Those are the very messages of the bad case, so no server can both keep that and
 
 **A migration across an upgrade.** An independent tester of this fix found on real processes that an attachment from before `weir upgrade finish` was taken to refuse late writes, so its first write failed.
 The field now says yes or no, and an attachment without it keeps the old rule (`the_first_write_of_a_migration_that_was_prepared_before_an_upgrade_succeeds`).
+
+Refusing late writes has since become [the default again](bug-migration.md).

@@ -241,10 +241,12 @@ pub enum AttachmentChange {
     Attach(Attachment, AttachMode),
     /// Ends every attachment.
     Detach,
-    /// Ends the attachments that were made for migrations and have not written.
+    /// Ends the only migration. Commands of version 9 send this, and later ones name the attachment.
     AbortMigration,
-    /// Ends one attachment of a shared volume.
+    /// Ends one attachment of a shared volume, or the target of one migration.
     DetachOne(Gate<9>, AttachmentId),
+    /// Makes the target of a migration the holder, and ends all that are older, as its first write would.
+    CompleteMigration(Gate<10>, AttachmentId),
 }
 
 /// What becomes of the attachments that the volume has already.

@@ -36,7 +36,8 @@ pub struct Attachment {
     /// Where clients reach that gateway. It is kept only to show the attachment's URI.
     pub address: String,
     /// The operator has chosen that it is never disconnected for what another attachment has written. So a write that
-    /// its client has given up on may land on that. Without a choice, only the target of a migration does.
+    /// its client has given up on may land on that. One from before version 9 has no choice on record, and then only
+    /// the target of a migration does.
     pub accepts_late_writes: Added<9, bool>,
 }
 
@@ -77,6 +78,9 @@ pub struct Attachments {
 }
 
 impl Attachments {
+    /// Migrations stay on the list until one of them writes or is completed, and every lookup carries it.
+    pub const MAX_SUCCESSORS: usize = 32;
+
     pub fn all(&self) -> impl Iterator<Item = &Attachment> {
         self.holder.iter().chain(&self.successors).chain(self.sharers())
     }
@@ -171,6 +175,8 @@ pub struct OpenClient {
     /// The tenant that its certificate names.
     pub tenant: Option<String>,
     pub open_for: Option<Duration>,
+    /// The attachment that it has opened, or `None` for the plain URI.
+    pub attachment: Added<10, Option<AttachmentId>>,
 }
 
 /// Which clients are to be disconnected.

@@ -74,22 +74,11 @@ fn an_attachment_that_was_ended_by_force_stays_fenced_through_a_restart_of_every
 }
 
 #[test]
-fn a_migration_that_is_aborted_leaves_the_source_writing() {
+fn the_first_write_of_a_migration_s_target_needs_a_new_connection_unless_it_accepts_late_writes() {
     let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
-    cluster.run("volume create disk --size 4MiB");
-    let source = cluster.make_attachment("disk", "--gateway g0");
-    let target = cluster.make_attachment("disk", "--gateway g1 --migrate");
-    assert_eq!(items(&cluster.json("volume show disk")["migrations"]).len(), 1);
-
-    cluster.run("volume detach disk --abort-migration");
-    assert!(cluster.write_block("g1", &target, 9).is_err());
-    cluster.write_block("g0", &source, 1).unwrap();
-}
-
-#[test]
-fn the_first_write_of_a_migration_s_target_needs_a_new_connection_only_if_it_refuses_late_writes() {
-    let cluster = Cluster::start(&spec("gateways = 2", &[128; 4]));
-    for (volume, flag) in [("lenient", ""), ("strict", "--refuse-late-writes")] {
+    for (volume, flag) in
+        [("usual", ""), ("lenient", "--accept-late-writes"), ("strict", "--refuse-late-writes")]
+    {
         cluster.run(&format!("volume create {volume} --size 4MiB"));
         let source = cluster.make_attachment(volume, "--gateway g0");
         let target = cluster.make_attachment(volume, &format!("--gateway g1 --migrate {flag}"));
@@ -98,7 +87,7 @@ fn the_first_write_of_a_migration_s_target_needs_a_new_connection_only_if_it_ref
                 .unwrap();
             client.write(0, vec![2; 4096].into()).await
         });
-        assert_eq!(first_write.is_ok(), flag.is_empty(), "{first_write:?}");
+        assert_eq!(first_write.is_ok(), volume == "lenient", "{first_write:?}");
         cluster.write_block("g1", &target, 3).unwrap();
         assert!(cluster.write_block("g0", &source, 9).is_err());
     }

@@ -17,6 +17,7 @@ mod identities;
 mod launcher;
 mod malformed_nbd;
 mod metadata;
+mod migrations;
 mod monitoring;
 mod package;
 mod plan;

@@ -49,7 +49,7 @@ fn a_deletion_whose_answer_is_lost_spares_the_volume_that_is_given_the_name_next
 fn a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached() {
     let cluster = Cluster::start(&spec("", &[128; 4]));
     cluster.run("volume create db --size 8MiB --stripe none");
-    cluster.run("volume attach db --gateway g0");
+    let _source = crate::migrations::Vm::start(&cluster, "db", "g0", "");
     let uri = cluster.run("volume attach db --gateway g0 --migrate");
     let export = &uri.trim()[uri.find("/db/").unwrap() + 1..];
     let attachment = u64::from_str_radix(&export[3..], 16).unwrap();

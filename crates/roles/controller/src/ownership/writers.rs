@@ -11,8 +11,6 @@ use weir_core::compat::{Added, Gate};
 use weir_wire::admin::{AttachMode, AttachmentChange};
 use weir_wire::writers::{Attachment, AttachmentId, Attachments, ConnectionId, WriteRefusal};
 
-/// Migrations that fail leave their attachments behind until one succeeds.
-const MAX_SUCCESSORS: usize = 8;
 /// Every lookup carries all of a volume's attachments.
 const MAX_SHARERS: usize = 64;
 
@@ -44,8 +42,9 @@ pub enum ChangeRefusal {
     )]
     ChangedMeanwhile,
     #[error(
-        "{MAX_SUCCESSORS} migrations have been prepared, and none has written. \
-         End them with `weir volume detach --abort-migration`"
+        "{} migrations have been prepared, and none has written. Try again once the guest is connected, or name the \
+         one that it runs on with `weir volume detach --complete-migration --attachment`",
+        Attachments::MAX_SUCCESSORS
     )]
     TooManyMigrations,
     #[error("it has {MAX_SHARERS} attachments. End one with `weir volume detach --attachment`")]
@@ -55,8 +54,17 @@ pub enum ChangeRefusal {
          End one with `weir volume detach --attachment`"
     )]
     Shared,
-    #[error("it is not shared, so its attachments cannot be ended one by one. Leave out --attachment")]
-    NotShared,
+    #[error(
+        "that attachment has the volume now, at {0}, so it is too late to abort a migration to it. \
+         A plain `weir volume detach` ends it"
+    )]
+    IsHolder(String),
+    #[error("it has no such migration. `weir volume show` lists them")]
+    NoSuchMigration,
+    #[error(
+        "it has several migrations, and its guest may be running on one. Use this release's `weir` to abort the latest"
+    )]
+    SeveralMigrations,
 }
 
 impl Writers {
@@ -134,7 +142,10 @@ impl Writers {
             AttachmentChange::Attach(new, _) => self.attachments.all().any(|attachment| attachment == new),
             AttachmentChange::Detach => holder.is_none() && successors.is_empty(),
             AttachmentChange::AbortMigration => successors.is_empty(),
-            AttachmentChange::DetachOne(..) => return Err(ChangeRefusal::NotShared),
+            AttachmentChange::DetachOne(_, id) => !self.attachments.has(*id),
+            AttachmentChange::CompleteMigration(_, id) => {
+                holder.as_ref().is_some_and(|holder| holder.id == *id)
+            }
         };
         if is_in_effect {
             return Ok(self.clone());
@@ -146,14 +157,26 @@ impl Writers {
             (AttachmentChange::Attach(_, AttachMode::Exclusive), Some(other)) => {
                 return Err(ChangeRefusal::Attached(other.gateway.clone()));
             }
-            (AttachmentChange::Attach(_, AttachMode::Migrate), _) if successors.len() >= MAX_SUCCESSORS => {
+            (AttachmentChange::Attach(_, AttachMode::Migrate), _)
+                if successors.len() >= Attachments::MAX_SUCCESSORS =>
+            {
                 return Err(ChangeRefusal::TooManyMigrations);
             }
             (AttachmentChange::Attach(new, AttachMode::Migrate), _) => {
                 (holder.clone(), successors.iter().chain([new]).cloned().collect())
             }
             (AttachmentChange::Attach(new, _), _) => (Some(new.clone()), Vec::new()),
-            (AttachmentChange::Detach | AttachmentChange::DetachOne(..), _) => (None, Vec::new()),
+            (AttachmentChange::Detach, _) => (None, Vec::new()),
+            (AttachmentChange::DetachOne(_, id), _) => match holder {
+                Some(holder) if holder.id == *id => {
+                    return Err(ChangeRefusal::IsHolder(holder.gateway.clone()));
+                }
+                _ => (holder.clone(), successors.iter().filter(|target| target.id != *id).cloned().collect()),
+            },
+            (AttachmentChange::CompleteMigration(_, id), _) => return self.migrated_to(*id),
+            (AttachmentChange::AbortMigration, _) if successors.len() > 1 => {
+                return Err(ChangeRefusal::SeveralMigrations);
+            }
             (AttachmentChange::AbortMigration, _) => (holder.clone(), Vec::new()),
         };
         Ok(Self {
@@ -171,6 +194,16 @@ impl Writers {
             },
             last_claims: self.last_claims.clone(),
         })
+    }
+
+    /// The target has not written, and its source will not be resumed. So any connection that it has may be the first.
+    fn migrated_to(&self, target: AttachmentId) -> Result<Self, ChangeRefusal> {
+        let mut attachments = self.attachments.clone();
+        let place = attachments.successors.iter().position(|successor| successor.id == target);
+        attachments.holder =
+            attachments.successors.drain(..=place.ok_or(ChangeRefusal::NoSuchMigration)?).next_back();
+        attachments.revision += 1;
+        Ok(Self { attachments, ..Self::default() })
     }
 
     /// Works like [`Self::changed`], for a shared volume.
@@ -191,6 +224,7 @@ impl Writers {
             AttachmentChange::Detach => sharers.clear(),
             AttachmentChange::DetachOne(_, id) => sharers.retain(|sharer| sharer.id != *id),
             AttachmentChange::AbortMigration => {}
+            AttachmentChange::CompleteMigration(..) => return Err(ChangeRefusal::NoSuchMigration),
         }
         if sharers == self.attachments.sharers() {
             return Ok(self.clone());
@@ -305,7 +339,7 @@ mod tests {
         assert!(write(&later, 15, Some(2)).is_ok());
     }
 
-    /// These accept late writes, as the target of a plain `--migrate` does.
+    /// These accept late writes.
     #[test]
     fn a_migration_s_first_write_ends_all_older_attachments_whatever_its_fencing_token() {
         let migrations = [2, 3, 4].map(|id| attach_with(id, AttachMode::Migrate, true));

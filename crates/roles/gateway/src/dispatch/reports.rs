@@ -90,6 +90,7 @@ impl Dispatcher {
             fencing_token: None,
             tenant: None,
             open_for: None,
+            attachment: Added::default(),
         };
         let mut clients: Vec<OpenClient> = self.handshakes.among(volumes).into_iter().map(describe).collect();
         let ask = |info: &VolumeInfo| {

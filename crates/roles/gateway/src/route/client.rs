@@ -5,6 +5,7 @@ use std::rc::Rc;
 use futures::future::LocalBoxFuture;
 use weir_core::FencingToken;
 use weir_host::Instant;
+use weir_wire::writers::AttachmentId;
 
 use super::Route;
 use crate::volume::Caller;
@@ -21,6 +22,10 @@ pub trait Client: Caller {
 
     /// Returns the tenant that the client's certificate names.
     fn tenant(&self) -> Option<String> {
+        None
+    }
+
+    fn attachment(&self) -> Option<AttachmentId> {
         None
     }
 

@@ -209,6 +209,7 @@ impl Route {
             fencing_token: Some(client.fencing_token()),
             tenant: client.tenant(),
             open_for: client.opened_at().map(|at| self.host.now() - at),
+            attachment: Added::if_switched_on(self.cell.settings().cluster_version, client.attachment()),
         }
     }
 
@@ -224,6 +225,7 @@ impl Route {
             fencing_token: Some(fencing_token),
             tenant: None,
             open_for: None,
+            attachment: Added::default(),
         };
         let mut writers = self.writes_under_way.abandoned_by();
         match (self.owned(), evicted) {

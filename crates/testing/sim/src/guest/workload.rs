@@ -234,7 +234,6 @@ impl Vm {
             if mode == AttachMode::Exclusive {
                 orchestrator.detach().await;
             }
-            // A migration's target accepts late writes, unless it is attached with `--refuse-late-writes`.
             let accepts_late_writes = rng.random_bool(if mode == AttachMode::Migrate { 0.5 } else { 0.2 });
             if let Some(uri) = orchestrator.attach_with(gateway, mode, accepts_late_writes).await {
                 self.uris.borrow_mut().push(uri.clone());

@@ -10,9 +10,9 @@ use weir_wire::admin::{
 };
 use weir_wire::writers::{Attachment, AttachmentId};
 
-use super::{describe, describe_again, volume_name};
+use super::{describe, describe_again, migration, volume_name};
 use crate::client::Client;
-use crate::terminal::Output;
+use crate::terminal::{Output, print_error};
 
 /// This is far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
 const FENCED_WITHIN: Duration = Duration::from_secs(60);
@@ -37,17 +37,13 @@ pub struct Attach {
     /// End the present attachment now, even if its VM is still running
     #[arg(long)]
     force: bool,
-    // It keeps the held-up write of a failed migration from replacing the source's, a gain that has not been
-    // measured. It is off because `--migrate` promises that the first write succeeds, and a client that cannot
-    // connect again would get an error. Turn it on whenever the target has a `reconnect-delay`. See
-    // journal/bug-older-connection.md.
-    /// Make the target of the migration connect again at its first write, which then cannot land on a resumed source's
-    #[arg(long, requires = "migrate", conflicts_with = "accept_late_writes")]
+    // This is the default. The guide of release 0.2.0 told scripts to give it.
+    #[arg(long, hide = true, conflicts_with = "accept_late_writes")]
     refuse_late_writes: bool,
     // With it two clients wrote the same blocks 1,000 times in 1.5 to 1.7 s instead of about 10 s. It is off because
     // a write that was given up on can then replace an acknowledged one. Turn it on only for a client that cannot
     // connect again. See journal/bug-late-write-on-shared-volume.md.
-    /// Never make a VM of a shared volume connect again because another has written. A write that it gives up on may then replace that one's
+    /// Never make the target of a migration, or a VM of a shared volume, connect again because another has written. A write that it gives up on may then replace that one's
     #[arg(long)]
     accept_late_writes: bool,
     /// Where clients reach that gateway, as HOST:PORT or a socket's path [default: what the gateway says]
@@ -59,11 +55,15 @@ pub struct Attach {
 pub struct Detach {
     #[arg(value_parser = volume_name)]
     name: String,
-    /// End only the attachments that were made with --migrate and have not written yet
-    #[arg(long)]
+    /// The latest migration has failed: end its target's attachment. Refused unless its source is connected
+    #[arg(long, conflicts_with = "complete_migration")]
     abort_migration: bool,
-    /// End only this attachment of a shared volume: its URI, or what follows the last slash in that
-    #[arg(long, value_name = "URI", value_parser = attachment_id, conflicts_with = "abort_migration")]
+    /// The latest migration has succeeded: end its source's attachment. Refused unless its target is connected
+    #[arg(long)]
+    complete_migration: bool,
+    /// The migration that is meant. By itself, end only this attachment of a shared volume or a migration, whoever uses
+    /// it. Give its URI, or what follows the last slash in that
+    #[arg(long, value_name = "URI", value_parser = attachment_id)]
     attachment: Option<AttachmentId>,
 }
 
@@ -75,20 +75,18 @@ fn attachment_id(uri: &str) -> Result<AttachmentId, &'static str> {
 
 impl Attach {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let (cell, volume) = describe(client, &self.name).await?;
+        let (cell, mut volume) = describe(client, &self.name).await?;
         let address = match self.address {
             Some(address) => address,
             None => address_of(client, cell, &self.gateway).await?,
         };
-        let cluster_version = async || anyhow::Ok(cell.ask(&GetStatus).await?.upgrade.cluster_version);
-        let accepts_late_writes = if self.accept_late_writes || self.refuse_late_writes {
-            Added::new(Gate::open(cluster_version().await?)?, self.accept_late_writes)
-        } else if self.migrate {
-            // The target's first write must succeed, also for a client that cannot connect again.
-            Added::if_switched_on(cluster_version().await?, true)
-        } else {
-            Added::default()
-        };
+        if self.migrate
+            && let Some(old) = migration::in_the_way(cell, &volume).await?
+        {
+            change(cell, &volume, AttachmentChange::DetachOne(gate(cell).await?, old)).await?;
+            volume = describe_again(cell, &volume.info).await?;
+        }
+        let accepts_late_writes = Added::new(gate(cell).await?, self.accept_late_writes);
         let id = AttachmentId(client.host().random());
         let attachment = Attachment { id, gateway: self.gateway, address, accepts_late_writes };
         let mode = match (self.migrate, self.force) {
@@ -99,6 +97,9 @@ impl Attach {
         change(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode)).await?;
         let export = attachment.export_name(&self.name);
         let uri = client.nbd_uri(&attachment.address, &export);
+        if self.migrate && !self.accept_late_writes && !output.json {
+            print_error("the target connects again at its first write, so give QEMU a `reconnect-delay`");
+        }
         output.show(&json!({ "uri": uri, "export": export, "gateway": attachment.gateway }), || uri.clone())
     }
 }
@@ -106,38 +107,36 @@ impl Attach {
 impl Detach {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let (cell, volume) = describe(client, &self.name).await?;
-        let (how, ending): (_, Vec<_>) = match (self.attachment, self.abort_migration) {
-            (Some(id), _) => {
-                let gate = Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?;
-                (
-                    AttachmentChange::DetachOne(gate, id),
-                    volume.attachments.all().filter(|one| one.id == id).collect(),
-                )
-            }
-            (None, true) => {
-                (AttachmentChange::AbortMigration, volume.attachments.successors.iter().collect())
-            }
-            (None, false) => (AttachmentChange::Detach, volume.attachments.all().collect()),
+        let all = || volume.attachments.all();
+        let one = match self.abort_migration {
+            true => migration::to_abort(cell, &volume, self.attachment).await?,
+            false => self.attachment,
         };
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
-        change(cell, &volume, how).await?;
-        // A migration's first write takes it off the list of those that can be aborted.
-        if self.abort_migration
-            && let Some(holder) = describe_again(cell, &volume.info).await?.attachments.holder
-        {
-            ensure!(
-                !ending.contains(&&holder),
-                "it is too late to abort the migration of '{}': its target at {} has written, and has the volume now",
-                self.name,
-                holder.gateway
-            );
-        }
+        let ending: Vec<_> = if self.complete_migration {
+            let id = migration::to_complete(cell, &volume, self.attachment).await?;
+            change(cell, &volume, AttachmentChange::CompleteMigration(gate(cell).await?, id)).await?;
+            all().take_while(|older| older.id != id).collect()
+        } else if let Some(id) = one {
+            change(cell, &volume, AttachmentChange::DetachOne(gate(cell).await?, id)).await?;
+            all().filter(|one| one.id == id).collect()
+        } else if self.abort_migration {
+            Vec::new()
+        } else {
+            change(cell, &volume, AttachmentChange::Detach).await?;
+            all().collect()
+        };
         let gateways: Vec<&str> = ending.iter().map(|attachment| attachment.gateway.as_str()).collect();
         output.show(&json!({ "name": self.name, "detached_from": gateways }), || match gateways[..] {
+            [] if self.complete_migration => format!("The migration of {} is complete.", self.name),
             [] => format!("{} had no such attachment.", self.name),
             _ => format!("Detached {} from {}.", self.name, gateways.join(", ")),
         })
     }
+}
+
+async fn gate<const VERSION: u8>(cell: &Client) -> Result<Gate<VERSION>> {
+    Ok(Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?)
 }
 
 /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.

@@ -7,6 +7,7 @@ mod create;
 mod delete;
 mod deleted;
 mod loss;
+mod migration;
 mod policy;
 mod report;
 mod size;

@@ -134,16 +134,17 @@ fn a_guest_migrates_from_one_attachment_to_the_next_while_it_writes() {
     migrate(&cluster, |gateway, flags| {
         cluster.run(&format!("volume attach disk --gateway {gateway} {flags}")).trim().into()
     });
+    cluster.run("volume detach disk --complete-migration");
     let volume = cluster.json("volume show disk");
     assert_eq!((&volume["attachment"]["gateway"], &volume["migrations"]), (&json!("g1"), &json!([])));
 }
 
 #[test]
-fn a_guest_migrates_to_an_attachment_that_refuses_late_writes() {
+fn a_guest_migrates_to_an_attachment_that_accepts_late_writes() {
     let cluster = Cluster::start(&spec("gateways = 2", &[512, 256, 256, 128, 128]));
     cluster.run("volume create disk --size 256MiB");
     migrate(&cluster, |gateway, flags| {
-        let flags = flags.replace("--migrate", "--migrate --refuse-late-writes");
+        let flags = flags.replace("--migrate", "--migrate --accept-late-writes");
         cluster.run(&format!("volume attach disk --gateway {gateway} {flags}")).trim().into()
     });
     let volume = cluster.json("volume show disk");

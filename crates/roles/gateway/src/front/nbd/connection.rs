@@ -8,6 +8,7 @@ use weir_core::{FencingToken, Role};
 use weir_host::net::Stream;
 use weir_host::{Host, Instant};
 use weir_nbd::Replies;
+use weir_wire::writers::AttachmentId;
 
 use super::transfer::{Admission, Pause};
 use crate::budget::Budget;
@@ -74,6 +75,10 @@ impl Client for Connection {
             (None, Some(address)) => format!("a client from {address}"),
             (None, None) => "a local client".into(),
         }
+    }
+
+    fn attachment(&self) -> Option<AttachmentId> {
+        self.admission.id.attachment
     }
 
     fn fencing_token(&self) -> FencingToken {

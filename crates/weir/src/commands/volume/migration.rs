@@ -1,0 +1,70 @@
+//! Chooses the attachments that end when a migration is prepared, aborted or completed.
+//!
+//! The change that is then sent names its attachment, so that a repeat of it can end no other.
+
+use anyhow::{Context, Result, ensure};
+use weir_wire::admin::{ListClients, VolumeReport};
+use weir_wire::writers::{Attachment, AttachmentId, Attachments, ClientList};
+
+use crate::client::Client;
+
+async fn clients_of(cell: &Client, volume: &VolumeReport) -> Result<ClientList> {
+    cell.ask(&ListClients { volumes: vec![volume.info.id] }).await
+}
+
+/// Returns the migration that is `named`, or else the latest, unless it is over.
+fn pending(volume: &VolumeReport, named: Option<AttachmentId>) -> Option<&Attachment> {
+    volume.attachments.successors.iter().rfind(|target| named.is_none_or(|id| id == target.id))
+}
+
+/// Returns the old migration that must end before the volume takes another.
+pub async fn in_the_way(cell: &Client, volume: &VolumeReport) -> Result<Option<AttachmentId>> {
+    if volume.attachments.successors.len() < Attachments::MAX_SUCCESSORS {
+        return Ok(None);
+    }
+    Ok(volume.attachments.oldest_deserted(&clients_of(cell, volume).await?).map(|oldest| oldest.id))
+}
+
+pub async fn to_abort(
+    cell: &Client,
+    volume: &VolumeReport,
+    named: Option<AttachmentId>,
+) -> Result<Option<AttachmentId>> {
+    let name = &volume.info.name;
+    let Some(target) = pending(volume, named) else {
+        ensure!(
+            named.is_none_or(|id| !volume.attachments.has(id)),
+            "it is too late to abort that migration of '{name}': its target has the volume now"
+        );
+        return Ok(None);
+    };
+    ensure!(
+        volume.attachments.is_source_connected(target, &clients_of(cell, volume).await?),
+        "the migration of '{name}' to {} is not aborted: its source is not seen to be connected, so the guest may be \
+         running at the target. Try again once the source has connected. If you are sure, run \
+         `weir volume detach {name} --attachment {}`",
+        target.gateway,
+        target.id
+    );
+    Ok(Some(target.id))
+}
+
+pub async fn to_complete(
+    cell: &Client,
+    volume: &VolumeReport,
+    named: Option<AttachmentId>,
+) -> Result<AttachmentId> {
+    let name = &volume.info.name;
+    let Some(target) = pending(volume, named) else {
+        // The target's first write has completed it, or a command whose fence may not be complete yet.
+        let holder = volume.attachments.holder.as_ref().map(|holder| holder.id);
+        return named.or(holder).with_context(|| format!("'{name}' has no migration to complete"));
+    };
+    ensure!(
+        clients_of(cell, volume).await?.is_any_on(target),
+        "the migration of '{name}' to {} is not completed: its target is not connected, so the guest may be running \
+         at the source. Try again once the target has connected",
+        target.gateway
+    );
+    Ok(target.id)
+}
