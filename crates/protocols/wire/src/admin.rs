@@ -10,7 +10,6 @@ use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
 
-pub use crate::codes::UNSAVED;
 use crate::control::{Answer, VolumeInfo};
 use crate::disk::{DiskAction, DiskCommand};
 use crate::loss::AcceptLoss;
@@ -26,6 +25,7 @@ use crate::tenants::{Allocations, ListAllocations, ListQuotas, Quotas, SetQuota,
 use crate::upgrade::{GetSoftware, ProcessReport, SwitchOn};
 use crate::usage::{Caps, Usage};
 use crate::writers::{Attachment, AttachmentId, Attachments, ClientList, Whom};
+use crate::{AdminError, refusal};
 
 const MAX_VOLUME_BYTES: u64 = 64 * TIB;
 pub(crate) const MAX_NAME_BYTES: usize = 128;
@@ -79,8 +79,8 @@ crate::service! {
     }
 }
 
-/// The reply to a call that can be refused. The error is one clear line for a person to read.
-pub type Outcome<T> = Answer<Result<T, String>>;
+/// The reply to a call that can be refused.
+pub type Outcome<T> = Answer<Result<T, AdminError>>;
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct GetStatus;
@@ -124,40 +124,44 @@ pub struct CreateVolumes {
 
 impl CreateVolumes {
     /// Checks the rules that do not depend on the state of the cluster.
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         check_names(&self.names)?;
         check_tenant(self.tenant.as_deref())?;
         check_size(self.size_bytes)
     }
 }
 
-pub fn check_size(size_bytes: u64) -> Result<(), String> {
+pub fn check_size(size_bytes: u64) -> Result<(), AdminError> {
     if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
         return Ok(());
     }
     let largest = Size(MAX_VOLUME_BYTES);
-    Err(format!("a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"))
+    Err(refusal!(
+        InvalidSize,
+        "a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"
+    ))
 }
 
-pub(crate) fn check_tenant(tenant: Option<&str>) -> Result<(), String> {
+pub(crate) fn check_tenant(tenant: Option<&str>) -> Result<(), AdminError> {
     let identity = tenant.map(|tenant| Identity::new(Role::Tenant, tenant));
-    identity.transpose().map(drop).map_err(|error| error.to_string())
+    identity.transpose().map(drop).map_err(|why| refusal!(InvalidName, "{why}"))
 }
 
-pub(crate) fn check_names(names: &[String]) -> Result<(), String> {
+pub(crate) fn check_names(names: &[String]) -> Result<(), AdminError> {
     if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
-        return Err(format!("one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
+        return Err(refusal!(InvalidRequest, "one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
     }
     let mut seen = BTreeSet::new();
     for name in names {
         if !is_plain_name(name, MAX_NAME_BYTES) {
-            return Err(format!(
+            return Err(refusal!(
+                InvalidName,
                 "{name:?} is not a volume name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', \
                  starting with a letter or digit"
             ));
         }
         if !seen.insert(name) {
-            return Err(format!("volume '{name}' is named twice"));
+            return Err(refusal!(InvalidRequest, "volume '{name}' is named twice").volume(name));
         }
     }
     Ok(())

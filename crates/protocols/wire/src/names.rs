@@ -11,6 +11,7 @@ use weir_core::VolumeId;
 use crate::admin::check_names;
 use crate::control::VolumeInfo;
 use crate::seen::Seen;
+use crate::{AdminError, refusal};
 
 /// Renames a volume and its snapshots. Its connections go on, and the URIs of its attachments stay valid.
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -23,7 +24,7 @@ pub struct RenameVolume {
 }
 
 impl RenameVolume {
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         check_names(slice::from_ref(&self.to))
     }
 }
@@ -52,12 +53,12 @@ pub struct UndeleteVolume {
 }
 
 impl UndeleteVolume {
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         check_names(slice::from_ref(&self.name))
     }
 
-    pub fn too_late(&self) -> String {
-        format!("volume {} is not among the deleted volumes that are kept", self.volume)
+    pub fn too_late(&self) -> AdminError {
+        refusal!(NoSuchDeletedVolume, "volume {} is not among the deleted volumes that are kept", self.volume)
     }
 }
 

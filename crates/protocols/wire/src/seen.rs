@@ -1,6 +1,7 @@
 //! A name is not an identity. A command is repeated when its answer is lost, and may wait at a prompt for hours, and the
 //! name may pass to another volume meanwhile. So a call that names a volume also says which one its caller saw.
 
+use crate::{AdminError, refusal};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, VolumeId};
@@ -29,15 +30,21 @@ pub fn check_seen<'a>(
     seen: &Seen,
     names: impl ExactSizeIterator<Item = &'a str>,
     bearer_of: impl Fn(&str) -> Option<Bearer>,
-) -> Result<(), String> {
+) -> Result<(), AdminError> {
     let Some(seen) = seen.get() else { return Ok(()) };
     if seen.len() != names.len() {
-        return Err(format!("the call has {} names, and identifies {}", names.len(), seen.len()));
+        return Err(refusal!(
+            InvalidRequest,
+            "the call has {} names, and identifies {}",
+            names.len(),
+            seen.len()
+        ));
     }
     let passed_on = names.zip(seen).find(|&(name, &seen)| bearer_of(name).is_some_and(|now| now != seen));
     passed_on.map_or(Ok(()), |(name, _)| Err(no_longer_the_same(name)))
 }
 
-pub fn no_longer_the_same(name: &str) -> String {
-    format!("'{name}' has been deleted, renamed or rolled back since this command began")
+pub fn no_longer_the_same(name: &str) -> AdminError {
+    refusal!(VolumeChanged, "'{name}' has been deleted, renamed or rolled back since this command began")
+        .volume(name)
 }

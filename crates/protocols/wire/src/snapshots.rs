@@ -11,12 +11,14 @@ use weir_core::{VolumeId, is_plain_name};
 use crate::admin::{MAX_NAME_BYTES, MAX_NAMES_PER_CALL, check_names, check_tenant};
 use crate::control::VolumeInfo;
 use crate::seen::Seen;
+use crate::{AdminError, refusal};
 
 /// Splits `VOLUME@NAME`.
-pub fn parse_snapshot_name(name: &str) -> Result<(&str, &str), String> {
+pub fn parse_snapshot_name(name: &str) -> Result<(&str, &str), AdminError> {
     let is_plain = |part| is_plain_name(part, MAX_NAME_BYTES);
     name.split_once('@').filter(|&(volume, own)| is_plain(volume) && is_plain(own)).ok_or_else(|| {
-        format!(
+        refusal!(
+            InvalidName,
             "{name:?} is not a snapshot's name: write VOLUME@NAME, each with up to {MAX_NAME_BYTES} letters, \
              digits, '-', '_' and '.', starting with a letter or digit"
         )
@@ -45,14 +47,16 @@ pub struct CreateSnapshots {
 
 impl CreateSnapshots {
     /// Checks the rules that do not depend on the state of the cluster.
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         if !(1..=MAX_NAMES_PER_CALL).contains(&self.names.len()) {
-            return Err(format!("one call takes 1 to {MAX_NAMES_PER_CALL} snapshots"));
+            return Err(refusal!(InvalidRequest, "one call takes 1 to {MAX_NAMES_PER_CALL} snapshots"));
         }
         let mut seen = BTreeSet::new();
         self.names.iter().try_for_each(|name| {
             parse_snapshot_name(name)?;
-            seen.insert(name).then_some(()).ok_or_else(|| format!("snapshot '{name}' is named twice"))
+            seen.insert(name)
+                .then_some(())
+                .ok_or_else(|| refusal!(InvalidRequest, "snapshot '{name}' is named twice").volume(name))
         })
     }
 }
@@ -138,7 +142,7 @@ pub struct CloneSnapshot {
 
 impl CloneSnapshot {
     /// Checks the rules that do not depend on the state of the cluster.
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         parse_snapshot_name(&self.snapshot)?;
         check_names(&self.names)?;
         check_tenant(self.tenant.as_deref())

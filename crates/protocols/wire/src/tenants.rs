@@ -10,6 +10,7 @@ use weir_core::size::Size;
 
 use crate::admin::check_tenant;
 use crate::seen::Seen;
+use crate::{AdminError, refusal};
 
 /// What some volumes count against a quota.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -46,10 +47,14 @@ pub struct TenantQuota {
 
 impl TenantQuota {
     /// Checks that the tenant may have `more`. One that is over a limit is refused only what adds to that limit.
-    pub fn admit(self, tenant: &str, held: Allocation, more: Allocation) -> Result<(), String> {
+    pub fn admit(self, tenant: &str, held: Allocation, more: Allocation) -> Result<(), AdminError> {
         let total = held.plus(more);
         let refusal = |wanted, most| {
-            format!("tenant '{tenant}' would have {wanted}, and its quota is {most}: see `weir tenant quota`")
+            refusal!(
+                QuotaExceeded,
+                "tenant '{tenant}' would have {wanted}, and its quota is {most}: see `weir tenant quota`"
+            )
+            .tenant(tenant)
         };
         match (self.volumes, self.size_bytes) {
             (Some(most), _) if more.volumes > 0 && total.volumes > most => {
@@ -71,7 +76,7 @@ pub struct SetQuota {
 }
 
 impl SetQuota {
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         check_tenant(Some(&self.tenant))
     }
 
@@ -102,7 +107,7 @@ pub struct SetTenant {
 }
 
 impl SetTenant {
-    pub fn check(&self) -> Result<(), String> {
+    pub fn check(&self) -> Result<(), AdminError> {
         check_tenant(self.tenant.as_deref())
     }
 }

@@ -1,6 +1,7 @@
 //! The calls that report which release each process runs, and that switch a new version on. See
 //! [`weir_core::compat`].
 
+use crate::{AdminError, refusal};
 use serde::{Deserialize, Serialize};
 use weir_core::CellId;
 use weir_core::compat::{Added, ClusterVersion, Software};
@@ -90,7 +91,7 @@ impl UpgradeReport {
     }
 
     /// Says who keeps the version from being switched on, if anybody does.
-    pub fn check_all_have(&self, version: u8) -> Result<(), String> {
+    pub fn check_all_have(&self, version: u8) -> Result<(), AdminError> {
         const MAX_NAMES: usize = 20;
         let describe = |process: &ProcessReport| {
             let away = if process.is_away { ", away" } else { "" };
@@ -106,6 +107,10 @@ impl UpgradeReport {
         }
         let misses_a_node = self.behind(version).any(|it| it.is_away && it.role == ProcessRole::Node);
         let or_forget = if misses_a_node { ", or `weir node forget` one that is gone for good" } else { "" };
-        Err(format!("not all have version {version} yet: {}. Upgrade them{or_forget}", names.join(", ")))
+        Err(refusal!(
+            UpgradeBlocked,
+            "not all have version {version} yet: {}. Upgrade them{or_forget}",
+            names.join(", ")
+        ))
     }
 }

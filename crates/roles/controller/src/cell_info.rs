@@ -13,7 +13,7 @@ use weir_core::{CellId, MetadataVersion, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::directory::Permit;
-use weir_wire::{Warning, warning};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use crate::context::Context;
 use crate::records::{CellRecord, Key};
@@ -261,10 +261,11 @@ impl CellInfo {
         &mut self,
         cx: &mut Context,
         count: usize,
-    ) -> Result<impl Iterator<Item = VolumeId> + use<>, String> {
+    ) -> Result<impl Iterator<Item = VolumeId> + use<>, AdminError> {
         let (cell, first) = (self.record.id, self.record.next_volume);
         let end = u32::try_from(count).ok().and_then(|count| first.checked_add(count));
-        self.record.next_volume = end.ok_or("the cell has run out of volume numbers")?;
+        self.record.next_volume =
+            end.ok_or(refusal!(LimitReached, "the cell has run out of volume numbers"))?;
         self.save(cx);
         Ok((first..self.record.next_volume).map(move |serial| VolumeId { cell, serial }))
     }
@@ -279,16 +280,19 @@ impl CellInfo {
     }
 
     /// Fails if the cell has a directory. Names are unique only if all changes to them go through that.
-    pub fn check_stands_alone(&self, cx: &Context) -> Result<(), String> {
+    pub fn check_stands_alone(&self, cx: &Context) -> Result<(), AdminError> {
         match cx.config.has_directory {
-            true => Err(format!("this is only cell {}: ask the cluster's directory", self.id())),
+            true => Err(refusal!(WrongCell, "this is only cell {}: ask the cluster's directory", self.id())
+                .cell(self.id())),
             false => Ok(()),
         }
     }
 
-    pub fn check_answers_as(&self, cx: &Context, cell: CellId) -> Result<(), String> {
+    pub fn check_answers_as(&self, cx: &Context, cell: CellId) -> Result<(), AdminError> {
         if !cx.config.has_directory || cell != self.id() {
-            return Err(format!("{} was not started with --cell {cell}", cx.config.name));
+            return Err(
+                refusal!(WrongCell, "{} was not started with --cell {cell}", cx.config.name).cell(cell)
+            );
         }
         self.check_store(cx.now)
     }
@@ -297,13 +301,13 @@ impl CellInfo {
         Permit(self.record.next_volume)
     }
 
-    pub fn void_permit(&mut self, cx: &mut Context) -> Result<(), String> {
+    pub fn void_permit(&mut self, cx: &mut Context) -> Result<(), AdminError> {
         self.take_volume_ids(cx, 1).map(drop)
     }
 
     /// Fails with the reason if the store is not trusted.
-    pub fn check_store(&self, now: Instant) -> Result<(), String> {
-        self.stale_store(now).map_or(Ok(()), |why| Err(why.message))
+    pub fn check_store(&self, now: Instant) -> Result<(), AdminError> {
+        self.stale_store(now).map_or(Ok(()), |why| Err(refusal!(StoreRefused, "{why}")))
     }
 }
 

@@ -18,6 +18,7 @@ use weir_wire::directory::{
 };
 use weir_wire::rpc::Call;
 use weir_wire::tenants::{Allocation, ListAllocations, SetTenant};
+use weir_wire::{AdminError, refusal};
 
 use crate::leader::Leader;
 use crate::volume_index::{CellStore, VolumeIndex};
@@ -33,8 +34,8 @@ const STRANGER: &str = "; a controller at its addresses has another store, and b
     If that is the cell that is meant, empty the directory's store";
 
 pub enum NoRoom {
-    Refused(String),
-    Unreachable(String),
+    Refused(AdminError),
+    Unreachable(AdminError),
 }
 
 pub struct Reconciler {
@@ -66,7 +67,7 @@ pub struct Reconciler {
     has_work: Cell<bool>,
     work_arrived: Signal,
     /// Why the last attempt failed, if it did.
-    last_error: RefCell<Option<String>>,
+    last_error: RefCell<Option<AdminError>>,
 }
 
 impl Reconciler {
@@ -111,13 +112,13 @@ impl Reconciler {
         format!(
             "cell {}: {}{stranger}",
             self.cell,
-            self.last_error.borrow().as_deref().unwrap_or("no answer yet")
+            self.last_error.borrow().as_ref().map_or("no answer yet", |why| &why.message)
         )
     }
 
     pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
         let answer = self.controllers.try_each(&GetRoom { cell: self.cell, copies }, limit).await;
-        answer.map_err(|why| NoRoom::Unreachable(why.to_string()))?.map_err(NoRoom::Refused)
+        answer.map_err(|why| NoRoom::Unreachable(why.into()))?.map_err(NoRoom::Refused)
     }
 
     /// Returns a field for a call to the cell, which is empty unless that is known to read it.
@@ -131,13 +132,13 @@ impl Reconciler {
         host: &Host,
         call: &C,
         timeout: Duration,
-    ) -> Result<T, String> {
+    ) -> Result<T, AdminError> {
         let answer = host.timeout(timeout, self.controllers.call(call)).await;
-        answer.map_err(|_| format!("cell {} does not answer", self.cell))
+        answer.map_err(|_| refusal!(CellUnavailable, "cell {} does not answer", self.cell).cell(self.cell))
     }
 
     /// Fails if one of the volumes has a snapshot. It succeeds if the cell does not answer within the `limit`.
-    pub async fn check_deletion(&self, names: Vec<String>, limit: Duration) -> Result<(), String> {
+    pub async fn check_deletion(&self, names: Vec<String>, limit: Duration) -> Result<(), AdminError> {
         self.controllers.try_each(&CheckDeletion { names }, limit).await.unwrap_or(Ok(()))
     }
 
@@ -148,20 +149,22 @@ impl Reconciler {
         leader: &Leader,
         names: &[String],
         timeout: Duration,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let deadline = leader.host.now() + timeout;
         loop {
             let why = match self.try_to_mark(leader, names).await {
                 Ok(Ok(Marking::Done)) => return Ok(()),
                 Ok(Err(in_use)) => return Err(in_use),
-                Ok(Ok(Marking::TryAgain)) => "there has been another volume list".into(),
+                Ok(Ok(Marking::TryAgain)) => refusal!(Busy, "there has been another volume list"),
                 Err(why) => why,
             };
             if leader.host.now() >= deadline {
-                return Err(format!(
+                return Err(refusal!(
+                    CellUnavailable,
                     "cannot tell what is in use in cell {} (--force deletes regardless): {why}",
                     self.cell
-                ));
+                )
+                .cell(self.cell));
             }
             leader.host.sleep(RETRY_PAUSE).await;
         }
@@ -173,12 +176,12 @@ impl Reconciler {
         &self,
         leader: &Leader,
         names: &[String],
-    ) -> Result<Result<Marking, String>, String> {
+    ) -> Result<Result<Marking, AdminError>, AdminError> {
         let _permit_in_use = self.permit_in_use.lock().await;
         let permit = self.list(leader).await?.permit;
-        leader.read(|_| ()).await.map_err(|deposed| deposed.to_string())?;
+        leader.read(|_| ()).await?;
         let call = MarkForDeletion { permit, names: names.to_vec() };
-        self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(|unreachable| unreachable.to_string())
+        self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(AdminError::from)
     }
 
     /// Keeps other changes of size or tenant away from a cell that cannot tell whether they have overtaken a check.
@@ -193,11 +196,11 @@ impl Reconciler {
         call: &GrowVolume,
         checked: Checked,
         timeout: Duration,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let Some(gate) = self.gate.get() else { return self.call(&leader.host, call, timeout).await? };
         let mut growth = GrowAdmitted { gate, permit: None, call: call.clone(), checked };
         if growth.checked.tenant.is_none() {
-            return self.call(&leader.host, &growth, timeout).await?.map(drop);
+            return self.call(&leader.host, &growth, timeout).await.map_err(AdminError::in_part)?.map(drop);
         }
         let mut try_once = async || {
             let _permit_in_use = self.permit_in_use.lock().await;
@@ -219,10 +222,12 @@ impl Reconciler {
         &self,
         leader: &Leader,
         timeout: Duration,
-        change: impl Future<Output = Result<(), String>>,
-    ) -> Result<(), String> {
+        change: impl Future<Output = Result<(), AdminError>>,
+    ) -> Result<(), AdminError> {
         let outcome = leader.host.timeout(timeout, change).await;
-        let outcome = outcome.unwrap_or_else(|_| Err(format!("cell {} does not answer", self.cell)));
+        let outcome = outcome.unwrap_or_else(|_| {
+            Err(refusal!(NoAnswer, "cell {} does not answer", self.cell).cell(self.cell))
+        });
         outcome.inspect_err(|_| self.may_change_late.set(true))
     }
 
@@ -231,7 +236,7 @@ impl Reconciler {
         &self,
         leader: &Leader,
         timeout: Duration,
-    ) -> Result<BTreeMap<String, Allocation>, String> {
+    ) -> Result<BTreeMap<String, Allocation>, AdminError> {
         let void_late_changes = async {
             // An earlier leader may have given up on one too.
             while self.may_change_late.get() || !leader.look(|index| index.has_listed(self.cell)) {
@@ -244,7 +249,8 @@ impl Reconciler {
             }
         };
         let voided = leader.host.timeout(timeout, void_late_changes).await;
-        voided.map_err(|_| format!("cell {} does not answer", self.cell))?;
+        voided
+            .map_err(|_| refusal!(CellUnavailable, "cell {} does not answer", self.cell).cell(self.cell))?;
         self.call(&leader.host, &ListAllocations, timeout).await
     }
 
@@ -255,7 +261,7 @@ impl Reconciler {
         call: &SetTenant,
         checked: Checked,
         timeout: Duration,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let change = async {
             loop {
                 let outcome = match self.permit_new_tenant(leader, call, &checked).await {
@@ -281,14 +287,14 @@ impl Reconciler {
         leader: &Leader,
         call: &SetTenant,
         checked: &Checked,
-    ) -> Result<Option<ChangeTenant>, String> {
+    ) -> Result<Option<ChangeTenant>, AdminError> {
         let _permit_in_use = self.permit_in_use.lock().await;
         let permit = self.list(leader).await?.permit;
         let Some(gate) = self.gate.get() else { return Ok(None) };
         let note = |index: &mut VolumeIndex| {
             call.tenant.iter().for_each(|tenant| index.note_new_tenant(self.cell, &call.name, tenant))
         };
-        leader.change(note).await.map_err(|deposed| deposed.to_string())?;
+        leader.change(note).await?;
         Ok(Some(ChangeTenant { gate, permit, call: call.clone(), checked: checked.clone() }))
     }
 
@@ -392,17 +398,17 @@ impl Reconciler {
         }
     }
 
-    async fn keep_to(&self, leader: &Leader, found: CellStore) -> Result<(), String> {
+    async fn keep_to(&self, leader: &Leader, found: CellStore) -> Result<(), AdminError> {
         self.controllers.keep_to_cell_of(found.store);
         self.has_met_stranger.set(false);
         leader
             .change(|index| index.set_store(self.cell, leader.cells(), found))
             .await
-            .map_err(|deposed| deposed.to_string())
+            .map_err(AdminError::from)
     }
 
     /// Returns a list with which the cell has recorded the store's version, if the cell can.
-    async fn list(&self, leader: &Leader) -> Result<VolumeList, String> {
+    async fn list(&self, leader: &Leader) -> Result<VolumeList, AdminError> {
         loop {
             let _recording = self.recording.lock().await;
             let doubts = leader.look(|volume_index| volume_index.doubts);
@@ -411,15 +417,13 @@ impl Reconciler {
             let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
             let compared = volume_list.unsettled.get().map_or(0, |it| it.cells_compared.into());
             if compared > leader.cells() {
-                return Err(format!(
+                return Err(refusal!(
+                    WrongDirectory,
                     "its cluster has {compared} cells, and this directory was told of {}",
                     leader.cells()
                 ));
             }
-            leader
-                .drop_stale_requests(self.cell, &volume_list)
-                .await
-                .map_err(|deposed| deposed.to_string())?;
+            leader.drop_stale_requests(self.cell, &volume_list).await?;
             self.gate.set(Gate::open(volume_list.cluster_version).ok());
             if let Some(gate) = self.gate.get()
                 && leader.look(|index| index.store_of(self.cell)).is_none()
@@ -430,7 +434,7 @@ impl Reconciler {
             }
             match volume_list.directory.get().copied() {
                 Some(seen) if directory.get().is_none() || seen != version.replaces => {
-                    leader.check_store(self.cell, seen).await.map_err(|deposed| deposed.to_string())?;
+                    leader.check_store(self.cell, seen).await?;
                     self.recorded.set(seen);
                     continue;
                 }
@@ -444,12 +448,14 @@ impl Reconciler {
     }
 
     /// Has the cell record the store's version. This takes the place of nothing that the store has not been checked against.
-    pub async fn witness(&self, leader: &Leader, gate: Gate<9>) -> Result<(), String> {
+    pub async fn witness(&self, leader: &Leader, gate: Gate<9>) -> Result<(), AdminError> {
         let _recording = self.recording.lock().await;
         while let Some(recorded) = self.recorded.get() {
             let directory = DirectoryVersion { now: leader.metadata_version(), replaces: Some(recorded) };
             let seen = self.ask(&WitnessDirectory { gate, cell: self.cell, directory }, CALL_TIMEOUT).await;
-            match seen.map_err(|why| format!("cell {}: {why}", self.cell))? {
+            match seen
+                .map_err(|why| refusal!(CellUnavailable, "cell {}: {why}", self.cell).cell(self.cell))?
+            {
                 Some(seen) if seen == recorded => {
                     self.recorded.set(Some(directory.now));
                     return Ok(());
@@ -460,17 +466,19 @@ impl Reconciler {
             }
         }
         self.wake();
-        Err(format!("cell {}, which must be listed first", self.cell))
+        Err(refusal!(CellUnavailable, "cell {}, which must be listed first", self.cell).cell(self.cell))
     }
 
     /// Returns the cell's names, and voids its permit.
-    pub async fn peek(&self) -> Result<Vec<String>, String> {
+    pub async fn peek(&self) -> Result<Vec<String>, AdminError> {
         let list =
             self.ask(&GetVolumeList { cell: self.cell, directory: Added::default() }, CALL_TIMEOUT).await;
-        list.map(|list| list.names).map_err(|why| format!("cell {} may have the name: {why}", self.cell))
+        list.map(|list| list.names).map_err(|why| {
+            refusal!(CellUnavailable, "cell {} may have the name: {why}", self.cell).cell(self.cell)
+        })
     }
 
-    async fn reconcile(&self, leader: &Leader, refuses_creation: &mut bool) -> Result<(), String> {
+    async fn reconcile(&self, leader: &Leader, refuses_creation: &mut bool) -> Result<(), AdminError> {
         let must_compare = || leader.look(|volume_index| volume_index.must_compare_names_for(self.cell));
         loop {
             let comparing = if must_compare() { Some(leader.comparing.lock().await) } else { None };
@@ -487,8 +495,7 @@ impl Reconciler {
                 volume_index.update_completeness(leader.cells());
                 (changes, volume_index.must_compare_names_for(self.cell), volume_index.doubts)
             };
-            let (mut change_volumes, must_compare, doubts) =
-                leader.change(step).await.map_err(|deposed| deposed.to_string())?;
+            let (mut change_volumes, must_compare, doubts) = leader.change(step).await?;
             if change_volumes.is_empty() {
                 return Ok(());
             }
@@ -513,19 +520,16 @@ impl Reconciler {
                 }
             }
             let answer = self.controllers.try_each(&change_volumes, CALL_TIMEOUT).await;
-            let declined = answer.map_err(|unreachable| unreachable.to_string())?.inspect_err(|_| {
+            let declined = answer?.inspect_err(|_| {
                 *refuses_creation = ChangeVolumes { create: Vec::new(), ..change_volumes }.is_empty();
             })?;
             if declined != Declined::default() {
-                leader
-                    .change(|volume_index| volume_index.withdraw(&declined))
-                    .await
-                    .map_err(|deposed| deposed.to_string())?;
+                leader.change(|volume_index| volume_index.withdraw(&declined)).await?;
             }
         }
     }
 
-    async fn ask<C: Call<Reply = Outcome<T>>, T>(&self, call: &C, limit: Duration) -> Result<T, String> {
-        self.controllers.try_each(call, limit).await.map_err(|unreachable| unreachable.to_string())?
+    async fn ask<C: Call<Reply = Outcome<T>>, T>(&self, call: &C, limit: Duration) -> Result<T, AdminError> {
+        self.controllers.try_each(call, limit).await?
     }
 }

@@ -36,6 +36,7 @@ use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::tenants::{Allocation, Quotas};
+use weir_wire::{AdminError, refusal};
 
 pub use self::cell_stores::CellStore;
 use self::completeness::{Complete, MIN_CELLS_FOR_WITNESSES};
@@ -142,7 +143,7 @@ impl VolumeIndex {
     }
 
     /// Fails if one of the names has passed to another volume since the caller saw it.
-    pub fn check_seen(&self, seen: &Seen, names: &[String]) -> Result<(), String> {
+    pub fn check_seen(&self, seen: &Seen, names: &[String]) -> Result<(), AdminError> {
         check_seen(seen, names.iter().map(String::as_str), |name| self.bearer_of(name))
     }
 
@@ -179,11 +180,13 @@ impl VolumeIndex {
         volumes.iter().find(remains).map(|(name, _)| name.clone())
     }
 
-    pub fn check_not_called_off(&self, names: &[String]) -> Result<(), String> {
+    pub fn check_not_called_off(&self, names: &[String]) -> Result<(), AdminError> {
         names.iter().find(|&name| self.called_off.contains(name)).map_or(Ok(()), |name| {
-            Err(format!(
+            Err(refusal!(
+                VolumeChanged,
                 "volume '{name}' was not deleted: it has been rolled back, or may be another volume now"
-            ))
+            )
+            .volume(name))
         })
     }
 
@@ -220,24 +223,33 @@ impl VolumeIndex {
     }
 
     /// Fails unless the call has given every one of the names. The error for a name that nobody has is `missing`.
-    pub fn check_given(&self, request: u64, names: &[String], missing: &str) -> Result<(), String> {
+    pub fn check_given(
+        &self,
+        request: u64,
+        names: &[String],
+        missing: &AdminError,
+    ) -> Result<(), AdminError> {
         names.iter().try_for_each(|name| match self.has_recorded(request, std::slice::from_ref(name)) {
             Ok(true) => Ok(()),
-            Ok(false) => Err(missing.into()),
+            Ok(false) => Err(missing.clone()),
             Err(taken) if names.len() == 1 => Err(taken),
-            Err(taken) => Err(format!("{taken}, and the others may have been made")),
+            Err(taken) => {
+                Err(taken.reworded(|taken| format!("{taken}, and the others may have been made")).in_part())
+            }
         })
     }
 
     /// Returns whether the call has been recorded already. It fails if another call has taken one of the names.
-    pub fn has_recorded(&self, request: u64, names: &[String]) -> Result<bool, String> {
+    pub fn has_recorded(&self, request: u64, names: &[String]) -> Result<bool, AdminError> {
         match names.iter().find_map(|name| self.entries.get_key_value(name)) {
             None => Ok(false),
             Some((_, entry)) if entry.request == Some(request) => Ok(true),
             Some((name, Entry { stage: Stage::Going, cell, .. })) => {
-                Err(format!("volume '{name}' is still being deleted from cell {cell}"))
+                Err(refusal!(Busy, "volume '{name}' is still being deleted from cell {cell}")
+                    .volume(name)
+                    .cell(cell))
             }
-            Some((name, _)) => Err(format!("volume '{name}' exists")),
+            Some((name, _)) => Err(refusal!(NameTaken, "volume '{name}' exists").volume(name)),
         }
     }
 
@@ -287,13 +299,18 @@ impl VolumeIndex {
     }
 
     /// Records a rename. The new name must be free. The old one becomes free once the cell no longer lists it.
-    pub fn rename(&mut self, RenameVolume { request, from, to, seen }: &RenameVolume) -> Result<(), String> {
+    pub fn rename(
+        &mut self,
+        RenameVolume { request, from, to, seen }: &RenameVolume,
+    ) -> Result<(), AdminError> {
         self.check_seen(seen, std::slice::from_ref(from))?;
         self.check_not_being_renamed(std::slice::from_ref(from))?;
-        let Entry { cell, stage, .. } =
-            self.entries.get(from).ok_or_else(|| format!("there is no volume '{from}'"))?;
+        let Entry { cell, stage, .. } = self
+            .entries
+            .get(from)
+            .ok_or_else(|| refusal!(NoSuchVolume, "there is no volume '{from}'").volume(from))?;
         if *stage != Stage::There || self.undecided.contains_key(from) {
-            return Err(format!("volume '{from}' is being created or deleted"));
+            return Err(refusal!(Busy, "volume '{from}' is being created or deleted").volume(from));
         }
         self.set(
             to,
@@ -307,10 +324,12 @@ impl VolumeIndex {
     }
 
     /// Fails if one of the names is the old or the new name of a volume that is being renamed.
-    fn check_not_being_renamed(&self, names: &[String]) -> Result<(), String> {
+    fn check_not_being_renamed(&self, names: &[String]) -> Result<(), AdminError> {
         self.entries.iter().try_for_each(|(to, entry)| match &entry.stage {
             Stage::Renaming { from } if names.contains(from) || names.contains(to) => {
-                Err(format!("volume '{from}' is still being renamed in cell {}", entry.cell))
+                Err(refusal!(Busy, "volume '{from}' is still being renamed in cell {}", entry.cell)
+                    .volume(from)
+                    .cell(entry.cell))
             }
             _ => Ok(()),
         })
@@ -324,12 +343,14 @@ impl VolumeIndex {
     }
 
     /// Begins a deletion that needs the consent of the volumes' cells. It must be given to [`Self::end_deletion`].
-    pub fn begin_deletion(&mut self, names: &[String]) -> Result<Deletion, String> {
+    pub fn begin_deletion(&mut self, names: &[String]) -> Result<Deletion, AdminError> {
         self.check_not_being_renamed(names)?;
         let with_entry = |name: &String| match self.entries.get(name) {
-            None => Err(format!("there is no volume '{name}'")),
+            None => Err(refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name)),
             Some(Entry { stage, cell, .. }) if stage.addition().is_some() => {
-                Err(format!("volume '{name}' is still being created in cell {cell}"))
+                Err(refusal!(Busy, "volume '{name}' is still being created in cell {cell}")
+                    .volume(name)
+                    .cell(cell))
             }
             Some(entry) => Ok((name.clone(), entry.clone())),
         };
@@ -342,22 +363,23 @@ impl VolumeIndex {
     pub fn end_deletion(
         &mut self,
         Deletion(entries): Deletion,
-        marked: Result<(), String>,
-    ) -> Result<(), String> {
+        marked: Result<(), AdminError>,
+    ) -> Result<(), AdminError> {
         entries.keys().for_each(|name| *self.undecided.get_mut(name).expect("it was counted") -= 1);
         self.undecided.retain(|_, deletions| *deletions > 0);
         marked?;
         if let Some((name, _)) = entries.iter().find(|&(name, entry)| self.entries.get(name) != Some(entry)) {
-            return Err(format!("volume '{name}' has just been deleted by somebody else"));
+            return Err(refusal!(VolumeChanged, "volume '{name}' has just been deleted by somebody else")
+                .volume(name));
         }
         self.delete(&Vec::from_iter(entries.into_keys()))
     }
 
     /// Records the deletion of all of these volumes, or of none.
-    pub fn delete(&mut self, names: &[String]) -> Result<(), String> {
+    pub fn delete(&mut self, names: &[String]) -> Result<(), AdminError> {
         self.check_not_being_renamed(names)?;
         if let Some(name) = names.iter().find(|&name| !self.entries.contains_key(name)) {
-            return Err(format!("there is no volume '{name}'"));
+            return Err(refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name));
         }
         for name in names {
             self.called_off.remove(name);

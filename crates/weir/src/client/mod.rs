@@ -142,7 +142,7 @@ impl Client {
 
     /// Makes a call that the controller may refuse, with a reason.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T> {
-        self.ask(call).await?.map_err(Error::msg)
+        self.ask(call).await?.map_err(Error::new)
     }
 
     /// Asks all controllers at once, again and again, so that a frozen one costs no time.

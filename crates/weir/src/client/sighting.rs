@@ -102,7 +102,7 @@ impl<'a> Sighting<'a> {
             }
             Ok(())
         };
-        asked.ask_while(call, check).await?.map_err(Error::msg)
+        asked.ask_while(call, check).await?.map_err(Error::new)
     }
 
     /// Fails if a cell says that one of the names has lost its volume. Call this after a wait, before the first try:

@@ -6,10 +6,10 @@ use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode, UNSAVED};
+use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_wire::disk::{DiskAction, DiskReport};
 use weir_wire::status::{NodeReport, NodeState, Status};
-use weir_wire::{Subject, WarningCode};
+use weir_wire::{ErrorCode, Subject, WarningCode};
 
 use super::disk::NodeDisk;
 use crate::client::Client;
@@ -130,7 +130,7 @@ impl Command {
                 consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
                 let even_with_last_copies = Added::if_switched_on(status.upgrade.cluster_version, lose_data);
                 match client.ask(&ForgetNode { name: name.clone(), even_with_last_copies }).await? {
-                    Err(unsaved) if unsaved == UNSAVED => eprintln!("weir: {unsaved}"),
+                    Err(unsaved) if unsaved.code == ErrorCode::Unconfirmed => eprintln!("weir: {unsaved}"),
                     outcome => outcome.map_err(anyhow::Error::msg)?,
                 }
                 output.show(&json!({ "name": name, "forgotten": true }), || format!("Forgot {name}."))

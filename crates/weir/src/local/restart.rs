@@ -151,7 +151,7 @@ impl RollingRestart<'_> {
         if is_in_our_maintenance {
             let call = MaintainNode { name: name.clone(), period: MAINTENANCE };
             if let Err(refusal) = self.client.cell_of_node(&name).await?.ask(&call).await? {
-                return Ok(Err(refusal));
+                return Ok(Err(refusal.message));
             }
             self.client.host().sleep(REWARMING).await;
         }

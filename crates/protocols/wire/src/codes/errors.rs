@@ -1,8 +1,11 @@
 //! Why a command is refused, or has failed. A code that has been released keeps its name and its meaning.
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::NotSwitchedOn;
 
 use super::{Coded, codes};
+use crate::Unreachable;
+use crate::control::NotActive;
 
 pub type AdminError = Coded<ErrorCode>;
 
@@ -33,7 +36,7 @@ pub enum ErrorClass {
     Unavailable,
     /// The change may have been made, in whole or in part. The same request finds out, and completes it.
     Uncertain,
-    /// Nothing is known beyond the message.
+    /// Something may have been changed, and a repeat is not known to help.
     Other,
 }
 
@@ -48,9 +51,10 @@ impl ErrorClass {
 }
 
 impl AdminError {
-    /// Notes that the change may have been made all the same, because an earlier step or attempt may have made it.
-    pub fn uncertain(self) -> Self {
-        Self { class: ErrorClass::Uncertain, ..self }
+    /// Notes that something may have been changed all the same, by an earlier step or attempt.
+    pub fn in_part(self) -> Self {
+        let class = if self.class.is_worth_retrying() { ErrorClass::Uncertain } else { ErrorClass::Other };
+        Self { class, ..self }
     }
 }
 
@@ -71,30 +75,98 @@ codes! {
     ErrorClass::Invalid => {
         /// An argument is out of range, or the arguments do not go together.
         InvalidRequest = "invalid_request",
+        /// That is not a valid name for a volume, a snapshot or a tenant.
+        InvalidName = "invalid_name",
+        /// A volume cannot have that size.
+        InvalidSize = "invalid_size",
+        /// The request has been sent to a cell that must not take it. Ask the directory, or the right cell.
+        WrongCell = "wrong_cell",
     }
     ErrorClass::NotFound => {
         /// No volume has that name.
         NoSuchVolume = "no_such_volume",
+        /// No snapshot has that name.
+        NoSuchSnapshot = "no_such_snapshot",
+        /// The volume is not among the deleted ones that are kept.
+        NoSuchDeletedVolume = "no_such_deleted_volume",
         /// No node has that name.
         NoSuchNode = "no_such_node",
         /// The node has no disk at that path.
         NoSuchDisk = "no_such_disk",
+        /// No cell has that number.
+        NoSuchCell = "no_such_cell",
     }
     ErrorClass::Conflict => {
+        /// Another volume or snapshot has that name.
+        NameTaken = "name_taken",
+        /// The volume or snapshot has been deleted, renamed or rolled back since the caller saw it.
+        VolumeChanged = "volume_changed",
+        /// The volume or snapshot is attached, or has clients.
+        VolumeInUse = "volume_in_use",
+        /// The volume's snapshots must be deleted first.
+        VolumeHasSnapshots = "volume_has_snapshots",
+        /// Only a deleted volume can be purged.
+        VolumeNotDeleted = "volume_not_deleted",
+        /// The volume is larger already.
+        CannotShrink = "cannot_shrink",
+        /// The volume is attached elsewhere, and is not shared.
+        AlreadyAttached = "already_attached",
+        /// Somebody else has changed the volume's attachments since the caller saw them.
+        AttachmentsChanged = "attachments_changed",
+        /// The change does not suit a volume that is shared, or one that is not, or it has too many attachments.
+        AttachmentConflict = "attachment_conflict",
+        /// The volume is not waiting for a loss to be accepted.
+        NoLossToAccept = "no_loss_to_accept",
+        /// The node must be drained or stopped first.
+        NodeRunning = "node_running",
+        /// The node is lost, and its pieces are being rebuilt.
+        NodeLost = "node_lost",
+        /// The node has been forgotten.
+        NodeForgotten = "node_forgotten",
+        /// Some data could not be read without the node.
+        LastCopy = "last_copy",
+        /// The state of the disk does not allow the change.
+        DiskRefused = "disk_refused",
+        /// The cell has stopped, because its metadata store is the wrong one or has been rolled back.
+        StoreRefused = "store_refused",
+        /// The cell and the directory do not belong together.
+        WrongDirectory = "wrong_directory",
+        /// The cell has never been restored.
+        NotRestored = "not_restored",
         /// This works only after `weir upgrade finish`.
         NeedsUpgrade = "needs_upgrade",
+        /// Not every process has the version that is to be switched on.
+        UpgradeBlocked = "upgrade_blocked",
     }
     ErrorClass::NoRoom => {
         /// There is too little free space for the change.
         NoSpace = "no_space",
+        /// The cell has too few failure domains for a policy, or would have after the change.
+        TooFewFailureDomains = "too_few_failure_domains",
+        /// The tenant would have more than its quota.
+        QuotaExceeded = "quota_exceeded",
+        /// The cell has as many snapshots or identifiers as it can have.
+        LimitReached = "limit_reached",
     }
     ErrorClass::Unavailable => {
-        /// The node is not up.
+        /// Another change is in the way, and will end by itself.
+        Busy = "busy",
+        /// A node that the change needs is not up.
         NodeDown = "node_down",
+        /// A gateway that may have clients of the volume does not answer.
+        GatewaySilent = "gateway_silent",
+        /// No gateway took the snapshots in time, so none was made.
+        SnapshotTimedOut = "snapshot_timed_out",
+        /// The directory needs a cell that does not answer.
+        CellUnavailable = "cell_unavailable",
     }
     ErrorClass::Uncertain => {
         /// The change has been made, but too few nodes have saved it for it to outlast a rollback of the metadata store.
         Unconfirmed = "unconfirmed",
+        /// The change has been recorded or begun, but is not complete.
+        ChangePending = "change_pending",
+        /// The controller, cell or node that makes the change has not answered in time.
+        NoAnswer = "no_answer",
     }
     ErrorClass::Other => {
         /// The refusal comes from a process of release 0.2.0, which gives no codes.
@@ -102,8 +174,20 @@ codes! {
     }
 }
 
-impl From<weir_core::compat::NotSwitchedOn> for AdminError {
-    fn from(why: weir_core::compat::NotSwitchedOn) -> Self {
+impl From<NotSwitchedOn> for AdminError {
+    fn from(why: NotSwitchedOn) -> Self {
         Self::new(ErrorCode::NeedsUpgrade, why)
+    }
+}
+
+impl From<NotActive> for AdminError {
+    fn from(deposed: NotActive) -> Self {
+        Self::new(ErrorCode::Busy, deposed)
+    }
+}
+
+impl From<Unreachable> for AdminError {
+    fn from(why: Unreachable) -> Self {
+        Self::new(ErrorCode::CellUnavailable, why)
     }
 }

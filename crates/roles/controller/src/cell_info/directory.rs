@@ -10,7 +10,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
 use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY, WatchCell};
-use weir_wire::{Warning, warning};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::{CALLER_COUNTS_FOR, CellInfo};
 use crate::context::Context;
@@ -30,13 +30,13 @@ impl CellInfo {
         &mut self,
         cx: &mut Context,
         caller: Option<DirectoryVersion>,
-    ) -> Result<Option<MetadataVersion>, String> {
+    ) -> Result<Option<MetadataVersion>, AdminError> {
         let recorded = self.record.directory.get().copied();
         let Some(caller) = caller else { return Ok(recorded) };
         let is_another = recorded.is_some_and(|recorded| recorded.store != caller.now.store);
         if is_another && cx.now - self.directory_called_at < REPLACED_AFTER {
             self.directory_refused_at = Some(cx.now);
-            return Err("it obeys a directory that has another metadata store".into());
+            return Err(refusal!(WrongDirectory, "it obeys a directory that has another metadata store"));
         }
         if caller.replaces == recorded {
             self.directory_refused_at.take_if(|_| is_another);

@@ -14,6 +14,7 @@ use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::disk::{DiskReport, Disks, Mount};
 use weir_wire::node::Holding;
+use weir_wire::{AdminError, refusal};
 
 use super::witnesses::count_domains;
 use super::{Membership, Node};
@@ -125,14 +126,13 @@ impl Node {
 impl Membership {
     /// An operator has said that no mount will hide the node's present disks. No other command may imply that, since
     /// routine ones are given without a look at the disks.
-    pub fn give_up_former_disks(&mut self, cx: &mut Context, name: &str) -> Result<(), String> {
+    pub fn give_up_former_disks(&mut self, cx: &mut Context, name: &str) -> Result<(), AdminError> {
         let id = self.named(name)?;
         let node = self.node_mut(id);
         if let Some(path) = node.disks.astray.first() {
-            return Err(format!(
-                "{path} no longer leads to the disk that {name} has in service there: bring its mount or link back, \
+            return Err(refusal!(DiskRefused, "{path} no longer leads to the disk that {name} has in service there: bring its mount or link back, \
                  or give `weir disk add {name} {path}` first"
-            ));
+            ).disk(name, path));
         }
         if node.is_off_its_mounts() || node.trust.is_asked_for() {
             node.record.mounts = Added::default();

@@ -9,6 +9,7 @@ use std::time::Duration;
 use weir_core::{NodeId, Piece};
 use weir_wire::admin::MaintainNode;
 use weir_wire::status::NodeState;
+use weir_wire::{AdminError, refusal};
 
 use super::{Membership, Node, NodeChange};
 use crate::context::Context;
@@ -22,12 +23,13 @@ const RECORDED_EVERY_SECONDS: u64 = 10;
 impl Membership {
     /// Fails if the cell could not do without the node. The other nodes in maintenance are taken to be down, and so
     /// are those that a new leader has yet to check.
-    fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), String> {
+    fn can_do_without(&self, volumes: &Volumes, extents: &Extents, id: NodeId) -> Result<(), AdminError> {
         let others =
             self.iter().filter(|&(other, node)| other != id && node.takes_pieces() && !node.is_unchecked());
         let domains = others.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
         if let Some(copies) = volumes.copies_in_use().find(|&copies| domains < copies.into()) {
-            return Err(format!(
+            return Err(refusal!(
+                TooFewFailureDomains,
                 "{copies} copies need {copies} failure domains, and {domains} would be left"
             ));
         }
@@ -40,7 +42,7 @@ impl Membership {
             .count()
         {
             0 => Ok(()),
-            extents => Err(format!("{extents} extents could not be read without it")),
+            extents => Err(refusal!(LastCopy, "{extents} extents could not be read without it")),
         }
     }
 
@@ -72,19 +74,26 @@ impl Membership {
         volumes: &Volumes,
         extents: &Extents,
         MaintainNode { name, period }: MaintainNode,
-    ) -> Result<NodeId, String> {
+    ) -> Result<NodeId, AdminError> {
         let id = self.named(&name)?;
         if period.is_zero() || period > LONGEST {
-            return Err("maintenance lasts from a moment to 24 hours, and can be renewed".into());
+            return Err(refusal!(
+                InvalidRequest,
+                "maintenance lasts from a moment to 24 hours, and can be renewed"
+            ));
         }
         match self[id].state {
             NodeState::Lost => {
-                return Err(format!("{name} is lost already, and its pieces are being rebuilt"));
+                return Err(
+                    refusal!(NodeLost, "{name} is lost already, and its pieces are being rebuilt").node(name)
+                );
             }
             NodeState::Up => {
                 self.check_knows_of_drains(cx.now, None)
                     .and_then(|()| self.can_do_without(volumes, extents, id))
-                    .map_err(|why| format!("{name} cannot be spared just now: {why}"))?;
+                    .map_err(|why| {
+                        why.reworded(|why| format!("{name} cannot be spared just now: {why}")).node(name)
+                    })?;
             }
             NodeState::Suspect => {}
         }

@@ -7,6 +7,7 @@ use weir_core::{ExtentId, NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::status::NodeState;
+use weir_wire::{AdminError, refusal};
 
 use super::witnesses::{Seat, Standing};
 use super::{Membership, Node, NodeChange};
@@ -31,15 +32,15 @@ impl Membership {
         volumes: &Volumes,
         space: &SpaceAccounts,
         name: &str,
-    ) -> Result<Option<NodeId>, String> {
+    ) -> Result<Option<NodeId>, AdminError> {
         let id = self.named(name)?;
         if self[id].record.draining {
             return Ok(None);
         }
         self.check_knows_of_drains(cx.now, None)
-            .map_err(|why| format!("{name} cannot be drained yet: {why}"))?;
+            .map_err(|why| why.reworded(|why| format!("{name} cannot be drained yet: {why}")).node(name))?;
         self.check_can_do_without(volumes, space, id)
-            .map_err(|why| format!("{name} cannot be drained: {why}"))?;
+            .map_err(|why| why.reworded(|why| format!("{name} cannot be drained: {why}")).node(name))?;
         // This drain has counted on the others, so an earlier drain of theirs must not come back.
         for other in self.ids().filter(|&other| other != id) {
             if !self[other].swap.is_in_doubt && self.node_mut(other).forget_drained_disks() {
@@ -57,15 +58,16 @@ impl Membership {
         volumes: &Volumes,
         space: &SpaceAccounts,
         id: NodeId,
-    ) -> Result<(), String> {
-        let refusal = |why: String| self.with_doubts(id, why);
+    ) -> Result<(), AdminError> {
+        let refusal = |why| self.with_doubts(id, why);
         let staying = self
             .iter()
             .filter(|&(other, node)| other != id && node.counts_as_room() && !node.swap.is_in_doubt);
         let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
         if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
             let needed = copies + 1;
-            return Err(refusal(format!(
+            return Err(refusal(refusal!(
+                TooFewFailureDomains,
                 "{copies} copies need {needed} failure domains, and {domains} would be left"
             )));
         }
@@ -79,21 +81,27 @@ impl Membership {
     }
 
     /// Adds to the reason for a refusal which nodes were not counted.
-    pub(super) fn with_doubts(&self, id: NodeId, why: String) -> String {
+    pub(super) fn with_doubts(&self, id: NodeId, why: AdminError) -> AdminError {
         match Vec::from_iter(self.others_in_doubt(id).into_iter().map(|other| self[other].name())).join(", ")
         {
             names if names.is_empty() => why,
-            names => format!("{why}. That is without {names}, whose disks are in doubt: see `weir status`"),
+            names => why.reworded(|why| {
+                format!("{why}. That is without {names}, whose disks are in doubt: see `weir status`")
+            }),
         }
     }
 
     /// Ends its drain and its maintenance, but no doubt of its disks. What has moved off it stays where it is. A node that
     /// has been forgotten is taken back while some layout still names it, since it may have what no other has.
-    pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, String> {
+    pub fn uncordon(&mut self, cx: &mut Context, name: &str) -> Result<NodeId, AdminError> {
         let id = self.named(name)?;
         let is_empty = self[id].pieces.is_empty();
         if self[id].record.forgotten && is_empty {
-            return Err(format!("{name} has been forgotten: erase its disks for it to join again"));
+            return Err(refusal!(
+                NodeForgotten,
+                "{name} has been forgotten: erase its disks for it to join again"
+            )
+            .node(name));
         }
         self.node_mut(id).forget_drained_disks();
         let record = &mut self.node_mut(id).record;
@@ -110,7 +118,7 @@ impl Membership {
         cell: &CellInfo,
         extents: &Extents,
         name: &str,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let id = self.named(name)?;
         let node = &self[id];
         // A command cannot insist before version 9 is on, and a dead node of the old release keeps it from being
@@ -136,10 +144,9 @@ impl Membership {
         let is_doubtful = |node: &Node| !node.can_vouch(cx.now) || node.inventory.emptied_up_to.is_some();
         match self.extents_at_risk(id, is_doubtful).iter().filter(needs_node).count() {
             0 => Ok(()),
-            count => Err(format!(
-                "{name} may have the last copy of data, in {count} of its extents: start it or the other nodes \
+            count => Err(refusal!(LastCopy, "{name} may have the last copy of data, in {count} of its extents: start it or the other nodes \
                  that are away, or {or_else}"
-            )),
+            ).node(name)),
         }
     }
 
@@ -153,11 +160,13 @@ impl Membership {
     }
 
     /// Removes a node, so that gateways stop waiting for what it may have held.
-    pub fn forget(&mut self, cx: &mut Context, name: &str) -> Result<(NodeId, NodeChange), String> {
+    pub fn forget(&mut self, cx: &mut Context, name: &str) -> Result<(NodeId, NodeChange), AdminError> {
         let id = self.named(name)?;
         let node = self.node_mut(id);
         if node.is_up() && !node.pieces.is_empty() {
-            return Err(format!("{name} is up and holds data: drain it, or stop it first"));
+            return Err(
+                refusal!(NodeRunning, "{name} is up and holds data: drain it, or stop it first").node(name)
+            );
         }
         tracing::warn!(node = name, "a node has been forgotten");
         node.record.forgotten = true;

@@ -7,7 +7,9 @@
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::admin::ChangeAttachments;
+use weir_wire::{AdminError, ErrorCode, refusal};
 
+use super::writers::ChangeRefusal;
 use super::{Sessions, Volumes};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
@@ -19,28 +21,44 @@ impl Volumes {
         cell: &CellInfo,
         sessions: &mut Sessions,
         call: &ChangeAttachments,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         cell.check_store(cx.now)?;
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));
         let owner = self.owner_of(sessions, id);
-        let record = &mut self.all.get_mut(&id).ok_or("the volume has been deleted")?.record;
+        let record =
+            &mut self.all.get_mut(&id).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?.record;
         let name = &record.info.name;
         if record.is_marked_for_deletion || record.purged_at.is_some() {
-            return Err(format!("volume '{name}' is being deleted"));
+            return Err(refusal!(Busy, "volume '{name}' is being deleted").volume(name));
         }
         if record.info.is_snapshot {
-            return Err(format!("snapshot '{name}' cannot be attached: any client may read it"));
+            return Err(refusal!(
+                InvalidRequest,
+                "snapshot '{name}' cannot be attached: any client may read it"
+            )
+            .volume(name));
         }
         let writers = match record.info.shared {
             true => {
                 let gate = Gate::open(cell.cluster_version()).map_err(|error| {
-                    format!("volume '{name}' is shared, and cannot have attachments yet: {error}")
+                    refusal!(
+                        NeedsUpgrade,
+                        "volume '{name}' is shared, and cannot have attachments yet: {error}"
+                    )
+                    .volume(name)
                 })?;
                 record.writers.changed_while_shared(gate, &call.change, call.revision)
             }
             false => record.writers.changed(&call.change, call.revision, next_fencing_token),
         };
-        let writers = writers.map_err(|refusal| format!("volume '{name}' is left as it is: {refusal}"))?;
+        let writers = writers.map_err(|refusal| {
+            let code = match refusal {
+                ChangeRefusal::Attached(_) => ErrorCode::AlreadyAttached,
+                ChangeRefusal::ChangedMeanwhile => ErrorCode::AttachmentsChanged,
+                _ => ErrorCode::AttachmentConflict,
+            };
+            AdminError::new(code, format!("volume '{name}' is left as it is: {refusal}")).volume(name)
+        })?;
         if writers == record.writers {
             return Ok(());
         }

@@ -13,7 +13,7 @@ use weir_host::Instant;
 use weir_wire::control::{Notification, PollId, VolumeInfo};
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::writers::Whom;
-use weir_wire::{Warning, warning};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::{Sessions, Volumes};
 use crate::context::Context;
@@ -159,10 +159,11 @@ impl Volumes {
     }
 
     /// Fails if the volume of that name, or of the snapshot of that name, is being given to another tenant.
-    pub fn check_keeps_tenant(&self, name: &str) -> Result<(), String> {
+    pub fn check_keeps_tenant(&self, name: &str) -> Result<(), AdminError> {
         let name = volume_name_of(name);
         match self.named(name).and_then(|volume| self.next_tenant_of(volume.record.info.id)) {
-            Some(_) => Err(format!("volume '{name}' is being given to another tenant: wait for that")),
+            Some(_) => Err(refusal!(Busy, "volume '{name}' is being given to another tenant: wait for that")
+                .volume(name)),
             None => Ok(()),
         }
     }

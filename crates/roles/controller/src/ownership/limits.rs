@@ -9,6 +9,7 @@ use weir_wire::admin::{CapVolume, GrowVolume, check_size};
 use weir_wire::control::{Activity, Notification, VolumeInfo};
 use weir_wire::tenants::Allocation;
 use weir_wire::usage::Usage;
+use weir_wire::{AdminError, refusal};
 
 use super::{Sessions, Tenants, Volumes};
 use crate::cell_info::CellInfo;
@@ -26,7 +27,7 @@ impl Volumes {
         sessions: &mut Sessions,
         tenants: &Tenants,
         GrowVolume { name, size_bytes, seen }: GrowVolume,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         check_size(size_bytes)?;
         self.check_keeps_tenant(&name)?;
         self.check_seen(&seen, [&*name])?;
@@ -38,7 +39,12 @@ impl Volumes {
         )?;
         self.alter_volume(cx, cell, sessions, &name, |info| {
             if size_bytes < info.size_bytes {
-                return Err(format!("volume '{name}' has {}, and cannot shrink", Size(info.size_bytes)));
+                return Err(refusal!(
+                    CannotShrink,
+                    "volume '{name}' has {}, and cannot shrink",
+                    Size(info.size_bytes)
+                )
+                .volume(&name));
             }
             info.size_bytes = size_bytes;
             Ok(())
@@ -51,7 +57,7 @@ impl Volumes {
         cell: &CellInfo,
         sessions: &mut Sessions,
         CapVolume { name, caps, seen }: CapVolume,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         self.check_seen(&seen, [&*name])?;
         self.alter_volume(cx, cell, sessions, &name, |info| {
             info.caps = caps;
@@ -78,8 +84,8 @@ impl Volumes {
         cell: &CellInfo,
         sessions: &mut Sessions,
         name: &str,
-        alter: impl FnOnce(&mut VolumeInfo) -> Result<(), String>,
-    ) -> Result<(), String> {
+        alter: impl FnOnce(&mut VolumeInfo) -> Result<(), AdminError>,
+    ) -> Result<(), AdminError> {
         cell.check_store(cx.now)?;
         let volume = &self[self.find(name)?];
         let mut info = volume.record.info.clone();
@@ -130,7 +136,7 @@ impl Volumes {
         cell: &CellInfo,
         sessions: &mut Sessions,
         name: &str,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         self.alter_volume(cx, cell, sessions, name, |info| {
             info.is_flattening = false;
             Ok(())

@@ -9,6 +9,7 @@ use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentNumber, VolumeId};
 use weir_host::Instant;
 use weir_wire::loss::{AcceptLoss, ReportLoss};
+use weir_wire::{AdminError, refusal};
 
 use super::Volumes;
 use crate::context::Context;
@@ -43,17 +44,19 @@ impl Volumes {
         self[id].loss_reported_at.is_some_and(|reported_at| now - reported_at <= REPORT_COUNTS_FOR)
     }
 
-    pub fn accept_loss(&mut self, cx: &mut Context, call: AcceptLoss) -> Result<(), String> {
-        let volume = self.get(call.volume).ok_or("the volume has been deleted")?;
+    pub fn accept_loss(&mut self, cx: &mut Context, call: AcceptLoss) -> Result<(), AdminError> {
+        let volume = self.get(call.volume).ok_or(refusal!(VolumeChanged, "the volume has been deleted"))?;
         let record = &volume.record;
         if record.accepted_loss.get().is_some_and(|accepted| accepted.request == call.request) {
             return Ok(());
         }
         if !self.awaits_acceptance(cx.now, call.volume) {
-            return Err(format!(
+            return Err(refusal!(
+                NoLossToAccept,
                 "{} is not waiting for a loss to be accepted: read from it, and see what `weir status` says",
                 record.info.title()
-            ));
+            )
+            .volume(&record.info.name));
         }
         tracing::warn!(volume = record.info.name, "the loss of writes has been accepted");
         let accepted = AcceptedLoss { request: call.request, below: record.next_extent };

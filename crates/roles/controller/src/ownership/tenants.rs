@@ -1,5 +1,6 @@
 //! Tenants' volumes and their quotas. A cell that has a directory only keeps a copy of the quotas, which the directory checks.
 
+use weir_wire::AdminError;
 use weir_wire::tenants::{Allocation, Allocations, Quotas, SetQuota};
 
 use super::Volumes;
@@ -26,7 +27,7 @@ impl Tenants {
         &self.quotas
     }
 
-    pub fn set_quota(&mut self, cx: &mut Context, cell: &CellInfo, call: SetQuota) -> Result<(), String> {
+    pub fn set_quota(&mut self, cx: &mut Context, cell: &CellInfo, call: SetQuota) -> Result<(), AdminError> {
         call.check()?;
         cell.check_store(cx.now)?;
         match call.limits() {
@@ -42,7 +43,7 @@ impl Tenants {
         volumes: &Volumes,
         tenant: Option<&str>,
         more: Allocation,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let tenant = tenant.filter(|_| !self.has_directory);
         let Some((tenant, quota)) = tenant.and_then(|tenant| self.quotas.get_key_value(tenant)) else {
             return Ok(());

@@ -13,6 +13,7 @@ use std::time::Duration;
 
 use weir_core::VolumeId;
 use weir_host::Instant;
+use weir_wire::AdminError;
 use weir_wire::control::Notification;
 use weir_wire::names::{DeletedVolume, UndeleteVolume};
 use weir_wire::status::DeletedReport;
@@ -111,7 +112,7 @@ impl Trash {
         volumes: &mut Volumes,
         tenants: &Tenants,
         call: &UndeleteVolume,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         call.check()?;
         if volumes.were_made_by(call.request, slice::from_ref(&call.name))? {
             return Ok(());

@@ -9,8 +9,10 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
-use weir_wire::admin::{GetStatus, Outcome, UNSAVED};
+use weir_wire::admin::{GetStatus, Outcome};
+use weir_wire::codes::UNSAVED;
 use weir_wire::control::{Answer, NotActive};
+use weir_wire::refusal;
 use weir_wire::rpc::{Call, Responder};
 
 use super::Dispatcher;
@@ -127,7 +129,7 @@ impl Commands<'_> {
             async move {
                 let outcome = outcome.await?;
                 if outcome.is_ok() && !is_saved_within(&leader, Membership::is_saved, HOLD_FORCED).await? {
-                    return Ok(Err(UNSAVED.into()));
+                    return Ok(Err(refusal!(Unconfirmed, "{UNSAVED}")));
                 }
                 Ok(outcome)
             }

@@ -12,6 +12,7 @@ use weir_wire::admin::Outcome;
 use weir_wire::control::NotActive;
 use weir_wire::directory::{ChangeVolumes, Checked, Declined, Marking, Permit};
 use weir_wire::names::UndeleteVolume;
+use weir_wire::refusal;
 use weir_wire::tenants::SetTenant;
 
 use super::leader::Leader;
@@ -84,5 +85,5 @@ async fn hold_while(leader: &Leader, is_waiting: impl Fn(&ControllerState) -> bo
 /// Has the caller ask again, unless it is time to tell an operator why the call takes so long.
 async fn put_off<T>(leader: &Leader, volume: VolumeId) -> Outcome<T> {
     let why = leader.look(|state| state.overdue_eviction(volume)).ok_or(NotActive)?;
-    leader.confirmed(Err(why)).await
+    leader.confirmed(Err(refusal!(ChangePending, "{why}"))).await
 }

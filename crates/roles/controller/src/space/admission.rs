@@ -22,6 +22,7 @@ use weir_core::{NodeId, PieceId, Policy, Scheme, Stripe, VolumeId, slot};
 use weir_host::Instant;
 use weir_placement::{OWN_MAP_BYTES, less_block_maps, less_copied_leaves};
 use weir_wire::control::{Garbage, Space, WriteAdmission};
+use weir_wire::{AdminError, refusal};
 
 use super::SpaceAccounts;
 use super::settings::derive_settings;
@@ -221,10 +222,11 @@ impl Level {
 }
 
 impl SpaceAccounts {
-    pub fn check_has_domains_for(&self, policy: Policy) -> Result<(), String> {
+    pub fn check_has_domains_for(&self, policy: Policy) -> Result<(), AdminError> {
         let (copies, domains) = (policy.copies(), self.domains);
         if domains <= copies.into() {
-            return Err(format!(
+            return Err(refusal!(
+                TooFewFailureDomains,
                 "{copies} copies need {} failure domains, one of them to rebuild on, and there are {domains}",
                 copies + 1
             ));
@@ -233,14 +235,13 @@ impl SpaceAccounts {
     }
 
     /// Sharing makes the next write to each block need new space. On a full cell, overwrites would begin to fail.
-    pub fn check_has_room_to_share(&self, volumes: &Volumes, id: VolumeId) -> Result<(), String> {
+    pub fn check_has_room_to_share(&self, volumes: &Volumes, id: VolumeId) -> Result<(), AdminError> {
         let info = &volumes[id].record.info;
         match self.level(info.policy.copies()).write_admission {
             WriteAdmission::Everything | WriteAdmission::Paused => Ok(()),
-            WriteAdmission::Overwrites | WriteAdmission::Nothing => Err(format!(
-                "the cell is full, and data shared with '{}' could not be overwritten: delete something, or add a node",
+            WriteAdmission::Overwrites | WriteAdmission::Nothing => Err(refusal!(NoSpace, "the cell is full, and data shared with '{}' could not be overwritten: delete something, or add a node",
                 info.name
-            )),
+            ).volume(&info.name)),
         }
     }
 
@@ -250,13 +251,17 @@ impl SpaceAccounts {
         &self,
         volumes: &Volumes,
         heads: &BTreeSet<VolumeId>,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let own_bytes: u64 = heads.iter().map(|&head| volumes.sure_garbage_of(head)).sum();
         self.check_can_spare(volumes, own_bytes, self.sure_bytes(volumes) - own_bytes, Level::is_open)
     }
 
     /// A volume is overwritten until its log is cut, so its garbage is known only then. It counts as frozen already.
-    pub fn check_can_spare_garbage_at_cut(&self, volumes: &Volumes, garbage: Garbage) -> Result<(), String> {
+    pub fn check_can_spare_garbage_at_cut(
+        &self,
+        volumes: &Volumes,
+        garbage: Garbage,
+    ) -> Result<(), AdminError> {
         self.check_can_spare(volumes, garbage.0, self.sure_bytes(volumes), |level| !level.is_short())
     }
 
@@ -266,18 +271,18 @@ impl SpaceAccounts {
         own_bytes: u64,
         other_bytes: u64,
         matters: fn(&Level) -> bool,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let is_short = |copies: u8| {
             let level = self.level(copies);
             matters(level)
                 && level.free_bytes + other_bytes / u64::from(copies) <= level.overwrite_floor_bytes()
         };
         if own_bytes > 0 && volumes.copies_in_use().any(is_short) {
-            return Err(
+            return Err(refusal!(
+                NoSpace,
                 "the cell is full but for garbage that a snapshot would keep: try again once that has been \
                         cleaned, or delete something, or add a node"
-                    .into(),
-            );
+            ));
         }
         Ok(())
     }

@@ -9,7 +9,9 @@ use std::borrow::Cow;
 
 use weir_core::size::Size;
 use weir_core::{NodeId, Policy, Scheme, VolumeId};
+use weir_placement::Refusal;
 use weir_placement::{Availability, OWN_MAP_BYTES, SpaceMap, shared_trim_bytes};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::SpaceAccounts;
 use crate::extents::Extents;
@@ -40,7 +42,7 @@ impl SpaceAccounts {
         volumes: &Volumes,
         extents: &Extents,
         head: VolumeId,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let (holding, policy) = (volumes[head].record.holding, volumes[head].record.info.policy);
         let raw_bytes = raw_bytes_for(holding.inherited_bytes.saturating_add(holding.kept_bytes), policy)
             - raw_bytes_for(holding.inherited_bytes, policy);
@@ -48,11 +50,11 @@ impl SpaceAccounts {
         let lacks_room =
             |copies| !self.level(copies).is_short() && !self.can_keep(raw_bytes, under_way_bytes, copies);
         if raw_bytes > 0 && volumes.copies_in_use().any(lacks_room) {
-            return Err(
+            return Err(refusal!(
+                NoSpace,
                 "the cell is too full to keep room for the block maps that volumes need after a snapshot: \
                         take fewer, delete something, or add a node"
-                    .into(),
-            );
+            ));
         }
         for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
             level.shared_trim_bytes = level.shared_trim_bytes.saturating_add(raw_bytes / u64::from(copies));
@@ -66,7 +68,7 @@ impl SpaceAccounts {
         volumes: &Volumes,
         snapshot: VolumeId,
         count: usize,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         let record = &volumes[snapshot].record;
         let shared_bytes = record.holding.inherited_bytes.saturating_add(record.holding.kept_bytes);
         let raw_bytes = raw_bytes_for(shared_bytes, record.info.policy).saturating_mul(count as u64);
@@ -74,7 +76,8 @@ impl SpaceAccounts {
             self.level(copies).is_open() && !self.can_keep(raw_bytes, self.returning_bytes(volumes), copies)
         };
         if volumes.copies_in_use().any(is_short) {
-            return Err(format!(
+            return Err(refusal!(
+                NoSpace,
                 "the cell is too full to keep {} for the block maps of the clones: make fewer, delete something, or add a node",
                 Size(raw_bytes)
             ));
@@ -82,9 +85,14 @@ impl SpaceAccounts {
         Ok(())
     }
 
-    pub fn check_can_drain(&self, volumes: &Volumes, node: NodeId, without: &[NodeId]) -> Result<(), String> {
+    pub fn check_can_drain(
+        &self,
+        volumes: &Volumes,
+        node: NodeId,
+        without: &[NodeId],
+    ) -> Result<(), AdminError> {
         let map = self.map_without(without);
-        map.can_drain(node).map_err(|why| why.to_string())?;
+        map.can_drain(node).map_err(with_code)?;
         // A dry run is slow. The node's pieces cost at most their own size, and as much again in headroom.
         let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
         let is_ample = |copies| {
@@ -103,9 +111,8 @@ impl SpaceAccounts {
         node: NodeId,
         bytes: u64,
         without: &[NodeId],
-    ) -> Result<(), String> {
-        let afterwards =
-            self.map_without(without).after_shrinking(node, bytes).map_err(|why| why.to_string())?;
+    ) -> Result<(), AdminError> {
+        let afterwards = self.map_without(without).after_shrinking(node, bytes).map_err(with_code)?;
         self.check_leaves_room_for_trims(volumes, &afterwards)
     }
 
@@ -115,7 +122,11 @@ impl SpaceAccounts {
         map
     }
 
-    fn check_leaves_room_for_trims(&self, volumes: &Volumes, afterwards: &SpaceMap) -> Result<(), String> {
+    fn check_leaves_room_for_trims(
+        &self,
+        volumes: &Volumes,
+        afterwards: &SpaceMap,
+    ) -> Result<(), AdminError> {
         let short_bytes = |copies: u8| {
             let free_bytes = afterwards.free_bytes(Scheme::Copies(copies))
                 + self.returning_bytes(volumes) / u64::from(copies);
@@ -123,7 +134,8 @@ impl SpaceAccounts {
         };
         match volumes.copies_in_use().filter_map(short_bytes).max() {
             None | Some(0) => Ok(()),
-            Some(bytes) => Err(format!(
+            Some(bytes) => Err(refusal!(
+                NoSpace,
                 "the cell would lack {} of the room for the block maps of volumes that share blocks with snapshots: \
                  delete something, or add a node",
                 Size(bytes)
@@ -154,4 +166,13 @@ fn begun_bytes_of(Volume { record, .. }: &Volume) -> u64 {
 
 fn raw_bytes_for(shared_bytes: u64, policy: Policy) -> u64 {
     shared_trim_bytes(shared_bytes) * u64::from(policy.copies())
+}
+
+fn with_code(why: Refusal) -> AdminError {
+    let code = match why {
+        Refusal::TooFewDomains { .. } => ErrorCode::TooFewFailureDomains,
+        Refusal::TooFewAvailable { .. } => ErrorCode::NodeDown,
+        _ => ErrorCode::NoSpace,
+    };
+    AdminError::new(code, why)
 }

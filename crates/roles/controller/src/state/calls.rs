@@ -5,6 +5,7 @@
 use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
+use weir_wire::AdminError;
 use weir_wire::admin::{CapVolume, ChangeAttachments, CommandDisk, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
     AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
@@ -71,7 +72,7 @@ impl ControllerState {
         self.rewrites.hurry_encoding(&self.cx, &self.volumes, &self.versions, &self.extents)
     }
 
-    pub fn check_stands_alone(&self) -> Result<(), String> {
+    pub fn check_stands_alone(&self) -> Result<(), AdminError> {
         self.cell.check_stands_alone(&self.cx)
     }
 
@@ -79,7 +80,7 @@ impl ControllerState {
         self.extents.list_extents(&self.nodes, after)
     }
 
-    pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, String> {
+    pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, AdminError> {
         self.nodes.admit_disk_command(self.cx.now, &self.volumes, &self.space, call)
     }
 
@@ -107,7 +108,7 @@ impl ControllerState {
         self.sessions.wants_gateway(self.cx.now, besides)
     }
 
-    pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), String> {
+    pub fn change_attachments(&mut self, call: &ChangeAttachments) -> Result<(), AdminError> {
         self.volumes.change_attachments(&mut self.cx, &self.cell, &mut self.sessions, call)
     }
 
@@ -180,7 +181,7 @@ impl ControllerState {
         self.end_client_poll(id)
     }
 
-    pub fn check_unused(&self, poll: PollId, advice: &str) -> Result<(), String> {
+    pub fn check_unused(&self, poll: PollId, advice: &str) -> Result<(), AdminError> {
         self.volumes.check_unused(self.cx.now, &self.sessions, poll, advice)
     }
 
@@ -189,8 +190,8 @@ impl ControllerState {
         &mut self,
         poll: PollId,
         advice: &str,
-        step: impl FnOnce(&mut Self) -> Result<T, String>,
-    ) -> Result<T, String> {
+        step: impl FnOnce(&mut Self) -> Result<T, AdminError>,
+    ) -> Result<T, AdminError> {
         let outcome = self.check_unused(poll, advice).and_then(|()| step(self));
         if outcome.is_ok() {
             self.volumes.end_lapsed_sessions(&mut self.cx, &mut self.sessions, poll);
@@ -199,13 +200,13 @@ impl ControllerState {
         outcome
     }
 
-    pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), String> {
+    pub fn grow_volume(&mut self, call: GrowVolume) -> Result<(), AdminError> {
         let volume = self.volumes.find(&call.name);
         self.volumes.grow_volume(&mut self.cx, &self.cell, &mut self.sessions, &self.tenants, call)?;
         volume.map(|volume| self.hide_until_saved([volume]))
     }
 
-    pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), String> {
+    pub fn cap_volume(&mut self, call: CapVolume) -> Result<(), AdminError> {
         let changed = self.volumes.named(&call.name).map(|volume| &volume.record.info);
         let changed = changed.filter(|info| info.caps != call.caps).map(|info| info.id);
         self.volumes.cap_volume(&mut self.cx, &self.cell, &mut self.sessions, call)?;
@@ -214,7 +215,7 @@ impl ControllerState {
         Ok(())
     }
 
-    pub fn stop_flattening(&mut self, name: &str) -> Result<(), String> {
+    pub fn stop_flattening(&mut self, name: &str) -> Result<(), AdminError> {
         self.volumes.stop_flattening(&mut self.cx, &self.cell, &mut self.sessions, name)
     }
 
@@ -234,11 +235,11 @@ impl ControllerState {
         self.sessions.note_path_of_session(self.cx.now, id, is_relayed)
     }
 
-    pub fn set_quota(&mut self, call: SetQuota) -> Result<(), String> {
+    pub fn set_quota(&mut self, call: SetQuota) -> Result<(), AdminError> {
         self.tenants.set_quota(&mut self.cx, &self.cell, call)
     }
 
-    pub fn undelete_volume(&mut self, call: &UndeleteVolume) -> Result<(), String> {
+    pub fn undelete_volume(&mut self, call: &UndeleteVolume) -> Result<(), AdminError> {
         self.trash.undelete_volume(
             &mut self.cx,
             &self.cell,
@@ -253,7 +254,7 @@ impl ControllerState {
         self.trash.list_deleted(&self.volumes)
     }
 
-    pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, String> {
+    pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, AdminError> {
         self.versions.create_snapshots(
             &mut self.cx,
             &mut self.cell,
@@ -268,11 +269,11 @@ impl ControllerState {
         self.versions.meet(&mut self.cx, &mut self.cell, &self.sessions, &self.volumes, call)
     }
 
-    pub fn list_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, String> {
+    pub fn list_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {
         self.versions.list_snapshots(&self.volumes, names)
     }
 
-    pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, String> {
+    pub fn find_snapshots(&self, names: &[String]) -> Result<Vec<SnapshotReport>, AdminError> {
         self.versions.find_snapshots(&self.volumes, names)
     }
 

@@ -11,13 +11,16 @@ use weir_wire::directory::{
     QuotaCopy, Room, VolumeList, WatchCell, WitnessDirectory,
 };
 use weir_wire::tenants::SetTenant;
+use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 
 impl ControllerState {
-    pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, String> {
+    pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, AdminError> {
         self.cell.check_answers_as(&self.cx, cell)?;
-        self.space.check_has_domains_for(Policy::new(copies, None).map_err(|error| error.to_string())?)?;
+        self.space.check_has_domains_for(
+            Policy::new(copies, None).map_err(|why| refusal!(InvalidRequest, "{why}"))?,
+        )?;
         self.space.read_levels();
         self.update_admission();
         let unwritten = self.volumes.listed_heads().map(|volume| &volume.record).map(|record| {
@@ -36,14 +39,14 @@ impl ControllerState {
         self.takes_commands().then_some(wants_list).ok_or(NotActive)
     }
 
-    pub fn check_deletion(&mut self, names: &[String]) -> Result<(), String> {
+    pub fn check_deletion(&mut self, names: &[String]) -> Result<(), AdminError> {
         if names.is_empty() {
             self.cell.note_directory_can_undelete(self.cx.now);
         }
         self.volumes.check_have_no_snapshots(&self.volumes.existing(names))
     }
 
-    pub fn identify_as(&self, cell: CellId) -> Result<CellIdentity, String> {
+    pub fn identify_as(&self, cell: CellId) -> Result<CellIdentity, AdminError> {
         self.cell.check_answers_as(&self.cx, cell)?;
         Ok(CellIdentity {
             store: self.cx.metadata_version.store,
@@ -52,12 +55,15 @@ impl ControllerState {
         })
     }
 
-    pub fn witness_directory(&mut self, call: WitnessDirectory) -> Result<Option<MetadataVersion>, String> {
+    pub fn witness_directory(
+        &mut self,
+        call: WitnessDirectory,
+    ) -> Result<Option<MetadataVersion>, AdminError> {
         self.cell.check_answers_as(&self.cx, call.cell)?;
         self.cell.admit_directory(&mut self.cx, Some(call.directory))
     }
 
-    pub fn get_volume_list(&mut self, call: GetVolumeList) -> Result<VolumeList, String> {
+    pub fn get_volume_list(&mut self, call: GetVolumeList) -> Result<VolumeList, AdminError> {
         self.cell.check_answers_as(&self.cx, call.cell)?;
         let directory = self.cell.admit_directory(&mut self.cx, call.directory.get().copied())?;
         let cluster_version = self.cell.cluster_version();
@@ -84,11 +90,11 @@ impl ControllerState {
         })
     }
 
-    pub fn change_volumes(&mut self, call: ChangeVolumes) -> Result<Declined, String> {
+    pub fn change_volumes(&mut self, call: ChangeVolumes) -> Result<Declined, AdminError> {
         let ChangeVolumes { permit, create, clone, rename, undelete, delete, unmark, unsettled, quotas } =
             call;
         if !self.cx.config.has_directory || permit != self.cell.permit() {
-            return Err("there has been another volume list".into());
+            return Err(refusal!(Busy, "there has been another volume list"));
         }
         self.cell.void_permit(&mut self.cx)?;
         if let Some(unsettled) = unsettled.get() {
@@ -161,7 +167,7 @@ impl ControllerState {
     }
 
     /// Fails if the volume has grown or changed hands since the directory checked the new tenant's quota.
-    pub fn check_admitted_tenant(&self, call: &SetTenant, checked: &Checked) -> Result<(), String> {
+    pub fn check_admitted_tenant(&self, call: &SetTenant, checked: &Checked) -> Result<(), AdminError> {
         let Some(info) = self.volumes.named(&call.name).map(|volume| &volume.record.info) else {
             return Ok(());
         };
@@ -175,7 +181,7 @@ impl ControllerState {
     pub fn grow_admitted(
         &mut self,
         GrowAdmitted { permit, call, checked, .. }: GrowAdmitted,
-    ) -> Result<Marking, String> {
+    ) -> Result<Marking, AdminError> {
         if checked.tenant.is_some() && permit != Some(self.cell.permit()) {
             return Ok(Marking::TryAgain);
         }
@@ -184,7 +190,11 @@ impl ControllerState {
     }
 
     /// Fails if the growth would give a tenant more than the directory has `checked` against its quota.
-    pub fn check_admitted_growth(&self, call: &GrowVolume, checked: Option<&Checked>) -> Result<(), String> {
+    pub fn check_admitted_growth(
+        &self,
+        call: &GrowVolume,
+        checked: Option<&Checked>,
+    ) -> Result<(), AdminError> {
         let info = self.volumes.named(&call.name).map(|volume| &volume.record.info);
         let Some(info) = info.filter(|info| info.tenant.is_some() && call.size_bytes > info.size_bytes)
         else {
@@ -199,7 +209,7 @@ impl ControllerState {
     }
 
     /// The volumes have just been found unused.
-    pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, String> {
+    pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, AdminError> {
         self.cell.check_answers_as(&self.cx, self.cell.id())?;
         if permit != self.cell.permit() {
             return Ok(Marking::TryAgain);
@@ -212,8 +222,10 @@ impl ControllerState {
     }
 }
 
-fn changed_meanwhile(name: &str) -> String {
-    format!(
+fn changed_meanwhile(name: &str) -> AdminError {
+    refusal!(
+        Busy,
         "another command has changed the size or the tenant of volume '{name}' meanwhile: repeat this one"
     )
+    .volume(name)
 }

@@ -2,6 +2,7 @@
 
 use weir_core::VolumeId;
 use weir_core::compat::Added;
+use weir_wire::AdminError;
 use weir_wire::tenants::{Allocation, SetTenant};
 
 use super::ControllerState;
@@ -10,7 +11,7 @@ use crate::records::NextTenant;
 impl ControllerState {
     /// Begins the change, which then finishes by itself. Until it has, lookups find the volume for no tenant. Before
     /// version 9 a failover calls it off, and leaves the volume with its old tenant.
-    pub fn set_tenant(&mut self, call: &SetTenant) -> Result<(), String> {
+    pub fn set_tenant(&mut self, call: &SetTenant) -> Result<(), AdminError> {
         call.check()?;
         self.cell.check_store(self.cx.now)?;
         self.volumes.check_seen(&call.seen, [&*call.name])?;

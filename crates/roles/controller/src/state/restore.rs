@@ -9,7 +9,7 @@ use weir_core::{ExtentId, NodeId, PieceId};
 use weir_wire::admin::FinishRestore;
 use weir_wire::control::Extent;
 use weir_wire::disk::{stuck_drain, stuck_node_drain};
-use weir_wire::{Warning, warning};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
 use crate::extents::is_open;
@@ -25,15 +25,21 @@ impl ControllerState {
     pub fn finish_restore(
         &mut self,
         FinishRestore { gate, cell, term, no_more_nodes }: FinishRestore,
-    ) -> Result<(), String> {
+    ) -> Result<(), AdminError> {
         self.cell.check_store(self.cx.now)?;
         if cell != self.cell.id() {
-            return Err(format!("this is cell {0}, and not cell {cell}: give --cell {0}", self.cell.id()));
+            return Err(refusal!(
+                WrongCell,
+                "this is cell {0}, and not cell {cell}: give --cell {0}",
+                self.cell.id()
+            )
+            .cell(self.cell.id()));
         }
         if term != self.cx.term {
-            return Err(
-                "another controller has taken over: see `weir status`, and repeat this command".into()
-            );
+            return Err(refusal!(
+                Busy,
+                "another controller has taken over: see `weir status`, and repeat this command"
+            ));
         }
         if no_more_nodes && self.cell.has_been_restored() {
             self.expect_no_more_nodes();
@@ -43,12 +49,15 @@ impl ControllerState {
             self.space.newest_foreign_pieces().filter(|&piece| self.space.is_foreign(&self.cell, piece));
         let newest = match seen.filter(|piece| piece.0 <= next.0.saturating_add(MAX_SKIPPED)).max() {
             Some(newest) => newest.max(next),
-            None if !self.cell.has_been_restored() => return Err("this cell has never been restored".into()),
+            None if !self.cell.has_been_restored() => {
+                return Err(refusal!(NotRestored, "this cell has never been restored"));
+            }
             None if self.cell.given_up_below() > PieceId(0) => return Ok(()),
             None => next,
         };
         let below = newest.0.checked_add(MARGIN).filter(|&below| below <= MAX_NUMBER - MARGIN);
-        let below = PieceId(below.ok_or("the cell has run out of piece identifiers")?);
+        let below =
+            PieceId(below.ok_or(refusal!(LimitReached, "the cell has run out of piece identifiers"))?);
         tracing::warn!("the pieces of which the store has no record have been given up");
         self.cell.give_up_pieces(&mut self.cx, gate, below);
         self.space.give_up_pieces(&mut self.cx, below);

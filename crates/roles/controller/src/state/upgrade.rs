@@ -1,6 +1,7 @@
 //! Which releases may be part of the cell, and raising its version once all of them have the next.
 
 use weir_core::compat::{Added, ClusterVersion, VERSION};
+use weir_wire::AdminError;
 use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
 
 use super::ControllerState;
@@ -35,7 +36,7 @@ impl ControllerState {
         UpgradeReport { cluster_version, partly_switched_to, processes }.tidied()
     }
 
-    pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), String> {
+    pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), AdminError> {
         match cell {
             Some(cell) => self.cell.check_answers_as(&self.cx, cell)?,
             None => self.check_stands_alone().and(self.cell.check_store(self.cx.now))?,

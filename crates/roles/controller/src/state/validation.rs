@@ -1,6 +1,7 @@
 //! What a term may give out before its store has been validated, and before witnesses have saved a change.
 
 use weir_core::{Epoch, NodeId, SessionId, VolumeId};
+use weir_wire::AdminError;
 use weir_wire::control::Lookup;
 use weir_wire::snapshots::volume_name_of;
 
@@ -27,7 +28,7 @@ impl ControllerState {
     }
 
     /// Fails with the reason if the store is known to be the wrong one.
-    pub fn check_store(&self) -> Result<(), String> {
+    pub fn check_store(&self) -> Result<(), AdminError> {
         self.cell.check_store(self.cx.now)
     }
 

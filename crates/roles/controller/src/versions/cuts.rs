@@ -11,6 +11,7 @@ use weir_host::Instant;
 use weir_wire::control::{Garbage, Notification, Refusal, VolumeInfo};
 use weir_wire::snapshots::{CreateSnapshots, Creation, volume_name_of};
 use weir_wire::versions::{CutId, CutOrder, Meet, Met};
+use weir_wire::{AdminError, refusal};
 
 use super::Versions;
 use super::requests::{Order, Request, TIMEOUT};
@@ -50,7 +51,7 @@ impl Versions {
         volumes: &mut Volumes,
         space: &SpaceAccounts,
         call: &CreateSnapshots,
-    ) -> Result<Creation, String> {
+    ) -> Result<Creation, AdminError> {
         if self.is_taking_snapshots(call.request) {
             self.requests.note_repeat(call.request, cx.now);
             return Ok(Creation::Pending);
@@ -72,14 +73,15 @@ impl Versions {
         let distinct = BTreeSet::from_iter(heads.iter().copied());
         space.check_can_spare_garbage_of(volumes, &distinct)?;
         if call.together && distinct.len() > MAX_TOGETHER {
-            return Err(format!("at most {MAX_TOGETHER} volumes can be taken together"));
+            return Err(refusal!(InvalidRequest, "at most {MAX_TOGETHER} volumes can be taken together"));
         }
         if self.requests.len() >= MAX_REQUESTS {
-            return Err(format!("{MAX_REQUESTS} calls are waiting for their snapshots already"));
+            return Err(refusal!(Busy, "{MAX_REQUESTS} calls are waiting for their snapshots already"));
         }
         let count = volumes.snapshot_count() + self.requests.snapshot_count();
         if count + call.names.len() > MAX_SNAPSHOTS {
-            return Err(format!(
+            return Err(refusal!(
+                LimitReached,
                 "a cell can have {MAX_SNAPSHOTS} snapshots, and this one has {count}, so none was made: delete some first"
             ));
         }
@@ -99,15 +101,22 @@ impl Versions {
         volumes: &Volumes,
         space: &SpaceAccounts,
         snapshot: &str,
-    ) -> Result<VolumeId, String> {
+    ) -> Result<VolumeId, AdminError> {
         let head = volumes.find(volume_name_of(snapshot))?;
         volumes[head].check_is_staying()?;
         // The snapshot would keep all that has been copied, so regular snapshots would have it copied again without end.
         if let info @ VolumeInfo { is_flattening: true, .. } = &volumes[head].record.info {
-            return Err(format!("volume '{}' is being flattened: wait for that, or cancel it", info.name));
+            return Err(refusal!(
+                Busy,
+                "volume '{}' is being flattened: wait for that, or cancel it",
+                info.name
+            )
+            .volume(&info.name));
         }
         if self.requests.is_taking(head, snapshot) {
-            return Err(format!("snapshot '{snapshot}' is being taken by another call"));
+            return Err(
+                refusal!(Busy, "snapshot '{snapshot}' is being taken by another call").volume(snapshot)
+            );
         }
         space.check_has_room_to_share(volumes, head).map(|()| head)
     }
@@ -122,9 +131,8 @@ impl Versions {
         for request in self.requests.remove_overdue(cx.now) {
             let head = request.first_untaken().expect("a complete request is not pending");
             let (name, seconds) = (&volumes[head].record.info.name, TIMEOUT.as_secs());
-            let reason = format!(
-                "no gateway took a snapshot of '{name}' within {seconds} s, so none was made: see `weir status`"
-            );
+            let reason = refusal!(SnapshotTimedOut, "no gateway took a snapshot of '{name}' within {seconds} s, so none was made: see `weir status`"
+            ).volume(name);
             self.fail_request(cx, request, reason);
         }
         let broken = self.requests.broken_cuts(|id, epoch| volumes.check_owner(sessions, id, epoch).is_ok());
@@ -132,12 +140,12 @@ impl Versions {
         self.send_cut_orders(cx, sessions, volumes);
     }
 
-    fn fail_request(&mut self, cx: &mut Context, request: Request, reason: String) {
+    fn fail_request(&mut self, cx: &mut Context, request: Request, reason: AdminError) {
         self.requests.note_failure(request.number(), reason);
         self.cancel(cx, request);
     }
 
-    pub fn refuse_cut(&mut self, cx: &mut Context, cut: CutId, reason: String) {
+    pub fn refuse_cut(&mut self, cx: &mut Context, cut: CutId, reason: AdminError) {
         let number = self.requests.of_cut(cut).map(|request| request.number());
         let failed = self.requests.remove_if(|request| Some(request.number()) == number);
         failed.into_iter().for_each(|request| self.fail_request(cx, request, reason.clone()));

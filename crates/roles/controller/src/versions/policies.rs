@@ -6,6 +6,7 @@
 use std::collections::BTreeMap;
 
 use weir_core::{ExtentId, Policy, VolumeId};
+use weir_wire::AdminError;
 use weir_wire::control::Notification;
 
 use super::{VersionKind, VersionTree, Versions};
@@ -71,7 +72,7 @@ impl Versions {
         volumes: &Volumes,
         name: &str,
         policy: Policy,
-    ) -> Result<Option<PolicyChange>, String> {
+    ) -> Result<Option<PolicyChange>, AdminError> {
         let head = volumes.find(name)?;
         let is_new = |id: &VolumeId| volumes[*id].record.info.policy != policy;
         let changed = Vec::from_iter(volumes.snapshots_of(name).chain([head]).filter(is_new));

@@ -5,6 +5,7 @@
 
 use weir_core::VolumeId;
 use weir_core::slot::BLOCK_BYTES;
+use weir_wire::AdminError;
 use weir_wire::snapshots::{SnapshotReport, parse_snapshot_name, volume_name_of};
 use weir_wire::status::SnapshotsReport;
 
@@ -20,14 +21,22 @@ struct Freed {
 }
 
 impl Versions {
-    pub fn list_snapshots(&self, volumes: &Volumes, names: &[String]) -> Result<Vec<SnapshotReport>, String> {
+    pub fn list_snapshots(
+        &self,
+        volumes: &Volumes,
+        names: &[String],
+    ) -> Result<Vec<SnapshotReport>, AdminError> {
         names.iter().try_for_each(|name| volumes.find(name).map(drop))?;
         let all = if names.is_empty() { volumes.names() } else { Vec::new() };
         let snapshots = names.iter().chain(&all).flat_map(|name| volumes.snapshots_by_age(name));
         Ok(snapshots.map(|id| self.report_on_snapshot(volumes, id)).collect())
     }
 
-    pub fn find_snapshots(&self, volumes: &Volumes, names: &[String]) -> Result<Vec<SnapshotReport>, String> {
+    pub fn find_snapshots(
+        &self,
+        volumes: &Volumes,
+        names: &[String],
+    ) -> Result<Vec<SnapshotReport>, AdminError> {
         let report = |name: &String| {
             parse_snapshot_name(name)?;
             volumes.find_snapshot(name).map(|id| self.report_on_snapshot(volumes, id))

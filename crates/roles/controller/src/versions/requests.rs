@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir_core::{Epoch, VolumeId};
 use weir_host::Instant;
+use weir_wire::AdminError;
 use weir_wire::snapshots::CreateSnapshots;
 use weir_wire::versions::{CutId, CutStage, Meet, Met};
 
@@ -144,7 +145,7 @@ pub struct Requests {
     /// The numbers of those requests. Every call that is being held looks here whenever anything happens.
     numbers: BTreeSet<u64>,
     /// The latest requests that failed, with the reasons.
-    failures: VecDeque<(u64, String)>,
+    failures: VecDeque<(u64, AdminError)>,
 }
 
 impl Requests {
@@ -210,14 +211,14 @@ impl Requests {
         })
     }
 
-    pub fn note_failure(&mut self, number: u64, reason: String) {
+    pub fn note_failure(&mut self, number: u64, reason: AdminError) {
         if self.failures.len() == MAX_FAILURES_KEPT {
             self.failures.pop_front();
         }
         self.failures.push_back((number, reason));
     }
 
-    pub fn failure(&self, number: u64) -> Option<&String> {
+    pub fn failure(&self, number: u64) -> Option<&AdminError> {
         self.failures.iter().find(|(failed, _)| *failed == number).map(|(_, reason)| reason)
     }
 

@@ -22,6 +22,7 @@ use weir_wire::directory::{ChangeVolumes, CheckClone, Room, VolumeList};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
+use weir_wire::{AdminError, refusal};
 
 use crate::reconciler::{NoRoom, Reconciler};
 use crate::spread::spread;
@@ -138,10 +139,10 @@ impl Leader {
     ///
     /// This keeps names unique although cells of version 8 obey any directory. Of two that each list their own cell and
     /// then the other's, one sees the other's name, or has voided the permit that would give it.
-    pub async fn compare_names(&self, cell: CellId, changes: &ChangeVolumes) -> Result<bool, String> {
+    pub async fn compare_names(&self, cell: CellId, changes: &ChangeVolumes) -> Result<bool, AdminError> {
         let others = self.reconcilers.iter().filter(|other| other.cell != cell);
         let lists =
-            join_all(others.map(async |other| Ok::<_, String>((other.cell, other.peek().await?)))).await;
+            join_all(others.map(async |other| Ok::<_, AdminError>((other.cell, other.peek().await?)))).await;
         let (wanted, mut taken) = (changes.new_names(), Vec::new());
         for list in lists {
             let (other, names) = list?;
@@ -149,7 +150,7 @@ impl Leader {
         }
         let cede =
             |index: &mut VolumeIndex| taken.iter().for_each(|(name, other)| index.cede(name, cell, *other));
-        self.change(cede).await.map_err(|deposed| deposed.to_string())?;
+        self.change(cede).await?;
         Ok(taken.is_empty())
     }
 
@@ -195,7 +196,12 @@ impl Leader {
         self.reconcilers.iter().for_each(Reconciler::wake);
         let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| lagging_cells().is_none())).await;
         let reason = |reconciler: &Reconciler| {
-            format!("the directory has yet to find version {version} in {}", reconciler.describe_error())
+            refusal!(
+                ChangePending,
+                "the directory has yet to find version {version} in {}",
+                reconciler.describe_error()
+            )
+            .cell(reconciler.cell)
         };
         self.confirmed(lagging_cells().map(reason).map_or(Ok(()), Err)).await
     }
@@ -213,15 +219,17 @@ impl Leader {
         };
         let record = |volume_index: &mut VolumeIndex| {
             let mut rooms = rooms?;
-            admission.as_ref()?;
+            admission.as_ref().map_err(Clone::clone)?;
             for (cell, room) in &mut rooms {
                 room.promised_bytes = room.promised_bytes.saturating_add(volume_index.pending_bytes(*cell));
             }
             volume_index.create(call, &spread(rooms, call.names.len(), call.size_bytes));
             Ok(())
         };
-        let too_late = "a volume has been deleted or given up while it was being created";
-        self.give_names(call.request, &call.names, "created", too_late.into(), record).await
+        let too_late =
+            refusal!(VolumeChanged, "a volume has been deleted or given up while it was being created")
+                .in_part();
+        self.give_names(call.request, &call.names, "created", too_late, record).await
     }
 
     pub async fn clone_snapshot(&self, call: &CloneSnapshot) -> Outcome<()> {
@@ -231,22 +239,25 @@ impl Leader {
         let admitted = async {
             self.learn_all_names().await?;
             let cell = self.volume_index.borrow().cell_of(volume_name_of(&call.snapshot));
-            let cell = cell.ok_or_else(|| format!("there is no snapshot '{}'", call.snapshot))?;
+            let cell = cell.ok_or_else(|| {
+                refusal!(NoSuchSnapshot, "there is no snapshot '{}'", call.snapshot).volume(&call.snapshot)
+            })?;
             let count = self.reconciler(cell).if_switched_on(call.names.len() as u32);
             let check = CheckClone { snapshot: call.snapshot.clone(), count };
             let snapshot = self.reconciler(cell).call(&self.host, &check, CELL_TIMEOUT).await??;
             check_seen(&call.seen, [&*call.snapshot].into_iter(), |_| Some(Bearer::Volume(snapshot.id)))?;
             let tenant = call.tenant.as_deref().or(snapshot.tenant.as_deref());
             let admission = self.admit(tenant, Allocation::of(call.names.len(), snapshot.size_bytes)).await?;
-            Ok::<_, String>((snapshot, admission))
+            Ok::<_, AdminError>((snapshot, admission))
         };
         let admitted = admitted.await;
         let record = |volume_index: &mut VolumeIndex| {
-            let (snapshot, _) = admitted.as_ref()?;
+            let (snapshot, _) = admitted.as_ref().map_err(Clone::clone)?;
             volume_index.create_clones(call, snapshot);
             Ok(())
         };
-        let too_late = format!("snapshot '{}' has just been deleted", call.snapshot);
+        let too_late = refusal!(VolumeChanged, "snapshot '{}' has just been deleted", call.snapshot)
+            .volume(&call.snapshot);
         self.give_names(call.request, &call.names, "created", too_late, record).await
     }
 
@@ -257,8 +268,8 @@ impl Leader {
         request: u64,
         names: &[String],
         verb: &str,
-        too_late: String,
-        record: impl FnOnce(&mut VolumeIndex) -> Result<(), String>,
+        too_late: AdminError,
+        record: impl FnOnce(&mut VolumeIndex) -> Result<(), AdminError>,
     ) -> Outcome<()> {
         let record = |volume_index: &mut VolumeIndex| {
             if volume_index.has_recorded(request, names)? {
@@ -291,7 +302,11 @@ impl Leader {
             refused => refused,
         };
         let spared = self.read(|volume_index| volume_index.first_not_deleted(&targets)).await?;
-        let reason = |name| Err(format!("volume '{name}' has a snapshot, so it was not deleted"));
+        let reason = |name| {
+            Err(refusal!(VolumeHasSnapshots, "volume '{name}' has a snapshot, so it was not deleted")
+                .volume(name)
+                .in_part())
+        };
         let carried_out = self.look(|volume_index| volume_index.check_not_called_off(names));
         Ok(outcome.and(carried_out).and_then(|()| spared.map_or(Ok(()), reason)))
     }
@@ -302,7 +317,7 @@ impl Leader {
         let checks = by_cell
             .into_iter()
             .map(|(cell, names)| self.reconciler(cell).check_deletion(names, ROOM_TIMEOUT));
-        let checked: Result<(), String> = join_all(checks).await.into_iter().collect();
+        let checked: Result<(), AdminError> = join_all(checks).await.into_iter().collect();
         self.change(|volume_index| {
             volume_index.check_seen(seen, names).and(checked).and_then(|()| volume_index.delete(names))
         })
@@ -328,18 +343,18 @@ impl Leader {
         recorded
     }
 
-    async fn learn_all_names(&self) -> Result<(), String> {
+    async fn learn_all_names(&self) -> Result<(), AdminError> {
         self.learn_names_until(|index| index.is_vouched_for(self.cells())).await
     }
 
     /// Waits until every cell has been listed, or enough of them.
-    async fn learn_names_until(&self, is_enough: impl Fn(&VolumeIndex) -> bool) -> Result<(), String> {
+    async fn learn_names_until(&self, is_enough: impl Fn(&VolumeIndex) -> bool) -> Result<(), AdminError> {
         let check = || self.look(|it| if is_enough(it) { Ok(()) } else { self.check_has_heard_all(it) });
         let _ = self.host.timeout(CELL_TIMEOUT, self.changed.until(|| check().is_ok())).await;
         check()
     }
 
-    fn check_knows_all_names(&self, volume_index: &VolumeIndex) -> Result<(), String> {
+    fn check_knows_all_names(&self, volume_index: &VolumeIndex) -> Result<(), AdminError> {
         if volume_index.is_vouched_for(self.cells()) {
             Ok(())
         } else {
@@ -347,13 +362,15 @@ impl Leader {
         }
     }
 
-    fn check_has_heard_all(&self, volume_index: &VolumeIndex) -> Result<(), String> {
+    fn check_has_heard_all(&self, volume_index: &VolumeIndex) -> Result<(), AdminError> {
         let unlisted = self.reconcilers.iter().find(|reconciler| !volume_index.has_listed(reconciler.cell));
         unlisted.map_or(Ok(()), |reconciler| {
-            Err(format!(
+            Err(refusal!(
+                CellUnavailable,
                 "the directory has yet to learn which names are taken in {}",
                 reconciler.describe_error()
-            ))
+            )
+            .cell(reconciler.cell))
         })
     }
 
@@ -362,14 +379,20 @@ impl Leader {
     }
 
     /// Returns the cells that can take new volumes now, or an error if there is none.
-    async fn cells_with_room(&self, copies: u8, only: Option<CellId>) -> Result<Vec<(CellId, Room)>, String> {
+    async fn cells_with_room(
+        &self,
+        copies: u8,
+        only: Option<CellId>,
+    ) -> Result<Vec<(CellId, Room)>, AdminError> {
         let candidates = match only {
             None => &self.reconcilers[..],
             Some(cell) => slice::from_ref(self.reconcilers.get(usize::from(cell.0)).ok_or_else(|| {
-                format!(
+                refusal!(
+                    NoSuchCell,
                     "there is no cell {cell}: the cluster has {}, numbered from 0",
                     self.reconcilers.len()
                 )
+                .cell(cell)
             })?),
         };
         self.learn_all_names().await?;
@@ -393,14 +416,16 @@ impl Leader {
         for (reconciler, answer) in candidates.iter().zip(answers) {
             match answer {
                 Ok(room) => rooms.push((reconciler.cell, room)),
-                Err(NoRoom::Refused(why) | NoRoom::Unreachable(why)) => {
-                    reasons.push(format!("in cell {}, {why}", reconciler.cell))
-                }
+                Err(NoRoom::Refused(why) | NoRoom::Unreachable(why)) => reasons.push(
+                    why.cell(reconciler.cell).reworded(|why| format!("in cell {}, {why}", reconciler.cell)),
+                ),
             }
         }
         match reasons.first() {
             Some(reason) if only.is_some() => Err(reason.clone()),
-            Some(reason) if rooms.is_empty() => Err(format!("no cell can take a volume: {reason}")),
+            Some(reason) if rooms.is_empty() => {
+                Err(reason.clone().reworded(|why| format!("no cell can take a volume: {why}")))
+            }
             _ => Ok(rooms),
         }
     }
@@ -420,10 +445,12 @@ impl Leader {
                 true => "",
                 false => ". Before `weir upgrade finish` that may be given up, so look again then",
             };
-            format!(
+            refusal!(
+                ChangePending,
                 "recorded, but some will be {verb} only when their cell is back ({}){doubt}",
                 reconciler.describe_error()
             )
+            .cell(reconciler.cell)
         };
         self.confirmed(lagging_cells().next().map(reason).map_or(Ok(()), Err)).await
     }

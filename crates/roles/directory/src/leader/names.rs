@@ -8,6 +8,7 @@ use weir_wire::directory::WATCH_EVERY;
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::seen::Bearer;
 use weir_wire::tenants::Allocation;
+use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
 use crate::reconciler::Reconciler;
@@ -21,7 +22,9 @@ impl Leader {
         }
         self.read(|volume_index| {
             let find = |name: &String| {
-                volume_index.bearer_of(name).ok_or_else(|| format!("there is no volume '{name}'"))
+                volume_index
+                    .bearer_of(name)
+                    .ok_or_else(|| refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name))
             };
             names.iter().map(find).collect()
         })
@@ -32,7 +35,7 @@ impl Leader {
         if let Err(refusal) = call.check().and(self.learn_all_names().await) {
             return Ok(Err(refusal));
         }
-        let too_late = format!("there is no volume '{}'", call.from);
+        let too_late = refusal!(NoSuchVolume, "there is no volume '{}'", call.from).volume(&call.from);
         self.give_names(call.request, slice::from_ref(&call.to), "renamed", too_late, |volume_index| {
             volume_index.rename(call)
         })
@@ -46,11 +49,11 @@ impl Leader {
         let admitted = async {
             let info = self.describe_deleted(call).await?;
             let admission = self.admit(info.tenant.as_deref(), Allocation::of(1, info.size_bytes)).await?;
-            Ok::<_, String>((info, admission))
+            Ok::<_, AdminError>((info, admission))
         };
         let admitted = admitted.await;
         let record = |volume_index: &mut VolumeIndex| {
-            let (info, _) = admitted.as_ref()?;
+            let (info, _) = admitted.as_ref().map_err(Clone::clone)?;
             volume_index.undelete(call, info);
             Ok(())
         };
@@ -68,7 +71,7 @@ impl Leader {
         is_in_touch && self.reconcilers.iter().all(works)
     }
 
-    async fn describe_deleted(&self, call: &UndeleteVolume) -> Result<VolumeInfo, String> {
+    async fn describe_deleted(&self, call: &UndeleteVolume) -> Result<VolumeInfo, AdminError> {
         self.learn_all_names().await?;
         let reconciler =
             self.reconcilers.get(usize::from(call.volume.cell.0)).ok_or_else(|| call.too_late())?;

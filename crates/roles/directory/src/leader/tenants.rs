@@ -8,6 +8,7 @@ use weir_wire::admin::{DescribeVolume, GrowVolume, Outcome};
 use weir_wire::control::{Answer, NotActive, VolumeInfo};
 use weir_wire::directory::Checked;
 use weir_wire::tenants::{Allocation, Quotas, SetQuota, SetTenant};
+use weir_wire::{AdminError, refusal};
 
 use super::{CELL_TIMEOUT, Leader};
 use crate::reconciler::Reconciler;
@@ -45,9 +46,10 @@ impl Leader {
             .changed
             .until(|| self.look(|index| index.is_quota_kept(revision, &call.tenant, call.limits())));
         let kept = self.host.timeout(CELL_TIMEOUT, is_kept).await;
-        self.confirmed(
-            kept.map_err(|_| "the quota may not last, since no cell has taken a copy: repeat this".into()),
-        )
+        self.confirmed(kept.map_err(|_| {
+            refusal!(ChangePending, "the quota may not last, since no cell has taken a copy: repeat this")
+                .tenant(&call.tenant)
+        }))
         .await
     }
 
@@ -56,7 +58,7 @@ impl Leader {
         &self,
         tenant: Option<&str>,
         more: Allocation,
-    ) -> Result<Admission<'_>, String> {
+    ) -> Result<Admission<'_>, AdminError> {
         if tenant.is_some() {
             self.learn_all_names().await?;
         }
@@ -68,7 +70,9 @@ impl Leader {
         let coming = self.volume_index.borrow().pending_allocation(tenant);
         let answers = self.reconcilers.iter().map(|reconciler| reconciler.allocations(self, CELL_TIMEOUT));
         let answers = try_join_all(answers).await;
-        let cells = answers.map_err(|why| format!("cannot check the quota of tenant '{tenant}': {why}"))?;
+        let cells = answers.map_err(|why| {
+            why.reworded(|why| format!("cannot check the quota of tenant '{tenant}': {why}")).tenant(tenant)
+        })?;
         let held = cells.iter().filter_map(|cell| cell.get(tenant)).copied().fold(coming, Allocation::plus);
         quota.admit(tenant, held, more).map(|()| Admission { _guard: Some(guard) })
     }
@@ -97,9 +101,9 @@ impl Leader {
         &self,
         name: &str,
         wanted: impl FnOnce(VolumeInfo) -> (Option<String>, Allocation),
-        pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), String>,
-    ) -> Result<(), String> {
-        let missing = || format!("there is no volume '{name}'");
+        pass_on: impl AsyncFnOnce(&Reconciler, Checked) -> Result<(), AdminError>,
+    ) -> Result<(), AdminError> {
+        let missing = || refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name);
         self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
         let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
         let _turn = reconciler.take_turn_at_version_8().await;

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use futures::future::select_ok;
 use weir_core::CellId;
+use weir_wire::AdminError;
 
 use super::Leader;
 use crate::reconciler::Reconciler;
@@ -12,7 +13,7 @@ const NEXT_WITNESS_AFTER: Duration = Duration::from_millis(200);
 
 impl Leader {
     /// Returns once a cell other than `changed` has witnessed all that is committed, if the cluster has witnesses.
-    pub async fn find_witness(&self, changed: CellId) -> Result<(), String> {
+    pub async fn find_witness(&self, changed: CellId) -> Result<(), AdminError> {
         let Some(gate) = self.look(|index| index.witness_gate(self.cells())) else { return Ok(()) };
         let (before, after) = self.reconcilers.split_at(usize::from(changed.0));
         let mut others = Vec::from_iter(after[1..].iter().chain(before));
@@ -22,6 +23,8 @@ impl Leader {
             other.witness(self, gate).await
         };
         let found = select_ok(others.into_iter().zip(0..).map(|other| Box::pin(ask(other)))).await;
-        found.map(drop).map_err(|why| format!("no other cell has witnessed the change, such as {why}"))
+        found.map(drop).map_err(|why| {
+            why.reworded(|why| format!("no other cell has witnessed the change, such as {why}"))
+        })
     }
 }

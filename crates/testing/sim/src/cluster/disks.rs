@@ -1,6 +1,7 @@
 //! What an operator does to single disks while their node runs.
 
 use weir_core::checksum;
+use weir_wire::AdminError;
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
 use weir_world::Drive;
@@ -29,7 +30,7 @@ fn node_in_label(drive: &Drive) -> Option<Vec<u8>> {
 }
 
 impl Cluster {
-    pub fn command_disk(&self, node: usize, path: &str, action: DiskAction) -> Result<(), String> {
+    pub fn command_disk(&self, node: usize, path: &str, action: DiskAction) -> Result<(), AdminError> {
         self.ask_cell(self.shape.cell_of(node), &command(node, path, action))
     }
 
@@ -44,7 +45,7 @@ impl Cluster {
     }
 
     /// Plugs in a new, empty drive, in the place of any that has its path, and tells the node of it.
-    pub fn add_disk(&self, node: usize, path: &str, size_bytes: u64) -> Result<(), String> {
+    pub fn add_disk(&self, node: usize, path: &str, size_bytes: u64) -> Result<(), AdminError> {
         self.disks[node].insert(path, size_bytes);
         self.command_disk(node, path, addition_of(path))
     }
@@ -81,7 +82,7 @@ impl Cluster {
                     // This changes nothing for a disk in service.
                     if self
                         .command_disk(node, &path, addition_of(&path))
-                        .is_err_and(|why| why.contains("erase it"))
+                        .is_err_and(|why| why.message.contains("erase it"))
                     {
                         let addition =
                             DiskAction::Add { tier: tier_of(&path), file_bytes: None, overwrite: true };

@@ -7,6 +7,7 @@ use std::time::Duration;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_metastore::Overwrite;
+use weir_wire::ErrorCode;
 use weir_wire::admin::{
     CreateVolumes, DeleteVolumes, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
     VolumeReport,
@@ -107,7 +108,7 @@ impl Cluster {
         self.wait_until("a node to be forgotten", || {
             self.ask_cell(self.shape.cell_of(node), &forget)
                 .err()
-                .is_none_or(|why| why == weir_wire::admin::UNSAVED)
+                .is_none_or(|why| why.code == ErrorCode::Unconfirmed)
         });
     }
 

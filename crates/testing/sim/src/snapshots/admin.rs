@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use weir_core::{Policy, VolumeId};
 use weir_host::{Host, Instant};
+use weir_wire::AdminError;
 use weir_wire::Controllers;
 use weir_wire::admin::{
     ChangePolicy, DeleteVolumes, DescribeVolume, EvictClients, ListClients, VolumeReport,
@@ -60,7 +61,7 @@ impl Admin {
         &self.cells[self.cell_of(name).await]
     }
 
-    async fn find(&self, name: &str) -> Result<SnapshotReport, String> {
+    async fn find(&self, name: &str) -> Result<SnapshotReport, AdminError> {
         let find = FindSnapshots { names: vec![name.into()] };
         Ok(self.controllers_of(name).await.call(&find).await?.remove(0))
     }
@@ -75,7 +76,7 @@ impl Admin {
         volumes: &[Rc<Volume>],
         name: &str,
         together: bool,
-    ) -> Result<Vec<Rc<Snapshot>>, String> {
+    ) -> Result<Vec<Rc<Snapshot>>, AdminError> {
         let members: Vec<_> =
             volumes.iter().map(|volume| (format!("{}@{name}", volume.name), volume.clone())).collect();
         let names = members.iter().map(|(name, _)| name.clone()).collect();
@@ -124,7 +125,7 @@ impl Admin {
         snapshot: &Snapshot,
         names: &[String],
         shared: bool,
-    ) -> Result<Vec<Rc<Volume>>, String> {
+    ) -> Result<Vec<Rc<Volume>>, AdminError> {
         let (request, names) = (self.host.random(), names.to_vec());
         let clone = CloneSnapshot {
             request,
@@ -135,7 +136,7 @@ impl Admin {
             seen: Default::default(),
         };
         tracing::info!(?clone);
-        self.front.call(&clone).await.inspect_err(|why| tracing::info!(why, "a clone was refused"))?;
+        self.front.call(&clone).await.inspect_err(|why| tracing::info!(%why, "a clone was refused"))?;
         let content = snapshot.content(&self.host, self.gateways).await;
         Ok(clone.names.iter().map(|name| Rc::new(snapshot.volume.relative(name, shared, &content))).collect())
     }
@@ -151,7 +152,7 @@ impl Admin {
         tracing::info!(snapshot.name, ?call);
         let (write, began) = (snapshot.volume.send_rollback(&content), self.host.now());
         while let Err(why) = controllers.call(&call).await {
-            tracing::info!(snapshot.name, why, "a rollback was refused");
+            tracing::info!(snapshot.name, %why, "a rollback was refused");
             snapshot.volume.set_stopped(true);
             self.wait_for_clients(controllers, report.volume, began).await;
         }
@@ -193,7 +194,7 @@ impl Admin {
         tracing::info!(volume.name, ?outcome, "a deletion was asked for");
     }
 
-    pub async fn begin_flatten(&self, volume: &Volume) -> Result<(), String> {
+    pub async fn begin_flatten(&self, volume: &Volume) -> Result<(), AdminError> {
         tracing::info!(volume.name, "flattening");
         self.controllers_of(&volume.name)
             .await
@@ -201,7 +202,7 @@ impl Admin {
             .await
     }
 
-    pub async fn change_policy(&self, volume: &Volume, policy: Policy) -> Result<(), String> {
+    pub async fn change_policy(&self, volume: &Volume, policy: Policy) -> Result<(), AdminError> {
         tracing::info!(volume.name, %policy, "changing the policy");
         self.controllers_of(&volume.name)
             .await
@@ -225,7 +226,7 @@ impl Admin {
         };
         tracing::info!(?call);
         while let Err(why) = self.front.call(&call).await {
-            tracing::info!(why, "a rename was refused");
+            tracing::info!(%why, "a rename was refused");
             self.host.sleep(BETWEEN_TRIES).await;
         }
     }
@@ -240,7 +241,7 @@ impl Admin {
             self.delete_volume(volume).await;
             self.host.sleep(pause).await;
             let Err(why) = self.front.call(&call).await else { return Some(()) };
-            tracing::info!(why, ?call, "an undelete was refused");
+            tracing::info!(%why, ?call, "an undelete was refused");
             let report = controllers.call(&DescribeVolume { name: volume.name.clone() }).await;
             if report.is_some_and(|report| report.snapshots > 0) {
                 return None;

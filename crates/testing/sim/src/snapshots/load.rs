@@ -16,6 +16,7 @@ use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom};
 use weir_core::{Policy, Stripe};
 use weir_host::{Signal, Task};
+use weir_wire::AdminError;
 
 use super::Snapshot;
 use super::admin::Admin;
@@ -263,7 +264,11 @@ impl Shared {
         Some(())
     }
 
-    fn count<T>(&self, outcome: Result<T, String>, success: impl FnOnce(&mut SnapshotTally)) -> Option<T> {
+    fn count<T>(
+        &self,
+        outcome: Result<T, AdminError>,
+        success: impl FnOnce(&mut SnapshotTally),
+    ) -> Option<T> {
         let tally = &mut self.tally.borrow_mut();
         if outcome.is_ok() {
             success(tally)

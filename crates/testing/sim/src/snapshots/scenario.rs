@@ -3,6 +3,7 @@
 use std::iter::once;
 use std::rc::Rc;
 
+use weir_wire::AdminError;
 use weir_wire::snapshots::SnapshotReport;
 
 use super::Snapshot;
@@ -27,7 +28,7 @@ impl Cluster {
         &self,
         volumes: &[Rc<Volume>],
         name: &str,
-    ) -> impl Future<Output = Result<Vec<Rc<Snapshot>>, String>> + use<> {
+    ) -> impl Future<Output = Result<Vec<Rc<Snapshot>>, AdminError>> + use<> {
         let (admin, volumes, name) = (Admin::of(self), volumes.to_vec(), name.to_owned());
         async move { admin.snapshot(&volumes, &name, volumes.len() > 1).await }
     }
@@ -60,7 +61,7 @@ impl Cluster {
     }
 
     #[track_caller]
-    pub fn try_clone_snapshot(&self, snapshot: &Snapshot, name: &str) -> Result<Rc<Volume>, String> {
+    pub fn try_clone_snapshot(&self, snapshot: &Snapshot, name: &str) -> Result<Rc<Volume>, AdminError> {
         Ok(self.wait("a clone", Admin::of(self).clone_snapshot(snapshot, &[name.into()], false))?.remove(0))
     }
 

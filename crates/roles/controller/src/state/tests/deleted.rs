@@ -6,6 +6,7 @@ use weir_core::{SessionId, VolumeId};
 use weir_wire::control::{Claimed, Lookup, Notification, Purpose, Release};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::writers::ConnectionId;
+use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Owned, Rig, copies};
 
@@ -23,7 +24,7 @@ fn delete(rig: &mut Rig) {
     rig.flush();
 }
 
-fn undelete(rig: &mut Rig, request: u64, volume: VolumeId, name: &str) -> Result<(), String> {
+fn undelete(rig: &mut Rig, request: u64, volume: VolumeId, name: &str) -> Result<(), AdminError> {
     rig.cell.undelete_volume(&UndeleteVolume { request, volume, name: name.into() })
 }
 
@@ -56,10 +57,10 @@ fn a_deleted_volume_s_name_is_free_at_once_and_it_comes_back_only_under_a_free_n
     delete(&mut rig);
     rig.cell.delete_remaining(&[owned.volume]).unwrap();
     rig.create("v", copies(3)).unwrap();
-    assert!(undelete(&mut rig, 100, owned.volume, "v").unwrap_err().contains("exists"));
+    assert_eq!(undelete(&mut rig, 100, owned.volume, "v").unwrap_err().code, ErrorCode::NameTaken);
     (0..2).for_each(|_repeat| undelete(&mut rig, 100, owned.volume, "old").unwrap());
     assert!(undelete(&mut rig, 101, owned.volume, "again").is_err());
-    assert!(rig.cell.purge_volumes(&[owned.volume]).unwrap_err().contains("is not deleted"));
+    assert_eq!(rig.cell.purge_volumes(&[owned.volume]).unwrap_err().code, ErrorCode::VolumeNotDeleted);
     rig.run(70.0);
     rig.fail_over();
     assert_eq!(rig.cell.describe_volume("old").unwrap().extents, 2);

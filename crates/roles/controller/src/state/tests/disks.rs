@@ -92,7 +92,7 @@ fn a_disk_that_a_full_cell_needs_cannot_be_drained() {
     let (_, owned) = rig.attach(copies(3));
     assert_eq!(rig.cell.admit_disk_command(&drain), Ok(NodeId(0)));
     rig.fill(owned);
-    assert!(rig.cell.admit_disk_command(&drain).unwrap_err().contains("cannot be drained"));
+    assert!(rig.cell.admit_disk_command(&drain).unwrap_err().message.contains("cannot be drained"));
 }
 
 fn admits_drain(rig: &mut Rig, node: usize) -> bool {

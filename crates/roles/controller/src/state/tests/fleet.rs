@@ -11,10 +11,11 @@ use weir_wire::admin::{CapVolume, GrowVolume, MaintainNode};
 use weir_wire::control::{Activity, Notification, Renew};
 use weir_wire::status::NodeState;
 use weir_wire::usage::Caps;
+use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::*;
 
-fn maintain(rig: &mut Rig, name: &str, seconds: u64) -> Result<(), String> {
+fn maintain(rig: &mut Rig, name: &str, seconds: u64) -> Result<(), AdminError> {
     rig.cell.maintain_node(MaintainNode { name: name.into(), period: Duration::from_secs(seconds) })?;
     rig.flush();
     Ok(())
@@ -73,7 +74,7 @@ fn maintenance_is_refused_if_data_would_be_out_of_reach() {
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 40);
     maintain(&mut rig, "n0", 60).unwrap();
-    assert!(maintain(&mut rig, "n1", 60).unwrap_err().contains("could not be read"));
+    assert_eq!(maintain(&mut rig, "n1", 60).unwrap_err().code, ErrorCode::LastCopy);
     rig.cell.resume_node("n0").unwrap();
     maintain(&mut rig, "n1", 60).unwrap();
 }

@@ -2,6 +2,7 @@ use std::mem::take;
 
 use weir_core::compat::ClusterVersion;
 use weir_core::{DiskId, MetadataVersion, StoreId, TermNonce};
+use weir_wire::ErrorCode;
 use weir_wire::control::Refusal;
 
 use super::rig::*;
@@ -142,7 +143,7 @@ fn at_version_8_a_term_that_waits_for_dead_nodes_with_last_copies_can_still_forg
     (0..3).for_each(|node| rig.kill(node));
     rig.fail_over();
     rig.run(4.5);
-    assert!(rig.cell.forget_node("n0", false).unwrap_err().contains("the last copy"));
+    assert_eq!(rig.cell.forget_node("n0", false).unwrap_err().code, ErrorCode::LastCopy);
     rig.run(60.0);
     ["n0", "n1"].into_iter().for_each(|name| rig.cell.forget_node(name, false).unwrap());
     rig.run(1.0);

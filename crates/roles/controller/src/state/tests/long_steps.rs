@@ -8,6 +8,7 @@ use weir_wire::admin::{ChangePolicy, MaintainNode};
 use weir_wire::control::{Claimed, Purpose, Release};
 use weir_wire::snapshots::{Creation, RollBack, RollbackTarget};
 use weir_wire::status::NodeState;
+use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::*;
 use super::snapshots::request;
@@ -224,10 +225,10 @@ fn the_check_before_a_node_is_spared_visits_only_extents_with_another_bad_piece(
 
     let name = rig.cell.nodes[good.node].name().to_owned();
     let call = MaintainNode { name: name.clone(), period: Duration::from_secs(60) };
-    assert!(rig.cell.maintain_node(call).unwrap_err().contains(": 1 extents could not be read"));
+    assert!(rig.cell.maintain_node(call).unwrap_err().message.contains(": 1 extents could not be read"));
     rig.kill(good.node.0 as usize);
     rig.run(2.0);
-    assert!(rig.cell.forget_node(&name, false).unwrap_err().contains("in 1 of its extents"));
+    assert!(rig.cell.forget_node(&name, false).unwrap_err().message.contains("in 1 of its extents"));
 }
 
 // H1: a grant, the checks of a new policy and of a drain, and the start of a term still take one step.
@@ -306,7 +307,7 @@ fn a_large_inventory_is_sifted_in_slices_and_what_differs_is_still_found() {
     rig.assert_at_rest();
 }
 
-fn ask_for_snapshots(rig: &mut Rig, volume: &str, count: usize) -> Result<Creation, String> {
+fn ask_for_snapshots(rig: &mut Rig, volume: &str, count: usize) -> Result<Creation, AdminError> {
     let names = Vec::from_iter((0..count).map(|nth| format!("{volume}@{nth}")));
     let names = Vec::from_iter(names.iter().map(String::as_str));
     rig.cell.create_snapshots(&request(weir_core::checksum(volume.as_bytes()).into(), &names))
@@ -321,7 +322,7 @@ fn a_cell_takes_only_so_many_snapshots_and_deletes_them_in_slices() {
     assert!(ask_for_snapshots(&mut rig, "w", 1).is_err(), "those that are being taken count");
     let order = rig.orders(gateway).remove(0);
     rig.cut(owned, order.id, &[]);
-    assert!(ask_for_snapshots(&mut rig, "w", 1).unwrap_err().contains("a cell can have 100000 snapshots"));
+    assert_eq!(ask_for_snapshots(&mut rig, "w", 1).unwrap_err().code, ErrorCode::LimitReached);
     assert!(rig.warns("takes no more than 100000"));
 
     let count = |rig: &Rig| rig.cell.volumes.iter().count();

@@ -1,6 +1,7 @@
 use std::time::Duration;
 
 use weir_core::{DiskId, ExtentId, Incarnation, NodeId, PieceId, StoreId};
+use weir_wire::ErrorCode;
 use weir_wire::admin::MaintainNode;
 use weir_wire::control::{Claimed, Purpose, Refusal};
 use weir_wire::node::Holding;
@@ -63,7 +64,7 @@ fn a_node_that_cannot_be_called_is_not_forgotten_with_a_last_copy_and_vouches_fo
     assert_eq!(state(&mut rig, cut_off), Lost);
     for node in [cut_off, dead] {
         let outcome = rig.cell.forget_node(&format!("n{node}"), false);
-        assert!(outcome.is_err_and(|why| why.contains("last copy")), "n{node} is forgotten");
+        assert!(outcome.is_err_and(|why| why.code == ErrorCode::LastCopy), "n{node} is forgotten");
     }
 }
 
@@ -294,7 +295,7 @@ fn an_empty_store_is_refused_and_grants_nothing() {
     rig.fail_over();
     rig.run(30.0);
     assert_eq!(rig.pieces_on_disks(), 20);
-    assert!(rig.create("w", copies(2)).unwrap_err().contains("The metadata store is empty"));
+    assert_eq!(rig.create("w", copies(2)).unwrap_err().code, ErrorCode::StoreRefused);
 }
 
 #[test]

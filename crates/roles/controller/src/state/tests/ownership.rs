@@ -1,5 +1,6 @@
 use weir_core::SessionId;
 use weir_core::size::{GIB, TIB};
+use weir_wire::ErrorCode;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::{Claim, Claimed, Lookup, Notification, Opened, Purpose, Refusal, Release};
 use weir_wire::tenants::SetTenant;
@@ -194,7 +195,7 @@ fn a_node_that_came_back_empty_stays_unheard_through_failovers_until_it_is_forgo
         assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Wait));
         assert!(rig.warns("Start n0,") && rig.warns("the former disks of n1"));
     }
-    assert!(rig.cell.forget_node("n2", false).unwrap_err().contains("is running"));
+    assert_eq!(rig.cell.forget_node("n2", false).unwrap_err().code, ErrorCode::NodeRunning);
     rig.cell.forget_node("n1", false).unwrap();
     rig.run(1.0);
     assert!(matches!(rig.claim(session, owned.volume, None), Claimed::Granted(_)));
@@ -414,7 +415,7 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
         (&["c"], 65 * TIB, 2, "up to 64.0 TiB"),
         (&["c"], GIB, 3, "3 copies need 4 failure domains"),
     ] {
-        assert!(create(2, names, size_bytes, count).unwrap_err().contains(complaint), "{complaint}");
+        assert!(create(2, names, size_bytes, count).unwrap_err().message.contains(complaint), "{complaint}");
     }
     assert!(rig.cell.delete_volumes(&["a".into(), "c".into()]).is_err());
     assert_eq!(rig.cell.volumes.names(), ["a", "b"]);

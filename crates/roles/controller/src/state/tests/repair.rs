@@ -1,4 +1,5 @@
 use weir_core::{ExtentId, NodeId};
+use weir_wire::ErrorCode;
 use weir_wire::control::{Notification, Purpose};
 use weir_wire::node::{Build, Class};
 
@@ -144,7 +145,7 @@ fn a_drain_empties_a_node_and_nothing_is_ever_degraded() {
     let mut rig = Rig::new(&[256; 5]);
     let (_, owned) = rig.attach(copies(2));
     rig.write(owned, 100);
-    assert!(rig.cell.forget_node("n0", false).unwrap_err().contains("drain it"));
+    assert_eq!(rig.cell.forget_node("n0", false).unwrap_err().code, ErrorCode::NodeRunning);
     rig.hold_builds = true;
     rig.cell.drain_node("n0").unwrap();
     rig.run(1.0);
@@ -162,7 +163,7 @@ fn a_drain_is_refused_if_the_rest_could_not_keep_their_headroom() {
     let mut rig = Rig::new(&[64; 5]);
     let (_, owned) = rig.attach(copies(2));
     rig.fill(owned);
-    assert!(rig.cell.drain_node("n0").unwrap_err().contains("too little room"));
+    assert_eq!(rig.cell.drain_node("n0").unwrap_err().code, ErrorCode::NoSpace);
 }
 
 #[test]

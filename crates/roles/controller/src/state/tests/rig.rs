@@ -10,6 +10,7 @@ use weir_core::compat::{Gate, Software};
 use weir_core::size::{GIB, MIB};
 use weir_core::*;
 use weir_host::Instant;
+use weir_wire::AdminError;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::*;
 use weir_wire::node::{Build, Digest, Fenced, Holding, JobError, NodeError, PieceList, Scrubbed};
@@ -438,7 +439,7 @@ impl Rig {
         Ok(())
     }
 
-    pub fn create(&mut self, name: &str, policy: Policy) -> Result<VolumeId, String> {
+    pub fn create(&mut self, name: &str, policy: Policy) -> Result<VolumeId, AdminError> {
         self.last_number += 1;
         let (request, names) = (self.last_number, vec![name.into()]);
         self.cell.create_volumes(CreateVolumes {

@@ -9,6 +9,7 @@ use weir_wire::control::*;
 use weir_wire::snapshots::*;
 use weir_wire::usage::Caps;
 use weir_wire::versions::*;
+use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Owned, Rig, SLOTS, copies, striped};
 
@@ -89,7 +90,7 @@ impl Rig {
         self.id_of(name)
     }
 
-    pub fn clone_of(&mut self, snapshot: &str, names: &[&str]) -> Result<(), String> {
+    pub fn clone_of(&mut self, snapshot: &str, names: &[&str]) -> Result<(), AdminError> {
         let request = weir_core::checksum(names.concat().as_bytes()).into();
         let call = CloneSnapshot {
             request,
@@ -199,22 +200,19 @@ fn a_call_with_one_bad_name_changes_nothing() {
     let (_, head) = rig.attach(copies(3));
     rig.snapshot(head, "v@a", &[]);
     let before = rig.store.records.clone();
-    for (name, words) in [
-        ("v", "not a snapshot's name"),
-        ("v@x@y", "not a snapshot's name"),
-        ("u@b", "no volume 'u'"),
-        ("v@a", "exists"),
-        ("v@b", "twice"),
+    for (name, code) in [
+        ("v", ErrorCode::InvalidName),
+        ("v@x@y", ErrorCode::InvalidName),
+        ("u@b", ErrorCode::NoSuchVolume),
+        ("v@a", ErrorCode::NameTaken),
+        ("v@b", ErrorCode::InvalidRequest),
     ] {
-        assert!(
-            rig.cell.create_snapshots(&request(1, &["v@b", name])).unwrap_err().contains(words),
-            "{name}"
-        );
+        assert!(rig.cell.create_snapshots(&request(1, &["v@b", name])).unwrap_err().code == code, "{name}");
     }
-    assert!(rig.clone_of("v@b", &["c"]).unwrap_err().contains("no snapshot 'v@b'"));
-    assert!(rig.clone_of("v@a", &["c", "v"]).unwrap_err().contains("volume 'v' exists"));
-    assert!(rig.clone_of("v@a", &["c", "d@e"]).unwrap_err().contains("not a volume name"));
-    assert!(rig.cell.delete_volumes(&strings(&["v"])).unwrap_err().contains("has a snapshot"));
+    assert_eq!(rig.clone_of("v@b", &["c"]).unwrap_err().code, ErrorCode::NoSuchSnapshot);
+    assert_eq!(rig.clone_of("v@a", &["c", "v"]).unwrap_err().code, ErrorCode::NameTaken);
+    assert_eq!(rig.clone_of("v@a", &["c", "d@e"]).unwrap_err().code, ErrorCode::InvalidName);
+    assert_eq!(rig.cell.delete_volumes(&strings(&["v"])).unwrap_err().code, ErrorCode::VolumeHasSnapshots);
     rig.flush();
     assert_eq!(rig.store.records, before);
 }
@@ -269,7 +267,7 @@ fn a_volume_without_an_owner_is_adopted_for_its_snapshot_and_without_a_gateway_t
     while rig.cell.create_snapshots(&call) == Ok(Creation::Pending) {
         rig.run(1.0);
     }
-    assert!(rig.cell.create_snapshots(&call).unwrap_err().contains("no gateway took a snapshot of 'v'"));
+    assert_eq!(rig.cell.create_snapshots(&call).unwrap_err().code, ErrorCode::SnapshotTimedOut);
     let gateway = rig.join("g0");
     rig.cell.create_snapshots(&request(2, &["v@a"])).unwrap();
     assert_eq!(rig.orders(gateway)[0].info.id, volume);
@@ -420,7 +418,7 @@ fn a_rollback_fences_the_old_head_keeps_all_snapshots_and_is_not_repeated_by_a_l
     );
 
     rig.cell.roll_back(&to(2, rolled_back, b)).unwrap();
-    assert!(rig.cell.roll_back(&to(1, head.volume, a)).unwrap_err().contains("by somebody else"));
+    assert_eq!(rig.cell.roll_back(&to(1, head.volume, a)).unwrap_err().code, ErrorCode::VolumeChanged);
     assert_eq!(rig.grant(gateway, "v").extents.len(), 2);
     rig.run(3.0);
     rig.assert_at_rest();
@@ -461,8 +459,8 @@ fn a_full_cell_refuses_snapshots_and_clones_but_rolls_back_and_deletes() {
     let (_, head) = rig.attach(copies(3));
     let (a, b) = (rig.snapshot(head, "v@a", &[]), rig.snapshot(head, "v@b", &[]));
     rig.fill(head);
-    assert!(rig.cell.create_snapshots(&request(1, &["v@c"])).unwrap_err().contains("the cell is full"));
-    assert!(rig.clone_of("v@a", &["c"]).unwrap_err().contains("the cell is full"));
+    assert_eq!(rig.cell.create_snapshots(&request(1, &["v@c"])).unwrap_err().code, ErrorCode::NoSpace);
+    assert_eq!(rig.clone_of("v@a", &["c"]).unwrap_err().code, ErrorCode::NoSpace);
     rig.cell.delete_snapshots(&[b, b]).unwrap();
     rig.cell
         .roll_back(&RollBack {

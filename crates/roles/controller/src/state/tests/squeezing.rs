@@ -1,6 +1,7 @@
 //! Squeezing and copying out, as the controller sees them.
 
 use weir_core::{ExtentId, Policy, Scheme, SlotBitmap};
+use weir_wire::ErrorCode;
 use weir_wire::control::{Extent, ExtentState, Garbage, Purpose, Refusal};
 use weir_wire::versions::{Squeeze, Squeezed};
 
@@ -157,5 +158,5 @@ fn a_volume_that_is_being_flattened_takes_no_snapshot() {
     let mut frozen = Frozen::new(&[64; 8], copies(3), 1);
     frozen.rig.cell.flatten_volume("v").unwrap();
     let refusal = frozen.rig.cell.create_snapshots(&super::snapshots::request(1, &["v@b"])).unwrap_err();
-    assert!(refusal.contains("is being flattened"), "{refusal}");
+    assert_eq!(refusal.code, ErrorCode::Busy, "{refusal}");
 }

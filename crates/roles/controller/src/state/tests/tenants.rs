@@ -7,11 +7,12 @@ use weir_wire::admin::{CreateVolumes, GrowVolume};
 use weir_wire::control::{Lookup, Release};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::tenants::{Allocation, SetQuota, SetTenant, TenantQuota};
+use weir_wire::{AdminError, ErrorCode};
 
 use super::rig::{Rig, copies};
 
 /// The gateways confirm the change, and the owner releases the volume.
-fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
+fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), AdminError> {
     begin_to_give(rig, name, tenant)?;
     rig.run(0.1);
     let record = &rig.cell.volumes.named(name).unwrap().record;
@@ -20,7 +21,7 @@ fn give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
     Ok(())
 }
 
-fn begin_to_give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), String> {
+fn begin_to_give(rig: &mut Rig, name: &str, tenant: &str) -> Result<(), AdminError> {
     rig.cell.set_tenant(&SetTenant {
         name: name.into(),
         tenant: Some(tenant.into()),
@@ -108,7 +109,9 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
             rig.cell.undelete_volume(&undelete),
         ];
         assert!(
-            outcomes.iter().all(|outcome| outcome.as_ref().is_err_and(|why| why.contains("quota"))),
+            outcomes
+                .iter()
+                .all(|outcome| outcome.as_ref().is_err_and(|why| why.code == ErrorCode::QuotaExceeded)),
             "{outcomes:?}"
         );
         assert_eq!(rig.cell.volumes.allocations()["red"], Allocation::of(1, GIB));
@@ -138,7 +141,7 @@ fn a_new_tenant_is_admitted_only_once_a_silent_gateway_s_session_has_ended_and_t
         rig.run(2.0);
         assert_eq!([finds(&mut rig, "red"), finds(&mut rig, "blue")], [[false; 2]; 2]);
         assert_eq!(rig.cell.volumes.allocations()["blue"], Allocation::of(1, GIB));
-        assert!(begin_to_give(&mut rig, "v", "green").unwrap_err().contains("is being given"));
+        assert_eq!(begin_to_give(&mut rig, "v", "green").unwrap_err().code, ErrorCode::Busy);
         rig.fail_over();
     }
     rig.run(8.0);

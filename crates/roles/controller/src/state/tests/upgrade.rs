@@ -10,7 +10,7 @@ use super::rig::{Rig, copies};
 const NEXT: u8 = VERSION + 1;
 
 fn refusal(rig: &mut Rig) -> String {
-    rig.cell.switch_on(SwitchOn { version: NEXT, cell: None }).unwrap_err()
+    rig.cell.switch_on(SwitchOn { version: NEXT, cell: None }).unwrap_err().message
 }
 
 #[test]

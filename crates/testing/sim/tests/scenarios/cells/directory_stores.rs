@@ -12,6 +12,7 @@ use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
+use weir_wire::ErrorCode;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, DismissObjection, GetStatus, GrowVolume, ListVolumes};
 use weir_wire::control::ListNames;
 use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeletion, Marking};
@@ -234,7 +235,7 @@ fn a_deletion_that_another_store_makes_the_directory_give_up_does_not_blame_a_sn
     assert!(cluster.world.try_block_on(SECOND, &mut answer).is_none());
     cluster.heal();
     let refusal = cluster.wait("an answer", answer).unwrap().unwrap_err();
-    assert!(refusal.contains("may be another volume"), "{refusal}");
+    assert_eq!(refusal.code, ErrorCode::VolumeChanged, "{refusal}");
 }
 
 #[test]
@@ -505,7 +506,7 @@ fn a_creation_that_its_cell_refuses_holds_up_no_other_change() {
     let rename =
         vec![RenameVolume { request: 1, from: "db".into(), to: "b".into(), seen: Default::default() }];
     let refusal = cluster.ask(&ChangeVolumes { create, rename, ..ChangeVolumes::empty(permit) }).unwrap_err();
-    assert!(refusal.contains("failure domains"), "{refusal}");
+    assert_eq!(refusal.code, ErrorCode::TooFewFailureDomains, "{refusal}");
     assert_eq!(cluster.ask(&ListNames), ["b", "narrow"]);
 }
 
@@ -621,7 +622,7 @@ fn a_cell_lets_a_tenant_s_volume_grow_only_through_the_directory() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
     let grow = GrowVolume { name: "db".into(), size_bytes: 1 << 30, seen: Default::default() };
-    assert!(cluster.ask_cell(0, &grow).unwrap_err().contains("ask the cluster's directory"));
+    assert_eq!(cluster.ask_cell(0, &grow).unwrap_err().code, ErrorCode::WrongCell);
     cluster.ask_front(&grow).unwrap();
 }
 
@@ -687,7 +688,7 @@ fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_
     let (directory, call) =
         (client_of(&cluster, Directory(0)), FindBearers { gate, names: vec!["db".into()] });
     let refusal = cluster.wait("an answer", directory.try_once(&call, 15 * SECOND)).unwrap().unwrap_err();
-    assert!(refusal.contains("yet to learn"), "{refusal}");
+    assert_eq!(refusal.code, ErrorCode::CellUnavailable, "{refusal}");
     assert_eq!(
         cluster.world.try_block_on(15 * SECOND, directory.call(&ListNames)),
         None,
@@ -793,7 +794,7 @@ fn a_directory_deletes_renames_and_creates_nothing_in_another_cluster_at_its_cel
     let _refused = cluster.wait("an answer", stranger.try_once(&rename, 15 * SECOND));
     create_at(&cluster, Directory(1), "new", 1);
     assert_eq!(cluster.ask_cell(1, &ListNames), ["db", "web"]);
-    assert!(deleted.unwrap_err().contains("another cluster"));
+    assert!(deleted.unwrap_err().message.contains("another cluster"));
 }
 
 #[test]

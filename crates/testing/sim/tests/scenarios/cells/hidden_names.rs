@@ -7,6 +7,7 @@ use weir_core::compat::{ClusterVersion, Gate};
 use weir_sim::Machine::{Controller, Directory};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
+use weir_wire::ErrorCode;
 use weir_wire::admin::{CreateVolumes, ListVolumes};
 use weir_wire::directory::FindCellFor;
 use weir_wire::tenants::SetTenant;
@@ -49,7 +50,7 @@ fn a_former_tenant_loses_sight_of_the_name() {
 #[test]
 fn a_cell_changes_no_tenant_behind_the_directory_s_back() {
     let cluster = two_cells_with_a_volume_of("red");
-    assert!(cluster.ask_cell(1, &gift()).unwrap_err().contains("ask the cluster's directory"));
+    assert_eq!(cluster.ask_cell(1, &gift()).unwrap_err().code, ErrorCode::WrongCell);
 }
 
 #[test]

@@ -10,6 +10,7 @@ use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::Controllers;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, ExtentReport, GetStatus, ListVolumes};
 use weir_wire::directory::{ChangeVolumes, GetVolumeList};
+use weir_wire::{AdminError, ErrorCode};
 
 use crate::SECOND;
 
@@ -101,7 +102,7 @@ fn create(
     cluster: &Cluster,
     names: Vec<String>,
     cell: Option<u16>,
-) -> impl Future<Output = Result<(), String>> + use<> {
+) -> impl Future<Output = Result<(), AdminError>> + use<> {
     let (host, policy, cell) = (cluster.world.host(), Policy::new(3, None).unwrap(), cell.map(CellId));
     let (directory, request) = (Controllers::new(&host, &[Directory(0).address()]), host.random());
     let call =
@@ -121,9 +122,9 @@ fn a_volume_goes_to_the_cell_that_is_named_or_nowhere() {
         cluster.wait("the directory", create(&cluster, names, Some(cell)))
     };
     assert_eq!(create(&["a", "b", "c"], 1), Ok(()));
-    assert!(create(&["d"], 2).unwrap_err().contains("there is no cell 2"));
+    assert_eq!(create(&["d"], 2).unwrap_err().code, ErrorCode::NoSuchCell);
     cluster.process(Controller(1)).pause();
-    assert!(create(&["e"], 1).unwrap_err().contains("in cell 1"));
+    assert!(create(&["e"], 1).unwrap_err().message.contains("in cell 1"));
     cluster.heal();
 
     assert_eq!(volumes_in_each_cell(&cluster), [1, 4]);
@@ -180,12 +181,12 @@ fn clones_stay_in_their_snapshot_s_cell_and_no_deletion_takes_a_volume_that_has_
         cluster.world.block_on(directory.try_each(&call, 30 * SECOND)).unwrap()
     };
     for force in [false, true] {
-        assert!(delete(force).unwrap_err().contains("'v1' has a snapshot"));
+        assert_eq!(delete(force).unwrap_err().code, ErrorCode::VolumeHasSnapshots);
         assert_eq!(cluster.volumes().len(), 3);
     }
     cluster.process(Controller(1)).lose_power();
     let refusal = delete(true).unwrap_err();
-    assert!(refusal.contains("only when their cell is back"), "{refusal}");
+    assert_eq!(refusal.code, ErrorCode::ChangePending, "{refusal}");
     cluster.heal();
     cluster.world.run_for(10 * SECOND);
     cluster.verify_snapshot(&snapshot, 1);

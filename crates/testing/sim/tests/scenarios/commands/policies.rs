@@ -7,6 +7,7 @@ use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, Shape, Volume};
 use weir_wire::admin::ChangePolicy;
+use weir_wire::{AdminError, ErrorCode};
 
 use crate::{MILLISECOND, SECOND, longest_wait};
 
@@ -27,7 +28,7 @@ fn filled(cluster: &Cluster, blocks: u32, policy: Policy) -> Rc<Volume> {
     volume
 }
 
-fn change(cluster: &Cluster, volume: &Volume, policy: Policy) -> Result<(), String> {
+fn change(cluster: &Cluster, volume: &Volume, policy: Policy) -> Result<(), AdminError> {
     cluster.ask(&ChangePolicy { name: volume.name.clone(), policy, seen: Default::default() })
 }
 
@@ -133,7 +134,7 @@ fn a_change_is_refused_without_room_and_otherwise_takes_its_room_out_of_free_spa
     let cluster = Cluster::new(3, Shape::of_mebibytes(&[16; 5]));
     let free_blocks = |copies: &str| (cluster.status().free_bytes[copies] / BLOCK_BYTES as u64) as u32;
     let volume = filled(&cluster, free_blocks("2") * 3 / 4, policy(2, "none"));
-    assert!(change(&cluster, &volume, policy(3, "none")).unwrap_err().contains("takes"));
+    assert_eq!(change(&cluster, &volume, policy(3, "none")).unwrap_err().code, ErrorCode::NoSpace);
     assert_eq!(
         (cluster.report_on(&volume).info.policy, widths_at_last(&cluster)),
         (policy(2, "none"), [2].into())

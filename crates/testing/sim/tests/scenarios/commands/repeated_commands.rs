@@ -16,6 +16,7 @@ use weir_wire::snapshots::{
 };
 use weir_wire::tenants::SetTenant;
 use weir_wire::usage::Caps;
+use weir_wire::{AdminError, ErrorCode};
 
 use crate::replicated;
 
@@ -113,8 +114,9 @@ fn no_command_acts_on_a_volume_that_has_been_given_the_name_since_it_looked() {
             cluster.ask_cell(cell, &FlattenVolume { name: name(), cancel: false, seen: seen(volume) }),
             cluster.ask_cell(cell, &take).map(drop),
         ];
-        let is_refused =
-            |answer: &Result<(), String>| answer.as_ref().is_err_and(|why| why.contains("since this"));
+        let is_refused = |answer: &Result<(), AdminError>| {
+            answer.as_ref().is_err_and(|why| why.code == ErrorCode::VolumeChanged)
+        };
         assert!(answers.iter().all(is_refused), "{answers:?}");
     }
 }

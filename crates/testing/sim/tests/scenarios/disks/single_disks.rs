@@ -9,6 +9,7 @@ use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{MaintainNode, ResumeNode};
 use weir_wire::disk::{DiskAction, DiskReport, DiskState, Tier};
 use weir_wire::status::{NodeReport, NodeState};
+use weir_wire::{AdminError, ErrorCode};
 use weir_world::Drive;
 
 use crate::{MILLISECOND, SECOND, longest_wait, replicated};
@@ -131,7 +132,9 @@ fn a_disk_is_drained_and_removed_with_no_dip_in_redundancy() {
     for (path, nodes, seed) in [(SPINDLE, 5, 1), (FLASH, 6, 1), (FLASH, 6, 2)] {
         let (cluster, volume) = filled_on(nodes, seed, 4 * MIB);
         cluster.attach(&volume, 0).write(0..16);
-        assert!(cluster.command_disk(0, path, DiskAction::Remove).unwrap_err().contains("drain it first"));
+        assert!(
+            cluster.command_disk(0, path, DiskAction::Remove).unwrap_err().message.contains("drain it first")
+        );
         cluster.command_disk(0, path, DiskAction::Drain).unwrap();
         cluster.wait_until("the disk to be empty", || {
             assert_eq!(cluster.status().degraded_bytes, 0);
@@ -156,7 +159,7 @@ fn first_spindle(cluster: &Cluster, node: usize) -> String {
     cluster.disks_of(node).into_iter().find(|disk| disk.tier == Tier::Slow).unwrap().path
 }
 
-fn drain_first_spindle(cluster: &Cluster, node: usize) -> Result<(), String> {
+fn drain_first_spindle(cluster: &Cluster, node: usize) -> Result<(), AdminError> {
     let outcome = cluster.command_disk(node, &first_spindle(cluster, node), DiskAction::Drain);
     cluster.world.run_for(60 * SECOND);
     outcome
@@ -177,7 +180,7 @@ fn a_node_whose_last_spindle_is_draining_or_astray_counts_as_no_room() {
         assert!(is_astray || drain_first_spindle(&cluster, 0).is_ok());
         cluster.world.run_for(60 * SECOND);
         assert!(free_bytes().abs_diff(with_four) < MIB, "{} are offered, not {with_four}", free_bytes());
-        assert!(drain_first_spindle(&cluster, 1).unwrap_err().contains("need 4 failure domains"));
+        assert_eq!(drain_first_spindle(&cluster, 1).unwrap_err().code, ErrorCode::TooFewFailureDomains);
         assert!(!cluster.drain(1));
         cluster.attach(&volume, 0).write(0..256);
 
@@ -343,7 +346,9 @@ fn two_recovered_spindles_that_are_added_one_right_after_the_other_both_come_bac
 fn a_recovered_spindle_comes_back_although_a_command_to_add_it_was_refused() {
     let (cluster, volume) = filled(1);
     fail_for_a_while(&cluster, &volume, &[SPINDLE]);
-    assert!(cluster.command_disk(0, SPINDLE, addition(Tier::Flash)).unwrap_err().contains("other tier"));
+    assert!(
+        cluster.command_disk(0, SPINDLE, addition(Tier::Flash)).unwrap_err().message.contains("other tier")
+    );
     cluster.world.run_for(10 * SECOND);
     assert_eq!(disk(&cluster, SPINDLE).state, DiskState::Active);
     verify_without_two_others(&cluster, &volume);

@@ -551,7 +551,7 @@ fn a_drain_is_refused_if_only_nodes_in_doubt_would_make_up_the_failure_domains_o
             cluster.world.run_for(60 * SECOND);
         }
         let refusal = cluster.ask(&DrainNode { name: "n2".into() }).expect_err("the drain is accepted");
-        assert!(["n0", "n1", "in doubt"].iter().all(|it| refusal.contains(it)), "{refusal}");
+        assert!(["n0", "n1", "in doubt"].iter().all(|it| refusal.message.contains(it)), "{refusal}");
         [0, 1].into_iter().for_each(|node| cluster.give_up_former_disks(node));
         cluster.world.run_for(60 * SECOND);
         assert!(cluster.drain(2));

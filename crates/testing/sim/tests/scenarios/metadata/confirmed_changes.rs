@@ -11,7 +11,8 @@ use weir_metastore::store::Image;
 use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
-use weir_wire::admin::{AttachMode, EvictClients, ForgetNode, GrowVolume, UNSAVED};
+use weir_wire::admin::{AttachMode, EvictClients, ForgetNode, GrowVolume};
+use weir_wire::refusal;
 use weir_wire::snapshots::ListSnapshots;
 use weir_wire::writers::Whom;
 
@@ -202,7 +203,7 @@ fn a_change_that_no_node_has_saved_is_neither_confirmed_nor_shown_to_clients() {
     assert!(cluster.try_attach(&volume, 0, 5 * SECOND).is_none());
     assert_eq!(
         cluster.ask(&ForgetNode { name: empty.to_string(), even_with_last_copies: Default::default() }),
-        Err(UNSAVED.into())
+        Err(refusal!(Unconfirmed, "{}", weir_wire::codes::UNSAVED))
     );
 
     cluster.heal();

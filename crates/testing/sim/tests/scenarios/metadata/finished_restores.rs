@@ -7,6 +7,7 @@ use weir_core::compat::{ClusterVersion, Gate, VERSION};
 use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::ErrorCode;
 use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
 use weir_wire::disk::DiskAction;
 use weir_wire::upgrade::SwitchOn;
@@ -83,7 +84,7 @@ fn a_disk_is_drained_and_removed_after_a_restore() {
     cluster.command_disk(node, &path, DiskAction::Drain).unwrap();
     cluster.world.run_for(600 * SECOND);
     let refusal = cluster.command_disk(node, &path, DiskAction::Remove).unwrap_err();
-    assert!(refusal.contains("`weir metadata finish-restore`"), "{refusal}");
+    assert!(refusal.message.contains("`weir metadata finish-restore`"), "{refusal}");
 
     cluster.ask(&word(&cluster)).unwrap();
     cluster.world.run_for(10 * SECOND);
@@ -157,7 +158,7 @@ fn the_word_covers_no_later_restore_even_if_it_is_repeated() {
 #[test]
 fn the_word_deletes_nothing_that_is_on_record_or_is_being_written() {
     let cluster = Cluster::new(1, Shape::roomy(5));
-    assert!(cluster.ask(&word(&cluster)).unwrap_err().contains("never been restored"));
+    assert_eq!(cluster.ask(&word(&cluster)).unwrap_err().code, ErrorCode::NotRestored);
     let volume = replicated(&cluster, 3, 1024);
     cluster.attach(&volume, 0).write(0..512);
     cluster.stop_gateway(0);

@@ -79,7 +79,7 @@ fn a_base_is_not_deleted_until_its_comparison_is_over() {
     let host = cluster.world.host();
     cluster.wait("a moment", select(&mut comparison, Box::pin(host.sleep(SECOND))));
     let refusal = cluster.ask(&delete).unwrap_err();
-    assert!(refusal.contains("a client that compares it with disk@b"), "{refusal}");
+    assert!(refusal.message.contains("a client that compares it with disk@b"), "{refusal}");
     cluster.heal();
     assert_eq!(cluster.wait("the comparison", comparison), Ok(expected));
 

@@ -3,6 +3,7 @@
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Outcome, Shape};
+use weir_wire::ErrorCode;
 
 use crate::{SECOND, replicated};
 
@@ -80,7 +81,7 @@ fn on_a_full_cell_a_shared_block_cannot_be_overwritten_until_its_snapshot_is_del
     guest.write(0..overwritten);
     let refusal =
         cluster.wait("a refusal", cluster.begin_snapshot(std::slice::from_ref(&volume), "new")).err();
-    assert!(refusal.is_some_and(|why| why.contains("the cell is full")));
+    assert!(refusal.is_some_and(|why| why.code == ErrorCode::NoSpace));
     cluster.verify_snapshot(&snapshot, 1);
 
     cluster.delete_snapshot(&snapshot);

@@ -5,8 +5,8 @@ use std::rc::Rc;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::{Cluster, Machine, Outcome, RetentionTrial, Shape, Snapshot, Volume};
-use weir_wire::Warning;
 use weir_wire::snapshots::FlattenVolume;
+use weir_wire::{ErrorCode, Warning};
 
 use crate::redundancy::false_slots::forge_at;
 use crate::{MILLISECOND, SECOND, replicated};
@@ -229,7 +229,7 @@ fn a_flatten_that_runs_out_of_room_says_so_leaves_the_reserves_alone_and_goes_on
     clones.iter().for_each(|clone| flatten(clone).unwrap());
     let is_waiting = |warning: &Warning| warning.message.contains("cannot be flattened");
     cluster.wait_until("a warning", || cluster.status().warnings.iter().any(is_waiting));
-    assert!(flatten(&volume).unwrap_err().contains("needs"));
+    assert_eq!(flatten(&volume).unwrap_err().code, ErrorCode::NoSpace);
     cluster.check_headroom();
 
     clones[1..].iter().for_each(|clone| cluster.delete_volume(clone));

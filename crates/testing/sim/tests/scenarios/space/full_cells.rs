@@ -616,7 +616,10 @@ fn no_more_snapshots_are_taken_than_can_be_trimmed() {
     cluster.world.run_for(30 * SECOND);
 
     let refusal = cluster.wait("a snapshot", cluster.begin_snapshot(&volumes, "all")).err();
-    assert!(refusal.as_ref().is_some_and(|why| why.contains("room for the block maps")), "{refusal:?}");
+    assert!(
+        refusal.as_ref().is_some_and(|why| why.message.contains("room for the block maps")),
+        "{refusal:?}"
+    );
     cluster.world.run_for(30 * SECOND);
     cluster.snapshot_together(&volumes[..2], "few");
 }

@@ -8,9 +8,9 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape};
-use weir_wire::Warning;
 use weir_wire::admin::{ForgetNode, ResumeNode};
 use weir_wire::loss::AcceptLoss;
+use weir_wire::{AdminError, ErrorCode, Warning};
 use weir_world::DrivesImage;
 
 use crate::SECOND;
@@ -95,7 +95,7 @@ impl Stage {
         self.cluster.wait_until("status to advise", || self.cluster.status().warnings.iter().any(advises));
     }
 
-    fn accept_loss(&self, request: u64) -> Result<(), String> {
+    fn accept_loss(&self, request: u64) -> Result<(), AdminError> {
         self.cluster.ask(&AcceptLoss { gate: gate(), request, volume: self.cluster.volumes()[0].info.id })
     }
 
@@ -247,7 +247,7 @@ fn an_accepted_loss_outlasts_a_blackout_and_covers_no_later_one() {
     stage.cluster.black_out();
     stage.power_on_all_but(&[]);
     assert_eq!(stage.read_block(1), Some(0));
-    assert!(stage.accept_loss(2).unwrap_err().contains("is not waiting"));
+    assert_eq!(stage.accept_loss(2).unwrap_err().code, ErrorCode::NoLossToAccept);
 
     let stage = black_out_after_another_write(stage.cluster);
     lose_all_copies(&stage);
@@ -274,7 +274,10 @@ fn an_acceptance_that_was_not_needed_covers_no_later_loss() {
         cluster.heal();
         assert_eq!(stage.read(), Some(NEW), "seed {seed}");
         if !is_in_time {
-            assert!(stage.accept_loss(1).is_err_and(|why| why.contains("is not waiting")), "seed {seed}");
+            assert!(
+                stage.accept_loss(1).is_err_and(|why| why.code == ErrorCode::NoLossToAccept),
+                "seed {seed}"
+            );
         }
 
         cluster.black_out();
@@ -314,7 +317,7 @@ fn a_node_with_a_last_copy_is_forgotten_only_on_insistence_and_can_be_taken_back
         cluster.ask(&ForgetNode { name: Node(node).to_string(), even_with_last_copies })
     };
     for &node in homes {
-        assert!(forget(node, false).unwrap_err().contains("last copy"));
+        assert_eq!(forget(node, false).unwrap_err().code, ErrorCode::LastCopy);
         forget(node, true).unwrap();
     }
     assert_eq!(stage.read(), None);

@@ -13,6 +13,7 @@ use weir_wire::names::{PurgeVolumes, UndeleteVolume};
 use weir_wire::snapshots::{DeleteSnapshots, RollBack, RollbackTarget};
 use weir_wire::tenants::SetTenant;
 use weir_wire::writers::Whom;
+use weir_wire::{ErrorCode, Subject};
 use weir_world::{Conditions, Latency};
 
 use crate::{SECOND, plain_client, replicated};
@@ -168,13 +169,21 @@ fn neither_a_volume_nor_a_snapshot_is_deleted_under_a_reader_whose_gateway_stall
     let delete_snapshot = DeleteSnapshots { snapshots, force: false };
 
     cluster.process(Gateway(1)).pause();
-    assert!(cluster.ask(&delete_snapshot).is_err_and(|why| why.contains("g1, which does not answer")));
+    assert!(
+        cluster
+            .ask(&delete_snapshot)
+            .is_err_and(|why| why.code == ErrorCode::GatewaySilent && why.is_about(Subject::Gateway, "g1"))
+    );
     cluster.process(Gateway(1)).resume();
     drop(of_snapshot);
     cluster.delete_snapshot(&snapshot);
 
     cluster.process(Gateway(1)).pause();
-    assert!(cluster.ask(&deletion(false)).is_err_and(|why| why.contains("g1, which does not answer")));
+    assert!(
+        cluster
+            .ask(&deletion(false))
+            .is_err_and(|why| why.code == ErrorCode::GatewaySilent && why.is_about(Subject::Gateway, "g1"))
+    );
 }
 
 #[test]
@@ -505,7 +514,9 @@ fn a_backup_from_before_a_change_of_tenant_brings_back_nothing_that_the_new_tena
 }
 
 fn is_deletion_refused_for_g1(cluster: &Cluster) -> bool {
-    cluster.ask(&deletion(false)).is_err_and(|why| why.contains("waiting for g1"))
+    cluster
+        .ask(&deletion(false))
+        .is_err_and(|why| why.code == ErrorCode::VolumeInUse && why.is_about(Subject::Gateway, "g1"))
 }
 
 #[test]
