@@ -143,7 +143,7 @@ pub fn unacknowledged_from(answers: &[Answer]) -> Option<u32> {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::compat::{Added, ClusterVersion};
+    use weir_core::compat::Added;
 
     use super::*;
 
@@ -212,7 +212,7 @@ mod tests {
 
     #[test]
     fn after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty() {
-        let recalls_deletion = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, true);
+        let recalls_deletion = Added::always(true);
         let unsure = copy(0, false);
         let sure = Answer::Fenced(Fenced { recalls_deletion, ..unsure.fenced().unwrap() });
         let end = |answers: &[Answer]| find_end(&after_restore(answers, 0));
@@ -231,7 +231,7 @@ mod tests {
 
     #[test]
     fn after_a_restore_one_restarted_node_proves_where_an_extent_ends_only_if_its_piece_is_sealed() {
-        let said = |is_sealed| Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, is_sealed);
+        let said = |is_sealed| Added::always(is_sealed);
         assert_eq!([false, true].map(said).map(end_beside_a_deleted_copy), [None, Some(8)]);
     }
 

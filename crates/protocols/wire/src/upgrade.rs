@@ -70,7 +70,7 @@ impl UpgradeReport {
     pub fn plus(mut self, other: Self) -> Self {
         let highest = self.cluster_version.max(other.cluster_version);
         let cluster_version = self.cluster_version.min(other.cluster_version);
-        let gap = (highest > cluster_version).then(|| Added::if_switched_on(highest, highest.get()));
+        let gap = (highest > cluster_version).then(|| Added::always(highest.get()));
         let partly_switched_to =
             gap.unwrap_or_default().max(self.partly_switched_to).max(other.partly_switched_to);
         self.processes.extend(other.processes);

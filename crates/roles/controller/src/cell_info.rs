@@ -8,7 +8,7 @@ mod directory;
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion, Gate, Software};
+use weir_core::compat::{Added, ClusterVersion, Software};
 use weir_core::{CellId, MetadataVersion, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
@@ -115,8 +115,8 @@ impl CellInfo {
         self.record.given_up_below.get().copied().unwrap_or_default()
     }
 
-    pub fn give_up_pieces(&mut self, cx: &mut Context, gate: Gate<9>, below: PieceId) {
-        (self.record.piece_floor, self.record.given_up_below) = (below, Added::new(gate, below));
+    pub fn give_up_pieces(&mut self, cx: &mut Context, below: PieceId) {
+        (self.record.piece_floor, self.record.given_up_below) = (below, Added::always(below));
         self.save(cx);
     }
 
@@ -134,7 +134,7 @@ impl CellInfo {
     }
 
     fn record_failure_domain(&mut self, cx: &mut Context) {
-        let level = Added::if_switched_on(self.record.cluster_version, cx.config.failure_domain);
+        let level = Added::always(cx.config.failure_domain);
         if std::mem::replace(&mut self.record.failure_domain, level) != level {
             tracing::info!(level = cx.config.failure_domain.name(), "recording the cell's failure domain");
             self.save(cx);
@@ -169,12 +169,10 @@ impl CellInfo {
     /// has been dismissed.
     fn record_objection(&mut self, cx: &mut Context, caller: String) {
         let others = listed(&self.record.other_objectors);
-        match (&self.record.rolled_back, Gate::open(self.cluster_version())) {
-            (None, _) => self.record.rolled_back = Some(caller),
-            (Some(first), Ok(gate))
-                if *first != caller && !others.contains(&caller) && others.len() < MAX_NAMES =>
-            {
-                self.record.other_objectors = Added::new(gate, [others, &[caller]].concat());
+        match &self.record.rolled_back {
+            None => self.record.rolled_back = Some(caller),
+            Some(first) if *first != caller && !others.contains(&caller) && others.len() < MAX_NAMES => {
+                self.record.other_objectors = Added::always([others, &[caller]].concat());
             }
             _ => return,
         }
@@ -195,17 +193,16 @@ impl CellInfo {
         let is_store =
             self.foreign_caller.is_some() && !self.is_known_to_a_member && self.foreign_store == name;
         let is_objector = is_store || self.objectors().any(|objector| objector == name);
-        let Some(gate) = Gate::open(self.cluster_version()).ok().filter(|_| is_objector) else {
+        if !is_objector {
             return false;
-        };
+        }
         tracing::warn!(name, "an objection to the metadata store has been dismissed");
         self.foreign_caller.take_if(|_| is_store);
         let mut left =
             Vec::from_iter(self.objectors().filter(|&objector| objector != name).cloned()).into_iter();
-        (self.record.rolled_back, self.record.other_objectors) =
-            (left.next(), Added::new(gate, left.collect()));
+        (self.record.rolled_back, self.record.other_objectors) = (left.next(), Added::always(left.collect()));
         let dismissed = [name.into()].into_iter().chain(listed(&self.record.dismissed).iter().cloned());
-        self.record.dismissed = Added::new(gate, dismissed.take(MAX_NAMES).collect());
+        self.record.dismissed = Added::always(dismissed.take(MAX_NAMES).collect());
         self.save(cx);
         true
     }

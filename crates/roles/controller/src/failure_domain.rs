@@ -1,8 +1,7 @@
 //! Which failure domain holds for a cell.
 //!
 //! It is recorded, so a controller whose flag has been forgotten cannot lower it. A flag that asks for a wider one raises
-//! it, if the cell can keep its pieces apart at that level. A cell that is still at version 8 can record nothing, and goes
-//! by the flag of whichever controller leads.
+//! it, if the cell can keep its pieces apart at that level.
 
 use std::collections::BTreeSet;
 use weir_wire::{Warning, warning};

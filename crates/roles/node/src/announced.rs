@@ -7,28 +7,19 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::PieceId;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_host::Instant;
 use weir_wire::node::{Announce, NodeError, Put};
 
 /// A controller that fails over does not withdraw what it has announced. It gives no job this long.
 const KEPT_FOR: Duration = Duration::from_secs(1800);
 
+#[derive(Default)]
 pub struct Announced {
-    /// This is the controller's last word, since one whose store has been restored to version 8 announces nothing.
-    cluster_version: ClusterVersion,
     pieces: BTreeMap<PieceId, (Announce, Instant)>,
 }
 
 impl Announced {
-    pub fn new(cluster_version: ClusterVersion) -> Self {
-        Self { cluster_version, pieces: BTreeMap::new() }
-    }
-
-    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
-        self.cluster_version = version;
-    }
-
     pub fn add(&mut self, now: Instant, announce: Announce) {
         self.pieces.retain(|_, (_, at)| now - *at < KEPT_FOR);
         self.pieces.insert(announce.piece, (announce, now));
@@ -41,11 +32,10 @@ impl Announced {
 
     /// Decides on a put from the node named `worker`.
     pub fn admit(&self, now: Instant, worker: &str, put: &Put) -> Result<(), NodeError> {
-        let Ok(gate) = Gate::open(self.cluster_version) else { return Ok(()) };
         let is_announced = self.pieces.get(&put.piece).is_some_and(|(announced, at)| {
             announced.worker == worker && announced.slots == put.capacity_slots && now - *at < KEPT_FOR
         });
-        if is_announced { Ok(()) } else { Err(NodeError::Unannounced(gate)) }
+        if is_announced { Ok(()) } else { Err(NodeError::Unannounced(Gate::ALWAYS)) }
     }
 }
 
@@ -57,14 +47,13 @@ mod tests {
 
     #[test]
     fn a_piece_may_be_written_only_as_it_was_announced_and_only_once() {
-        let (version, piece, now) = (ClusterVersion::OF_THIS_RELEASE, PieceId(1), Instant(0));
+        let (piece, now) = (PieceId(1), Instant(0));
         let put =
             Put { piece, capacity_slots: 8, at: 0, last: false, class: Class::Repair, heat: Vec::new() };
-        let mut announced = Announced::new(version);
+        let mut announced = Announced::default();
         assert!(announced.admit(now, "n1", &put).is_err());
 
-        announced
-            .add(now, Announce { gate: Gate::open(version).unwrap(), piece, slots: 8, worker: "n1".into() });
+        announced.add(now, Announce { gate: Gate::ALWAYS, piece, slots: 8, worker: "n1".into() });
         assert_eq!(announced.admit(now, "n1", &put), Ok(()));
         assert!(announced.admit(now, "n2", &put).is_err());
         assert!(announced.admit(now, "n1", &Put { capacity_slots: 9, ..put.clone() }).is_err());
@@ -72,7 +61,5 @@ mod tests {
 
         announced.withdraw(piece);
         assert!(announced.admit(now, "n1", &put).is_err());
-        announced.set_cluster_version(ClusterVersion::try_from(8).unwrap());
-        assert_eq!(announced.admit(now, "n1", &put), Ok(()));
     }
 }

@@ -128,11 +128,9 @@ pub async fn send_for_ever(node: Rc<Node>) {
             Ok(Ok(heartbeat_reply)) => {
                 store.heartbeat_reply(heartbeat_reply, &heartbeat);
                 node.accepted.set(Some((heartbeat.disk, heartbeat_reply.metadata_version.store)));
-                node.announced.borrow_mut().set_cluster_version(heartbeat_reply.settings.cluster_version);
                 node.jobs.keep_to_cell_of(heartbeat_reply.metadata_version.store);
                 if heartbeat_reply.is_provisional.get().is_some() {
-                    let cluster_version = heartbeat_reply.settings.cluster_version;
-                    echo = Added::if_switched_on(cluster_version, heartbeat_reply.metadata_version);
+                    echo = Added::always(heartbeat_reply.metadata_version);
                 }
                 node.last_heartbeat.replace(LastHeartbeat {
                     load: heartbeat.load,

@@ -114,7 +114,7 @@ impl MetadataVersions {
             revision: version.revision,
             harmless_restore: harmless.map(|it| it.first.term_nonce),
         };
-        self.deletions = Added::if_switched_on(self.cluster_version, deletions);
+        self.deletions = Added::always(deletions);
     }
 
     /// Carries the deletions over to a new term, which has validated its store against what the node had seen.
@@ -205,7 +205,7 @@ mod tests {
         let verdicts = backups.map(|backup| versions.has_deleted_nothing_since_backup(of(backup, 7)));
         assert_eq!(verdicts, [true, false, false]);
 
-        versions.note_deletions(restoration.first, Added::if_switched_on(cluster_version, restoration));
+        versions.note_deletions(restoration.first, Added::always(restoration));
         assert!(versions.has_deleted_nothing_since_backup(restoration));
         assert!(!versions.has_deleted_nothing_since_backup(of(backup, 8)));
     }

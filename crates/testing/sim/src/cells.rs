@@ -13,7 +13,7 @@ use rand::rngs::SmallRng;
 use rand::seq::IndexedRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::Policy;
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Host;
 use weir_wire::Controllers;
@@ -164,7 +164,7 @@ async fn reuse_names(host: Host, directory: Vec<String>, orders: Creations) {
         };
         let _ = directory.call(&create()).await;
         // With this, no late repeat of the call can take the second volumes.
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("the release has its own version");
+        let gate = Gate::ALWAYS;
         if let Ok(bearers) = directory.call(&FindBearers { gate, names: names.clone() }).await {
             let seen = Added::new(gate, bearers);
             let _ = directory.call(&DeleteVolumes { names: names.clone(), force: true, seen }).await;

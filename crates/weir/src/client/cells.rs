@@ -6,6 +6,7 @@ use anyhow::{Context, Error, Result, bail};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
+use weir_core::compat::Gate;
 use weir_wire::admin::{GetStatus, ListCells};
 use weir_wire::control::Answer;
 use weir_wire::directory::{FindCell, GetRoom, ListCellStores};
@@ -14,7 +15,6 @@ use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
 use weir_wire::{Warning, warning};
 
-use super::sighting::gate_of;
 use super::{Client, Peer};
 
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -94,8 +94,7 @@ impl Client {
     /// Has a controller of another cluster at a cell's address refuse all further calls.
     async fn keep_to_own_cells(&self) -> Result<()> {
         let learn = async || {
-            let Some(gate) = gate_of(self).await? else { return Ok(()) };
-            let stores = self.ask(&ListCellStores { gate }).await?;
+            let stores = self.ask(&ListCellStores { gate: Gate::ALWAYS }).await?;
             for (cell, id) in self.cells().await?.into_iter().zip(0..=u16::MAX) {
                 let Some(&store) = stores.get(&CellId(id)) else { continue };
                 cell.controllers.iter().for_each(|link| link.keep_to_cell_of(store));

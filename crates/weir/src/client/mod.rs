@@ -147,30 +147,11 @@ impl Client {
 
     /// Asks all controllers at once, again and again, so that a frozen one costs no time.
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
-        self.ask_while(call, async || Ok(())).await
-    }
-
-    /// Sends the call only while `check` passes, which is made before each try. The tries that are under way when it
-    /// fails are still waited for, since one of them may be the reason.
-    async fn ask_while<C: Call<Reply = Answer<T>>, T>(
-        &self,
-        call: &C,
-        check: impl AsyncFn() -> Result<()>,
-    ) -> Result<T> {
-        let (objection, objected) = (RefCell::new(None), Cell::new(0));
         let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
         let pester = async |index: usize| loop {
-            if let Err(error) = check().await {
-                objection.replace(Some(error));
-                objected.set(objected.get() + 1);
-                if objected.get() < self.controllers.len() {
-                    std::future::pending::<()>().await;
-                }
-                return None;
-            }
             let outcome = self.controllers[index].call(call).await;
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
             refusing[index].set(matches!(
@@ -195,7 +176,6 @@ impl Client {
         if let Ok((Some(reply), ..)) = self.host.timeout(CALL_TIMEOUT, first).await {
             return reply.map_err(|misfit| Error::msg(misfit.to_string()));
         }
-        objection.take().map_or(Ok(()), Err)?;
         if let Some(status) = self.status_of_active_controller().await {
             let why = status.warnings.first().map_or("See `weir status`.", |warning| &warning.message);
             bail!("the controller gave no answer in time, so a change may or may not have been made. {why}");

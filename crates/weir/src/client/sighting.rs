@@ -2,13 +2,12 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use anyhow::{Context, Error, Result, ensure};
-use futures::future::{join_all, select_ok};
+use anyhow::{Context, Result, ensure};
+use futures::future::join_all;
 use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{DescribeVolume, GetStatus, ListVolumes, Outcome, VolumeReport};
+use weir_wire::admin::{DescribeVolume, ListVolumes, VolumeReport};
 use weir_wire::control::VolumeInfo;
-use weir_wire::rpc::Call;
 use weir_wire::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
 use weir_wire::snapshots::FindSnapshots;
 
@@ -38,21 +37,21 @@ pub struct Sighting<'a> {
 
 impl<'a> Sighting<'a> {
     /// Is for a call that the cell decides, about a volume or a snapshot that it has just described.
-    pub async fn of(cell: &'a Client, info: &VolumeInfo) -> Result<Self> {
-        Self::with(cell, vec![(info.name.clone(), Identifier::of(info.id))]).await
+    pub fn of(cell: &'a Client, info: &VolumeInfo) -> Self {
+        Self::with(cell, vec![(info.name.clone(), Identifier::of(info.id))])
     }
 
     /// Looks up volumes, or one snapshot, for a call that their cell decides.
     pub async fn in_cell(cell: &'a Client, names: &[String]) -> Result<Self> {
         let ids = identify(cell, names).await?;
         let pairs = names.iter().map(|name| anyhow::Ok((name.clone(), id_of(&ids, name)?)));
-        Self::with(cell, pairs.collect::<Result<_>>()?).await
+        Ok(Self::with(cell, pairs.collect::<Result<_>>()?))
     }
 
-    async fn with(cell: &'a Client, volumes: Vec<(String, Identifier)>) -> Result<Self> {
+    fn with(cell: &'a Client, volumes: Vec<(String, Identifier)>) -> Self {
         let bearers = volumes.iter().map(|&(_, id)| Bearer::Volume(id.now)).collect();
-        let seen = gate_of(cell).await?.map(|gate| Added::new(gate, bearers)).unwrap_or_default();
-        Ok(Self { cells: vec![(cell, Some(volumes.into_iter().collect()))], seen })
+        let seen = Added::always(bearers);
+        Self { cells: vec![(cell, Some(volumes.into_iter().collect()))], seen }
     }
 
     /// Looks up volumes for a call that gives or takes names, which the directory decides if there is one. It takes
@@ -63,20 +62,14 @@ impl<'a> Sighting<'a> {
         {
             return Self::in_cell(only, names).await;
         }
-        let seen = match gate_of(client).await? {
-            Some(gate) => Added::new(gate, client.order(&FindBearers { gate, names: names.to_vec() }).await?),
-            None => Seen::default(),
-        };
+        let seen =
+            Added::always(client.order(&FindBearers { gate: Gate::ALWAYS, names: names.to_vec() }).await?);
         let look = async |(cell, names): (&'a Client, Vec<String>)| {
             let all_exist = |ids| names.iter().try_for_each(|name| id_of(&ids, name).map(drop)).map(|()| ids);
-            match identify(cell, &names).await.and_then(all_exist) {
-                Ok(ids) => Ok((cell, Some(ids))),
-                Err(_) if seen.get().is_some() => Ok((cell, None)),
-                Err(error) => Err(error),
-            }
+            (cell, identify(cell, &names).await.and_then(all_exist).ok())
         };
         let cells = join_all(client.by_cell(names).await?.into_iter().map(look)).await;
-        Ok(Self { cells: cells.into_iter().collect::<Result<_>>()?, seen })
+        Ok(Self { cells, seen })
     }
 
     /// Returns what the call must carry.
@@ -88,21 +81,6 @@ impl<'a> Sighting<'a> {
     pub fn ids(&self) -> Option<Vec<VolumeId>> {
         let cells: Option<Vec<_>> = self.cells.iter().map(|(_, ids)| ids.as_ref()).collect();
         Some(cells?.into_iter().flat_map(BTreeMap::values).map(|id| id.now).collect())
-    }
-
-    /// Makes a call about these volumes, as [`Client::order`] does.
-    ///
-    /// Until version 9 is switched on, no call can say what was seen. So the names are looked up again before each try,
-    /// which leaves only the time that one call is under way.
-    pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, asked: &Client, call: &C) -> Result<T> {
-        let check = async || {
-            for (cell, ids) in self.cells.iter().filter(|_| self.seen.get().is_none()) {
-                let Some(ids) = ids else { continue };
-                check_same(ids, &identify_again(cell, ids).await?)?;
-            }
-            Ok(())
-        };
-        asked.ask_while(call, check).await?.map_err(Error::new)
     }
 
     /// Fails if a cell says that one of the names has lost its volume. Call this after a wait, before the first try:
@@ -124,9 +102,7 @@ impl<'a> Sighting<'a> {
             let Some(ids) = ids else { return false };
             let Ok(volumes) = cell.ask(&ListVolumes).await else { return false };
             let listed = BTreeSet::from_iter(volumes.iter().map(VolumeReport::lasting_id));
-            // Before version 9, only its name and its snapshots show a volume that has been rolled back.
-            let is_rolled_back = volumes.iter().any(|it| it.snapshots > 0 && ids.contains_key(&it.info.name));
-            if is_rolled_back || ids.values().any(|id| listed.contains(&id.lasting)) {
+            if ids.values().any(|id| listed.contains(&id.lasting)) {
                 return false;
             }
         }
@@ -164,10 +140,4 @@ async fn identify(cell: &Client, names: &[String]) -> Result<Identifiers> {
         _ => cell.ask(&ListVolumes).await?.into_iter().map(entry).collect(),
     };
     Ok(names.iter().filter_map(|name| Some((name.clone(), *all.get(name)?))).collect())
-}
-
-/// No cell switches a version on before every process of the cluster has it, so the first answer will do.
-pub(super) async fn gate_of(client: &Client) -> Result<Option<Gate<9>>> {
-    let asked = client.cells().await?.into_iter().map(|cell| Box::pin(cell.ask(&GetStatus)));
-    Ok(Gate::open(select_ok(asked).await?.0.upgrade.cluster_version).ok())
 }

@@ -128,7 +128,7 @@ impl Command {
                 let status = client.status().await?;
                 let held = Size(find(&status, &name)?.used_bytes);
                 consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
-                let even_with_last_copies = Added::if_switched_on(status.upgrade.cluster_version, lose_data);
+                let even_with_last_copies = Added::always(lose_data);
                 match client.ask(&ForgetNode { name: name.clone(), even_with_last_copies }).await? {
                     Err(unsaved) if unsaved.code == ErrorCode::Unconfirmed => eprintln!("weir: {unsaved}"),
                     outcome => outcome.map_err(anyhow::Error::msg)?,

@@ -24,6 +24,22 @@ impl<const V: u8> Gate<V> {
     }
 }
 
+/// Marks the versions before this release's own. It runs in no cell that has not switched them on.
+#[diagnostic::on_unimplemented(message = "this version may not be switched on yet: ask the cluster version")]
+pub trait AlwaysOn {}
+
+impl AlwaysOn for Gate<9> {}
+
+impl<const V: u8> Gate<V>
+where
+    Self: AlwaysOn,
+{
+    pub const ALWAYS: Self = {
+        assert!(V < VERSION, "a cell may be one version behind this release");
+        Self(())
+    };
+}
+
 impl<const V: u8> Serialize for Gate<V> {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
         if codec::current().is_none() && !serializer.is_human_readable() {
@@ -55,6 +71,19 @@ pub struct Added<const V: u8, T>(Option<T>);
 impl<const V: u8, T> Added<V, T> {
     pub fn new(_: Gate<V>, value: T) -> Self {
         Self(Some(value))
+    }
+
+    /// Fills in a field of an earlier version. For this release's own version it does not compile:
+    ///
+    /// ```compile_fail,E0277
+    /// use weir_core::compat::{Added, VERSION};
+    /// Added::<VERSION, u8>::always(1);
+    /// ```
+    pub fn always(value: T) -> Self
+    where
+        Gate<V>: AlwaysOn,
+    {
+        Self::new(Gate::ALWAYS, value)
     }
 
     /// Holds an optional value, which is dropped unless `V` has been switched on.

@@ -12,7 +12,7 @@ mod codec;
 
 use std::fmt;
 
-pub use additions::{Added, Gate, LATER_ADDITION, NotSwitchedOn};
+pub use additions::{Added, AlwaysOn, Gate, LATER_ADDITION, NotSwitchedOn};
 pub use codec::{
     DecodeError, UnknownFormat, append, decode, encode, format_is_at_least, max_encoded_bytes, with_format,
 };

@@ -76,7 +76,6 @@ impl Check {
     /// Plans the check of a job, if it needs one, and keeps the checker's own piece from the worker. `turn` differs from
     /// job to job, so that a retry has other parties.
     pub(super) fn plan(
-        gate: Gate<9>,
         (job, build): (&Job, &mut Build),
         extent: &Extent,
         nodes: &Membership,
@@ -102,7 +101,8 @@ impl Check {
         let checker = best.unwrap_or(first.node);
 
         // A repair must make do with pieces that are damaged, so it reads a witness only where it can.
-        let mut dry_run = DryRun { gate, build: build.clone(), compares_sources: job.kind.is_rewrite() };
+        let mut dry_run =
+            DryRun { gate: Gate::ALWAYS, build: build.clone(), compares_sources: job.kind.is_rewrite() };
         dry_run.build.targets.retain(|target| held.iter().any(|(piece, _)| piece.id == target.piece));
         if let Some(own) = place_on(checker).filter(|_| !is_needed(checker)) {
             build.source.pieces[own].1 = None;
@@ -125,16 +125,17 @@ impl Check {
 
     /// Returns what the nodes of the checked pieces must be told, before they will take them from the worker.
     pub(super) fn announcements(&self, nodes: &Membership, slots: u32) -> Vec<(NodeId, Announce)> {
-        let (gate, worker) = (self.dry_run.gate, nodes[self.worker].name());
-        let announce = |piece: Piece| Announce { gate, piece: piece.id, slots, worker: worker.into() };
+        let worker = nodes[self.worker].name();
+        let announce =
+            |piece: Piece| Announce { gate: Gate::ALWAYS, piece: piece.id, slots, worker: worker.into() };
         self.held.iter().map(|&(piece, _)| (piece.node, announce(piece))).collect()
     }
 
     pub(super) fn start(&self, cx: &mut Context, job: JobId, piece_slots: u32) {
-        let (gate, class) = (self.dry_run.gate, self.dry_run.build.class);
+        let class = self.dry_run.build.class;
         cx.send(self.checker, NodeCommand::DryRun(job, self.dry_run.clone()));
         for (piece, _) in &self.held {
-            let call = DigestPiece { gate, piece: piece.id, slots: piece_slots, class };
+            let call = DigestPiece { gate: Gate::ALWAYS, piece: piece.id, slots: piece_slots, class };
             cx.send(piece.node, NodeCommand::DigestPiece(job, call));
         }
     }

@@ -45,13 +45,7 @@ impl Examinations {
         Some((self.asked?.0, *self.queue.front()?))
     }
 
-    pub fn ask_a_gateway(
-        &mut self,
-        cx: &mut Context,
-        gate: Gate<9>,
-        sessions: &mut Sessions,
-        extents: &Extents,
-    ) {
+    pub fn ask_a_gateway(&mut self, cx: &mut Context, sessions: &mut Sessions, extents: &Extents) {
         let now = cx.now;
         let is_running = |id: &SessionId| sessions.get(id).is_some_and(|it| it.steady_for(now).is_some());
         if let Some((session, since)) = self.asked {
@@ -67,7 +61,7 @@ impl Examinations {
                 continue;
             };
             if let Some(session) = sessions.keys().copied().filter(is_running).choose(&mut cx.rng) {
-                sessions.tell(cx, session, Notification::Examine(gate, id.volume, extent.clone()));
+                sessions.tell(cx, session, Notification::Examine(Gate::ALWAYS, id.volume, extent.clone()));
                 self.asked = Some((session, now));
             }
             return;

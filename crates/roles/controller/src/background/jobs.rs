@@ -12,7 +12,7 @@ use std::num::NonZeroU64;
 use std::time::Duration;
 
 use rustc_hash::{FxHashMap, FxHashSet};
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::Added;
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
 use weir_wire::Warning;
@@ -185,7 +185,6 @@ struct Replaced {
 #[derive(Default)]
 pub struct Jobs {
     /// This decides whether a job may name its nodes.
-    cluster_version: ClusterVersion,
     all: BTreeMap<JobId, Job>,
     /// The jobs that have not been abandoned. An extent has one at most.
     by_extent: FxHashMap<ExtentId, JobId>,
@@ -217,10 +216,6 @@ impl Jobs {
 
     pub fn running(&self, kind: Kind) -> usize {
         self.by_kind.get(&kind).copied().unwrap_or(0)
-    }
-
-    pub fn set_cluster_version(&mut self, version: ClusterVersion) {
-        self.cluster_version = version;
     }
 
     pub fn is_building(&self, node: NodeId, piece: PieceId) -> bool {
@@ -275,10 +270,7 @@ impl Jobs {
             scheme: layout.scheme(),
             slots: slots(extent),
             pieces: layout.pieces().iter().map(offer).collect(),
-            nodes: Added::if_switched_on(
-                self.cluster_version,
-                layout.nodes().map(|node| nodes[node].name().into()).collect(),
-            ),
+            nodes: Added::always(layout.nodes().map(|node| nodes[node].name().into()).collect()),
             relays: self.relays(nodes),
         }
     }
@@ -312,7 +304,7 @@ impl Jobs {
                     index,
                     piece: piece.id,
                     address: node.record.profile.address.clone(),
-                    node: Added::if_switched_on(self.cluster_version, node.name().into()),
+                    node: Added::always(node.name().into()),
                 });
                 new_pieces.push(piece);
             }
@@ -341,7 +333,7 @@ impl Jobs {
             if has_good_piece_to_spare(nodes, extent) {
                 let when =
                     if gives_up_a_good_piece || is_disputed { Witness::Awaited } else { Witness::IfPrompt };
-                witness = Added::if_switched_on(self.cluster_version, when);
+                witness = Added::always(when);
             } else if gives_up_a_good_piece && good().count() == extent.layout.scheme().data_pieces() {
                 // Its own bytes must then be used, or a liar that called its piece damaged could have it replaced.
                 let others = source.pieces.iter_mut().zip(old).filter(|&(_, &piece)| !nodes.is_good(piece));
@@ -364,9 +356,9 @@ impl Jobs {
             check: None,
         };
         self.failed_checks.forget_old(cx.now);
-        if let Some(gate) = Gate::open(self.cluster_version).ok().filter(|_| cx.config.checks_jobs) {
+        if cx.config.checks_jobs {
             let turn = self.serial as usize;
-            job.check = Check::plan(gate, (&job, &mut build), extent, nodes, &self.failed_checks, turn);
+            job.check = Check::plan((&job, &mut build), extent, nodes, &self.failed_checks, turn);
         }
         // A repair's targets have been in the space map since they were planned.
         if kind.is_rewrite() {

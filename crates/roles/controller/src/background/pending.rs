@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
@@ -99,7 +99,7 @@ pub struct Repairs {
     pub(super) pending: FxHashMap<ExtentId, PendingRepair>,
     pub(super) degraded_bytes: u64,
     /// The extents whose pieces a job has found to disagree. Sooner or later a retry would then find the true one slow or
-    /// away, so none goes on without a witness that may yet answer. They are on record from version 9.
+    /// away, so none goes on without a witness that may yet answer. They are on record.
     pub(super) disputed: BTreeSet<ExtentId>,
     pub(super) degraded_count: usize,
     pub(super) repaired_bytes: u64,
@@ -182,12 +182,9 @@ impl Repairs {
         Self { disputed, ..Self::default() }
     }
 
-    pub fn note_dispute(&mut self, cx: &mut Context, version: ClusterVersion, id: ExtentId) {
-        if self.pending.contains_key(&id)
-            && self.disputed.insert(id)
-            && let Ok(gate) = Gate::open(version)
-        {
-            cx.put(Key::Dispute(id), &Dispute { gate });
+    pub fn note_dispute(&mut self, cx: &mut Context, id: ExtentId) {
+        if self.pending.contains_key(&id) && self.disputed.insert(id) {
+            cx.put(Key::Dispute(id), &Dispute { gate: Gate::ALWAYS });
         }
     }
 

@@ -10,7 +10,6 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::compat::Gate;
 use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
@@ -95,9 +94,7 @@ impl Repairs {
 
     pub(super) fn fence_overdue_extents(&mut self, env: &mut Resources) {
         let now = env.cx.now;
-        if Gate::<9>::open(env.cell.cluster_version()).is_err()
-            || !env.nodes.is_store_validated(now, env.cell)
-        {
+        if !env.nodes.is_store_validated(now, env.cell) {
             return;
         }
         for (&id, _) in self.open.iter().filter(|&(_, &since)| now - since >= OVERDUE_AFTER) {

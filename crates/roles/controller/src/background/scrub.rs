@@ -8,7 +8,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::IteratorRandom;
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::size::MIB;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, Scheme};
 use weir_host::Instant;
@@ -103,11 +103,9 @@ impl Scrubbing {
         }
     }
 
-    pub fn record_wrong_parity(&mut self, cx: &mut Context, version: ClusterVersion, piece: PieceId) {
-        if let Ok(gate) = Gate::open(version)
-            && self.wrong_parity.insert(piece)
-        {
-            cx.put(Key::WrongParity(piece), &WrongParity { gate });
+    pub fn record_wrong_parity(&mut self, cx: &mut Context, piece: PieceId) {
+        if self.wrong_parity.insert(piece) {
+            cx.put(Key::WrongParity(piece), &WrongParity { gate: Gate::ALWAYS });
         }
     }
 
@@ -128,13 +126,7 @@ impl Scrubbing {
 
     /// Begins a pass, and returns its number. One that is under way starts again, since what it has checked may have
     /// been damaged since.
-    pub fn begin_pass(
-        &mut self,
-        version: ClusterVersion,
-        nodes: &Membership,
-        extents: &Extents,
-        space: &SpaceAccounts,
-    ) -> u64 {
+    pub fn begin_pass(&mut self, nodes: &Membership, extents: &Extents, space: &SpaceAccounts) -> u64 {
         self.passes += 1;
         self.pass = Some(Pass {
             number: self.passes,
@@ -147,7 +139,7 @@ impl Scrubbing {
             left_out_stripes: 0,
         });
         let (finished_pass, total_bytes) = (self.report.finished_pass, extents.raw_bytes());
-        let left_out = Added::if_switched_on(version, LeftOut::default());
+        let left_out = Added::always(LeftOut::default());
         self.report = ScrubReport { finished_pass, total_bytes, left_out, ..ScrubReport::default() };
 
         self.passes

@@ -6,7 +6,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_core::{MetadataVersion, StoreId};
 use weir_host::Instant;
 use weir_wire::directory::{DirectoryVersion, Unsettled, WATCH_EVERY, WatchCell};
@@ -41,7 +41,7 @@ impl CellInfo {
         if caller.replaces == recorded {
             self.directory_refused_at.take_if(|_| is_another);
             self.directory_called_at = cx.now;
-            self.record.directory = Added::if_switched_on(self.cluster_version(), caller.now);
+            self.record.directory = Added::always(caller.now);
             self.save(cx);
         }
         Ok(recorded)
@@ -73,12 +73,14 @@ impl CellInfo {
         cx.config.has_directory && cx.now - self.could_undelete_at > CAN_UNDELETE_FOR
     }
 
-    /// Returns a gate once in each long silence of the directory.
-    pub fn take_lapse_of_marks(&mut self, now: Instant) -> Option<Gate<9>> {
-        let gate = Gate::open(self.cluster_version()).ok()?;
+    /// Returns true once in each long silence of the directory.
+    pub fn take_lapse_of_marks(&mut self, now: Instant) -> bool {
         let is_due = now - self.directory_called_at >= MARKS_LAPSE_AFTER
             && self.marks_lapsed_at.is_none_or(|lapsed_at| lapsed_at < self.directory_called_at);
-        is_due.then(|| self.marks_lapsed_at = Some(now)).map(|()| gate)
+        if is_due {
+            self.marks_lapsed_at = Some(now);
+        }
+        is_due
     }
 
     /// A cell that stands alone has all its names to itself.
@@ -87,7 +89,7 @@ impl CellInfo {
     }
 
     pub fn set_unsettled(&mut self, cx: &mut Context, unsettled: Unsettled) {
-        self.record.unsettled = Added::if_switched_on(self.cluster_version(), unsettled);
+        self.record.unsettled = Added::always(unsettled);
         self.save(cx);
     }
 
@@ -96,15 +98,12 @@ impl CellInfo {
     }
 
     pub fn set_quota_revision(&mut self, cx: &mut Context, revision: u64) {
-        self.record.quota_revision = Added::if_switched_on(self.cluster_version(), revision);
+        self.record.quota_revision = Added::always(revision);
         self.save(cx);
     }
 
     pub fn are_names_checked(&self, cx: &Context) -> Added<9, bool> {
-        Added::if_switched_on(
-            self.cluster_version(),
-            self.unsettled(cx).is_some_and(|it| it.cells_compared > 0),
-        )
+        Added::always(self.unsettled(cx).is_some_and(|it| it.cells_compared > 0))
     }
 
     /// A term without a directory gives out names that nobody compares with those of other cells.

@@ -8,7 +8,7 @@
 //! And so is even one node whose new files lie on other mounts than its former ones did, or that waits for [trust](super::trust).
 
 use rustc_hash::FxHashSet;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::{DiskId, NodeId, Piece, PieceId};
 use weir_host::Instant;
 use weir_wire::control::Extent;
@@ -60,15 +60,15 @@ impl DiskSwap {
 impl Node {
     /// Disks that it has had before are no better, since they may be the blank files of an earlier start. A node that
     /// was forgotten is expected to be empty.
-    pub(super) fn note_swap(&mut self, version: ClusterVersion) {
+    pub(super) fn note_swap(&mut self) {
         self.swap.up_to = self.pieces.keys().max().copied().filter(|_| !self.record.forgotten);
         self.swap.held = FxHashSet::default();
-        self.record.swapped_up_to = Added::if_switched_on(version, self.swap.up_to);
+        self.record.swapped_up_to = Added::always(self.swap.up_to);
     }
 
     /// New disks in a node that was retired are how that node is put back to work. But they may only stand in for its
     /// own, on which it is drained again. Call this before the record or its trust knows of the new disks.
-    pub(super) fn review_drain(&mut self, version: ClusterVersion, new_disks: DiskId) {
+    pub(super) fn review_drain(&mut self, new_disks: DiskId) {
         let has_had_them = self.record.former_disks.get().is_some_and(|former| former.contains(&new_disks));
         if self.record.forgotten {
             self.record.draining &= !self.pieces.is_empty();
@@ -79,7 +79,7 @@ impl Node {
         } else if self.record.draining && !self.trust.awaits(new_disks) {
             let awaited = self.swap.drained_disks.filter(|&disks| self.trust.awaits(disks));
             let drained = *self.swap.drained_disks.insert(awaited.unwrap_or(self.record.disk));
-            self.record.drained_disks = Added::if_switched_on(version, drained);
+            self.record.drained_disks = Added::always(drained);
             self.record.draining = has_had_them || !self.pieces.is_empty();
         }
     }
@@ -147,13 +147,7 @@ impl Membership {
 
     /// Notes that a node has come back on `disks`, which are not those in its record. New disks are expected of one that a
     /// working cell has done without, and its own disks of one that had to ask for trust.
-    pub(super) fn note_blank_return(
-        &mut self,
-        now: Instant,
-        version: ClusterVersion,
-        id: NodeId,
-        disks: DiskId,
-    ) {
+    pub(super) fn note_blank_return(&mut self, now: Instant, id: NodeId, disks: DiskId) {
         let node = &self[id];
         let is_expected = node.record.forgotten
             || node.trust.awaits(disks)
@@ -162,18 +156,12 @@ impl Membership {
         let left = node.swap.left_disks.unwrap_or(node.record.disk);
         (node.swap.left_disks, node.swap.returned_at) =
             ((left != disks && !is_expected).then_some(left), now);
-        node.record.left_disks = Added::if_switched_on(version, node.swap.left_disks);
+        node.record.left_disks = Added::always(node.swap.left_disks);
     }
 
     /// Records the mounts of a node's files, unless they are new files that lie elsewhere than the former ones. Returns
     /// whether the doubts must be reviewed.
-    pub fn note_mounts(
-        &mut self,
-        cx: &mut Context,
-        version: ClusterVersion,
-        id: NodeId,
-        disks: &Disks,
-    ) -> bool {
+    pub fn note_mounts(&mut self, cx: &mut Context, id: NodeId, disks: &Disks) -> bool {
         let Some(mounts) = disks.mounts.get() else { return false };
         let node = self.node_mut(id);
         let was_off = node.is_off_its_mounts();
@@ -193,8 +181,7 @@ impl Membership {
         identities.extend(in_service.map(|disk| (disk.path.clone(), disk.identity)));
         identities.retain(|path, _| by_path.contains_key(path));
         let NodeRecord { disk, incarnation, .. } = node.record;
-        let known =
-            Added::if_switched_on(version, KnownMounts { disks: disk, by_path, identities, incarnation });
+        let known = Added::always(KnownMounts { disks: disk, by_path, identities, incarnation });
         if node.record.mounts != known {
             node.record.mounts = known;
             self.save_node(cx, id);

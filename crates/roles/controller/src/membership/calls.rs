@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_core::NodeId;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_host::Instant;
 use weir_wire::node::Ping;
 
@@ -34,15 +34,12 @@ impl Node {
 }
 
 impl Membership {
-    /// Before version 9 is on, only inventories show whether a node can be called.
-    pub fn ping_if_due(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) {
+    pub fn ping_if_due(&mut self, cx: &mut Context, id: NodeId) {
         let node = self.node_mut(id);
         if !node.answers(cx.now) {
             node.calls.failed = None;
-        } else if let Ok(gate) = Gate::open(version)
-            && node.calls.next_ping.take_if(|at| *at <= cx.now).is_some()
-        {
-            cx.send(id, NodeCommand::Ping(Ping { gate }));
+        } else if node.calls.next_ping.take_if(|at| *at <= cx.now).is_some() {
+            cx.send(id, NodeCommand::Ping(Ping { gate: Gate::ALWAYS }));
         }
     }
 

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_core::NodeId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_host::Instant;
 use weir_wire::status::NodeState;
 
@@ -79,10 +79,10 @@ impl Membership {
     }
 
     /// Saves a suspect node's downtime once a second, so that it is lost in time however often the leader changes.
-    pub fn record_downtime(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) {
+    pub fn record_downtime(&mut self, cx: &mut Context, id: NodeId) {
         let node = self.node_mut(id);
         let downtime = Duration::from_secs(node.downtime.min(cx.config.rebuild_after).as_secs());
-        let record = Added::if_switched_on(version, downtime);
+        let record = Added::always(downtime);
         if node.state == NodeState::Suspect
             && !downtime.is_zero()
             && record.get() > node.record.downtime.get()

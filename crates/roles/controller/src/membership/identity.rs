@@ -2,11 +2,9 @@
 //! disks that hold the data.
 
 use weir_core::NodeId;
-use weir_core::compat::Gate;
 use weir_wire::control::Heartbeat;
 
 use super::{Membership, Node};
-use crate::cell_info::CellInfo;
 
 impl Membership {
     /// Fails if the disks are on record for another node. Under this name, every piece on them would be out of place.
@@ -32,20 +30,6 @@ impl Membership {
                 "its disks are those of {owner}: start it as {owner}, or give each node its own disks. Erase them only \
                  if {owner} no longer needs them"
             )),
-        }
-    }
-
-    /// Until version 9 is switched on, a job knows its nodes only by their addresses. So a node gets another's address
-    /// only once that one is suspect, which ends the jobs that write to it.
-    pub(super) fn check_address_is_free(&self, cell: &CellInfo, beat: &Heartbeat) -> Result<(), String> {
-        if Gate::<9>::open(cell.cluster_version()).is_ok() {
-            return Ok(());
-        }
-        let profile = &beat.profile;
-        let is_there = |node: &Node| node.is_up() && node.record.profile.address == profile.address;
-        match self.iter().find(|(_, node)| is_there(node) && node.name() != profile.name) {
-            Some((_, node)) => Err(format!("{} was at {} a moment ago", node.name(), profile.address)),
-            None => Ok(()),
         }
     }
 }

@@ -6,7 +6,6 @@
 use std::time::Duration;
 
 use weir_core::NodeId;
-use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::Instant;
 
 use super::{Membership, Node, NodeChange};
@@ -67,10 +66,9 @@ impl Membership {
         }
     }
 
-    pub fn check_isolation_if_due(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) {
+    pub fn check_isolation_if_due(&mut self, cx: &mut Context, id: NodeId) {
         let node = self.node_mut(id);
-        let (may_check, isolation) =
-            (node.answers(cx.now) && Gate::<9>::open(version).is_ok(), &mut node.isolation);
+        let (may_check, isolation) = (node.answers(cx.now), &mut node.isolation);
         let is_routine = isolation.routine_check <= cx.now;
         if is_routine {
             isolation.routine_check = cx.now + CHECK_EVERY;

@@ -2,7 +2,6 @@
 
 use std::collections::BTreeSet;
 
-use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::control::Extent;
@@ -11,7 +10,6 @@ use weir_wire::{AdminError, refusal};
 
 use super::witnesses::{Seat, Standing};
 use super::{Membership, Node, NodeChange};
-use crate::cell_info::CellInfo;
 use crate::context::Context;
 use crate::extents::{Extents, is_open};
 use crate::ownership::Volumes;
@@ -115,19 +113,12 @@ impl Membership {
     pub fn check_has_no_last_copy(
         &self,
         cx: &Context,
-        cell: &CellInfo,
         extents: &Extents,
         name: &str,
     ) -> Result<(), AdminError> {
         let id = self.named(name)?;
         let node = &self[id];
-        // A command cannot insist before version 9 is on, and a dead node of the old release keeps it from being
-        // switched on.
-        let can_insist = Gate::<9>::open(cell.cluster_version()).is_ok();
-        // A store that has not been validated declares no node lost, and this command is what ends that wait.
-        let is_given_up = node.record.lost
-            || !self.is_store_validated(cx.now, cell) && node.downtime >= cx.config.rebuild_after;
-        if node.is_up() || node.record.forgotten || (is_given_up && !can_insist) {
+        if node.is_up() || node.record.forgotten {
             return Ok(());
         }
         let needs_node = |extent: &&ExtentId| {
@@ -137,15 +128,11 @@ impl Membership {
                 && others.filter(|&&piece| self.may_stand_in(cx.now, extent, piece)).count()
                     < extent.layout.scheme().data_pieces()
         };
-        let or_else = match can_insist {
-            true => "add --lose-data to give that up",
-            false => "wait until it has been away for long enough to be lost",
-        };
         let is_doubtful = |node: &Node| !node.can_vouch(cx.now) || node.inventory.emptied_up_to.is_some();
         match self.extents_at_risk(id, is_doubtful).iter().filter(needs_node).count() {
             0 => Ok(()),
             count => Err(refusal!(LastCopy, "{name} may have the last copy of data, in {count} of its extents: start it or the other nodes \
-                 that are away, or {or_else}"
+                 that are away, or add --lose-data to give that up"
             ).node(name)),
         }
     }

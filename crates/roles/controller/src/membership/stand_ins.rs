@@ -7,7 +7,6 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::compat::ClusterVersion;
 use weir_core::{ExtentId, NodeId, Piece, PieceId};
 use weir_wire::control::ExtentState;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport};
@@ -25,7 +24,6 @@ impl Membership {
     pub fn take_stand_ins(
         &mut self,
         cx: &mut Context,
-        version: ClusterVersion,
         volumes: &Volumes,
         extents: &Extents,
         unplaceable: &BTreeSet<ExtentId>,
@@ -40,7 +38,7 @@ impl Membership {
             if is_known
                 && !self.are_too_many_blank(volumes)
                 && node.pieces.iter().all(is_spared)
-                && self.trust_stand_ins(cx, version, id)
+                && self.trust_stand_ins(cx, id)
             {
                 let node = &self[id];
                 for DiskReport { path, tier, .. } in

@@ -8,7 +8,7 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::Added;
 use weir_core::{DiskId, NodeId};
 use weir_wire::control::Heartbeat;
 use weir_wire::disk::{DiskReport, DiskState, Disks};
@@ -172,18 +172,12 @@ fn by_path<'a>(disks: impl Iterator<Item = &'a DiskReport>) -> BTreeMap<String, 
 
 impl Membership {
     /// Call this before the mounts of a heartbeat are recorded. Returns whether the doubts must be reviewed.
-    pub fn review_trust(
-        &mut self,
-        cx: &mut Context,
-        version: ClusterVersion,
-        id: NodeId,
-        disks: &Disks,
-    ) -> bool {
+    pub fn review_trust(&mut self, cx: &mut Context, id: NodeId, disks: &Disks) -> bool {
         let node = &self[id];
         let mut trust = node.trust.clone();
         match trust.asked_since.and_then(|_| node.is_on_its_file_systems(disks)) {
             Some(true) => trust.asked_since = None,
-            Some(false) if trust.is_given() || self.may_trust(version, id) => {
+            Some(false) if trust.is_given() || self.may_trust(id) => {
                 trust.left = trust.left.or(trust.asked_since.take());
             }
             _ => {}
@@ -210,46 +204,39 @@ impl Membership {
                 trust.given_up.retain(|_, identity| disks.each.iter().any(|disk| disk.identity == *identity));
             }
             if !replaced.is_empty() {
-                match trust.is_given() || self.may_trust(version, id) {
+                match trust.is_given() || self.may_trust(id) {
                     true => trust.give_up(&replaced),
                     false => trust.is_asked_for_a_file = true,
                 }
             }
         }
         self.node_mut(id).disks.replaceable_on_trust = node.replaceable_on_trust(disks);
-        self.set_trust(cx, version, id, trust)
+        self.set_trust(cx, id, trust)
     }
 
     /// Returns whether the node may give up its missing disks, and records it if that is on trust.
-    pub(super) fn trust_stand_ins(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId) -> bool {
+    pub(super) fn trust_stand_ins(&mut self, cx: &mut Context, id: NodeId) -> bool {
         let (mut trust, replaceable) = (self[id].trust.clone(), &self[id].disks.replaceable_on_trust);
         if trust.is_asked_for_a_file
             || self[id].keeps_replaced_disks()
-            || !replaceable.is_empty() && !self.may_trust(version, id)
+            || !replaceable.is_empty() && !self.may_trust(id)
         {
             return false;
         }
         trust.give_up(replaceable);
-        self.set_trust(cx, version, id, trust);
+        self.set_trust(cx, id, trust);
         true
     }
 
-    /// Until version 9 is switched on, any node that this term has not heard, or that asks too, may have been trusted by
-    /// the last.
-    fn may_trust(&self, version: ClusterVersion, id: NodeId) -> bool {
-        let is_recorded = Gate::<9>::open(version).is_ok();
-        let may_have_trust = |node: &Node| {
-            let is_unknown = !node.heard && !node.record.lost && !node.is_overdue;
-            node.trust.is_given() || !is_recorded && (is_unknown || node.trust.is_asked_for())
-        };
-        !self.all.iter().any(|it| it.domain != self[id].domain && !it.record.forgotten && may_have_trust(it))
+    fn may_trust(&self, id: NodeId) -> bool {
+        !self.all.iter().any(|it| it.domain != self[id].domain && !it.record.forgotten && it.trust.is_given())
     }
 
-    fn set_trust(&mut self, cx: &mut Context, version: ClusterVersion, id: NodeId, trust: Trust) -> bool {
+    fn set_trust(&mut self, cx: &mut Context, id: NodeId, trust: Trust) -> bool {
         let node = self.node_mut(id);
         let record = match trust == Trust::default() {
             true => Added::default(),
-            false => Added::if_switched_on(version, trust.clone()),
+            false => Added::always(trust.clone()),
         };
         let has_changed = node.trust != trust || node.record.trust != record;
         if has_changed {

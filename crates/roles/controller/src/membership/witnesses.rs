@@ -359,7 +359,7 @@ impl Membership {
         self.ids().for_each(|id| self.note_service(cx, cell, id));
         self.call_witnesses(cx, cell, None);
         self.ids().for_each(|id| self.seat_if_back(cx, cell, id));
-        self.ids().for_each(|id| self.record_standing(cx, cell, id));
+        self.ids().for_each(|id| self.record_standing(cx, id));
     }
 
     fn finish_changes_of_seats(&mut self) {
@@ -379,7 +379,7 @@ impl Membership {
         let seat = &mut self.node_mut(id).seat;
         // One that was still leaving has to wait as well, since its leave may be in the store.
         (seat.standing, seat.changes_with) = (Standing::Witness, Some(SaveTicket(u64::MAX)));
-        self.record_standing(cx, cell, id);
+        self.record_standing(cx, id);
         let ticket = if cell.has_never_had_volumes() { SaveTicket(0) } else { self.ask_to_save(cx, cell) };
         self.node_mut(id).seat.changes_with = Some(ticket);
         self.finish_changes_of_seats();
@@ -418,13 +418,13 @@ impl Membership {
             let ticket = self.ask_to_save(cx, cell);
             let seat = &mut self.node_mut(id).seat;
             (seat.standing, seat.changes_with) = (Standing::Excused, Some(ticket));
-            self.record_standing(cx, cell, id);
+            self.record_standing(cx, id);
         }
     }
 
-    pub fn record_standing(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+    pub fn record_standing(&mut self, cx: &mut Context, id: NodeId) {
         let node = self.node_mut(id);
-        let standing = Added::if_switched_on(cell.cluster_version(), node.seat.standing);
+        let standing = Added::always(node.seat.standing);
         if node.record.standing != standing {
             node.record.standing = standing;
             self.save_node(cx, id);

@@ -5,7 +5,6 @@
 //! the change is complete.
 
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
 use weir_wire::admin::ChangeAttachments;
 use weir_wire::{AdminError, ErrorCode, refusal};
 
@@ -39,16 +38,7 @@ impl Volumes {
             .volume(name));
         }
         let writers = match record.info.shared {
-            true => {
-                let gate = Gate::open(cell.cluster_version()).map_err(|error| {
-                    refusal!(
-                        NeedsUpgrade,
-                        "volume '{name}' is shared, and cannot have attachments yet: {error}"
-                    )
-                    .volume(name)
-                })?;
-                record.writers.changed_while_shared(gate, &call.change, call.revision)
-            }
+            true => record.writers.changed_while_shared(&call.change, call.revision),
             false => record.writers.changed(&call.change, call.revision, next_fencing_token),
         };
         let writers = writers.map_err(|refusal| {

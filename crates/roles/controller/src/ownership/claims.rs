@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::Added;
 use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::{
@@ -26,13 +26,7 @@ pub enum ClaimDecision {
 impl Volumes {
     /// Finds a volume for a new connection, and issues its fencing token. The term must be confirmed before the token
     /// goes out, because a later term may have issued higher ones.
-    pub fn lookup(
-        &mut self,
-        cx: &Context,
-        sessions: &Sessions,
-        version: ClusterVersion,
-        call: &Lookup,
-    ) -> Option<LookedUp> {
+    pub fn lookup(&mut self, cx: &Context, sessions: &Sessions, call: &Lookup) -> Option<LookedUp> {
         if call.tenant.is_some() {
             self.check_keeps_tenant(&call.name).ok()?;
         }
@@ -44,7 +38,7 @@ impl Volumes {
             true => Standing::MayBeWrittenIn(record.epoch),
             false => Standing::NoWriterBefore(Epoch(record.epoch.0 + 1)),
         };
-        let standing = Added::if_switched_on(version, standing);
+        let standing = Added::always(standing);
         self.note_lookup(info.id);
         let (is_name_checked, fencing_token) = (Added::default(), self.issue_fencing_token(cx));
         Some(LookedUp { info, attachments, standing, is_name_checked, fencing_token })
@@ -99,13 +93,7 @@ impl Volumes {
     }
 
     /// The claim's session must exist. This may ask the present owner to hand over, or end its expired session.
-    pub fn decide_claim(
-        &mut self,
-        cx: &mut Context,
-        sessions: &mut Sessions,
-        version: ClusterVersion,
-        claim: Claim,
-    ) -> ClaimDecision {
+    pub fn decide_claim(&mut self, cx: &mut Context, sessions: &mut Sessions, claim: Claim) -> ClaimDecision {
         let Claim { session, volume: id, held, .. } = claim;
 
         let Some(volume) = self.all.get(&id) else { return ClaimDecision::Answer(Claimed::NoSuchVolume) };
@@ -119,8 +107,7 @@ impl Volumes {
             claim.writer.filter(|writer| !info.is_snapshot && (!info.shared || writer.attachment.is_some()));
         let needs_ownership = writer.is_some() && !info.shared;
         let (gateway, next_fencing_token) = (&sessions[&session].record.name, self.next_fencing_token(cx));
-        let take_over =
-            |writer| writers.taken_over_by(writer, gateway, next_fencing_token, Gate::open(version).ok());
+        let take_over = |writer| writers.taken_over_by(writer, gateway, next_fencing_token);
         let new_writers = match writer.map(take_over).transpose() {
             Ok(new_writers) => new_writers.filter(|new_writers| new_writers != writers),
             Err(refusal) => return ClaimDecision::Answer(Claimed::Refused(refusal)),

@@ -5,7 +5,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::{ExtentNumber, VolumeId};
 use weir_host::Instant;
 use weir_wire::loss::{AcceptLoss, ReportLoss};
@@ -29,13 +29,13 @@ impl Volumes {
 
     /// Call this when the owner opens or seals an extent, which it does only after its replay. It may not have needed
     /// the acceptance, if the disks have returned.
-    pub fn end_loss(&mut self, cx: &mut Context, version: ClusterVersion, id: VolumeId) {
+    pub fn end_loss(&mut self, cx: &mut Context, id: VolumeId) {
         let volume = self.volume_mut(id);
         volume.loss_reported_at = None;
         if let Some(&accepted) = volume.record.accepted_loss.get().filter(|it| it.below > ExtentNumber(0)) {
             // The call's number stays, so that a late repeat is still known as one.
             let used_up = AcceptedLoss { below: ExtentNumber(0), ..accepted };
-            volume.record.accepted_loss = Added::if_switched_on(version, used_up);
+            volume.record.accepted_loss = Added::always(used_up);
             self.save_volume(cx, id);
         }
     }

@@ -2,7 +2,7 @@
 
 use rand::Rng;
 use weir_core::VolumeId;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_wire::names::RenameVolume;
 use weir_wire::writers::AttachmentId;
 
@@ -37,10 +37,10 @@ impl Volumes {
     }
 
     /// Takes off a deletion's mark, and gives the name a number for which no deletion has been recorded.
-    pub fn outlast_deletion(&mut self, cx: &mut Context, gate: Gate<9>, id: VolumeId) {
+    pub fn outlast_deletion(&mut self, cx: &mut Context, id: VolumeId) {
         let record = &mut self.volume_mut(id).record;
         tracing::warn!(volume = record.info.name, "a deletion is called off, since the directory is silent");
-        record.named_by = Added::new(gate, cx.rng.random());
+        record.named_by = Added::always(cx.rng.random());
         self.set_marked(cx, id, false);
     }
 

@@ -8,7 +8,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::time::Duration;
 
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 
@@ -41,27 +41,15 @@ impl Sessions {
             let uses = self.uses.entry(id).or_insert(Uses::at(gateway));
             uses.volumes.insert(volume, now);
         }
-        self.are_uses_recorded = !self.uses.is_empty();
     }
 
-    /// The volume must exist. Before version 9 only this term knows of the use.
-    pub fn note_use(&mut self, cx: &mut Context, version: ClusterVersion, id: SessionId, volume: VolumeId) {
+    /// The volume must exist.
+    pub fn note_use(&mut self, cx: &mut Context, id: SessionId, volume: VolumeId) {
         let Some(gateway) = self.all.get(&id).map(|session| &session.record.name) else { return };
         let new = || Uses::at(gateway.clone());
         let is_new = self.uses.entry(id).or_insert_with(new).volumes.insert(volume, cx.now).is_none();
-        if let (true, Ok(gate)) = (is_new, Gate::open(version)) {
-            cx.put(Key::Use(id, volume), &UseRecord { gate, gateway: gateway.clone() });
-            self.are_uses_recorded = true;
-        }
-    }
-
-    /// Records the uses from before version 9 was switched on.
-    pub fn record_uses(&mut self, cx: &mut Context, version: ClusterVersion) {
-        let Ok(gate) = Gate::open(version) else { return };
-        self.are_uses_recorded = true;
-        for (&id, uses) in &self.uses {
-            let record = UseRecord { gate, gateway: uses.gateway.clone() };
-            uses.volumes.keys().for_each(|&volume| cx.put(Key::Use(id, volume), &record));
+        if is_new {
+            cx.put(Key::Use(id, volume), &UseRecord { gate: Gate::ALWAYS, gateway: gateway.clone() });
         }
     }
 
@@ -88,7 +76,7 @@ impl Sessions {
 
     pub(super) fn end_uses_of_volume(&mut self, cx: &mut Context, volume: VolumeId) {
         self.uses.retain(|&id, uses| {
-            if uses.volumes.remove(&volume).is_some() && self.are_uses_recorded {
+            if uses.volumes.remove(&volume).is_some() {
                 cx.delete(Key::Use(id, volume));
             }
             !uses.volumes.is_empty()
@@ -106,9 +94,7 @@ impl Sessions {
     fn end_uses_of(&mut self, cx: &mut Context, id: SessionId, ends: impl Fn(VolumeId, Instant) -> bool) {
         let Some(uses) = self.uses.get_mut(&id) else { return };
         for (volume, _) in uses.volumes.extract_if(.., |&volume, heard_of| ends(volume, *heard_of)) {
-            if self.are_uses_recorded {
-                cx.delete(Key::Use(id, volume));
-            }
+            cx.delete(Key::Use(id, volume));
         }
         if uses.volumes.is_empty() {
             self.uses.remove(&id);

@@ -69,13 +69,12 @@ pub enum ChangeRefusal {
 
 impl Writers {
     /// Returns the state once `connection`, at `gateway`, has become the writer. The `next_fencing_token` is higher than
-    /// that of any connection so far. Without the `gate` the claim cannot be recorded, so any newer connection takes over.
+    /// that of any connection so far.
     pub fn taken_over_by(
         &self,
         connection: ConnectionId,
         gateway: &str,
         next_fencing_token: FencingToken,
-        gate: Option<Gate<9>>,
     ) -> Result<Self, WriteRefusal> {
         let ConnectionId { fencing_token: writer, attachment } = connection;
         self.attachments.check(attachment, gateway)?;
@@ -84,31 +83,29 @@ impl Writers {
         let sharer = attachment.filter(|&id| self.attachments.sharers().iter().any(|sharer| sharer.id == id));
         let last = self.last_claims().find(|claim| claim.sharer == sharer && claim.writer != writer);
         let migration = successors.iter().position(|successor| Some(successor.id) == attachment);
-        match (migration, last.zip(gate)) {
+        match (migration, last) {
             // The migration may have failed, and its source have been resumed, while this write was held up.
-            (Some(place), Some((last, gate)))
+            (Some(place), Some(last))
                 if writer < last.next_fencing_token && successors[place].refuses_late_writes() =>
             {
-                return Err(WriteRefusal::MustReconnect(gate));
+                return Err(WriteRefusal::MustReconnect(Gate::ALWAYS));
             }
             (Some(place), _) => *holder = successors.drain(..=place).next_back(),
             _ if sharer.is_none() && writer < self.lowest_fencing_token => {
                 return Err(WriteRefusal::Superseded);
             }
-            (_, Some((last, _))) if writer < last.writer => return Err(WriteRefusal::Superseded),
-            (_, Some((last, gate))) if writer < last.next_fencing_token => {
-                return Err(WriteRefusal::Outdated(gate));
+            (_, Some(last)) if writer < last.writer => return Err(WriteRefusal::Superseded),
+            (_, Some(last)) if writer < last.next_fencing_token => {
+                return Err(WriteRefusal::Outdated(Gate::ALWAYS));
             }
             _ => {}
         }
         if sharer.is_none() {
             after.lowest_fencing_token = writer;
         }
-        if let Some(gate) = gate {
-            let others = self.last_claims().filter(|claim| claim.sharer != sharer);
-            let claims = others.chain([LastClaim { sharer, writer, next_fencing_token }]);
-            after.last_claims = Added::new(gate, claims.collect());
-        }
+        let others = self.last_claims().filter(|claim| claim.sharer != sharer);
+        let claims = others.chain([LastClaim { sharer, writer, next_fencing_token }]);
+        after.last_claims = Added::always(claims.collect());
         Ok(after)
     }
 
@@ -209,7 +206,6 @@ impl Writers {
     /// Works like [`Self::changed`], for a shared volume.
     pub fn changed_while_shared(
         &self,
-        gate: Gate<9>,
         change: &AttachmentChange,
         revision: u64,
     ) -> Result<Self, ChangeRefusal> {
@@ -232,13 +228,10 @@ impl Writers {
         if revision != self.attachments.revision {
             return Err(ChangeRefusal::ChangedMeanwhile);
         }
-        let attachments = Attachments {
-            revision: revision + 1,
-            sharers: Added::new(gate, sharers),
-            ..Attachments::default()
-        };
+        let attachments =
+            Attachments { revision: revision + 1, sharers: Added::always(sharers), ..Attachments::default() };
         let remaining = self.last_claims().filter(|claim| claim.sharer.is_some_and(|id| attachments.has(id)));
-        Ok(Self { last_claims: Added::new(gate, remaining.collect()), attachments, ..self.clone() })
+        Ok(Self { last_claims: Added::always(remaining.collect()), attachments, ..self.clone() })
     }
 
     /// Whether the owner may be writing for somebody who may not write in the `later` state.
@@ -250,7 +243,6 @@ impl Writers {
 
 #[cfg(test)]
 mod tests {
-    use weir_core::compat::ClusterVersion;
 
     use super::*;
 
@@ -266,10 +258,7 @@ mod tests {
                 id: AttachmentId(id),
                 gateway: "g0".into(),
                 address: "".into(),
-                accepts_late_writes: Added::if_switched_on(
-                    ClusterVersion::OF_THIS_RELEASE,
-                    accepts_late_writes,
-                ),
+                accepts_late_writes: Added::always(accepts_late_writes),
             },
             mode,
         )
@@ -293,7 +282,6 @@ mod tests {
             },
             "g0",
             FencingToken(fencing_token + 1),
-            Gate::open(ClusterVersion::OF_THIS_RELEASE).ok(),
         )
     }
 
@@ -308,31 +296,29 @@ mod tests {
     fn an_attachment_writes_only_through_its_own_gateway() {
         let connection = ConnectionId { fencing_token: FencingToken(11), attachment: Some(AttachmentId(1)) };
         let writers = after(&[attach(1, AttachMode::Exclusive)]);
-        let taken_over = writers.taken_over_by(connection, "g1", FencingToken(12), None);
+        let taken_over = writers.taken_over_by(connection, "g1", FencingToken(12));
         assert_eq!(taken_over, Err(WriteRefusal::Attached("g0".into())));
     }
 
     #[test]
     fn a_connection_that_was_open_at_the_writer_s_last_claim_never_takes_over() {
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
         let writer = ConnectionId { fencing_token: FencingToken(1), attachment: None };
-        let writers = Writers::default().taken_over_by(writer, "g0", FencingToken(3), Some(gate)).unwrap();
-        assert_eq!(write(&writers, 2, None), Err(WriteRefusal::Outdated(gate)));
+        let writers = Writers::default().taken_over_by(writer, "g0", FencingToken(3)).unwrap();
+        assert_eq!(write(&writers, 2, None), Err(WriteRefusal::Outdated(Gate::ALWAYS)));
         assert!(write(&writers, 1, None).is_ok() && write(&writers, 3, None).is_ok());
     }
 
     #[test]
     fn each_attachment_of_a_shared_volume_has_a_writer_of_its_own_until_it_is_detached() {
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
         let change = |writers: Writers, change| {
-            writers.changed_while_shared(gate, &change, writers.attachments.revision).unwrap()
+            writers.changed_while_shared(&change, writers.attachments.revision).unwrap()
         };
         let attached = [1, 2].map(|id| attach(id, AttachMode::Exclusive));
         let writers = attached.into_iter().fold(Writers::default(), change);
         let writers = write(&write(&writers, 20, Some(1)).unwrap(), 15, Some(2)).unwrap();
         assert_eq!(write(&writers, 19, Some(1)), Err(WriteRefusal::Superseded));
 
-        let later = change(writers.clone(), AttachmentChange::DetachOne(gate, AttachmentId(1)));
+        let later = change(writers.clone(), AttachmentChange::DetachOne(Gate::ALWAYS, AttachmentId(1)));
         assert!(writers.is_narrowed_in(&later));
         assert_eq!(write(&later, 20, Some(1)), Err(WriteRefusal::AttachmentEnded));
         assert_eq!(write(&later, 14, Some(2)), Err(WriteRefusal::Superseded));

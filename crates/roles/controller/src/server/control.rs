@@ -278,9 +278,6 @@ fn renew(
             }
         };
         // A gateway would hold the version of a wrong store against the right one. It takes its first from a grant.
-        if seen.is_none() && leader.look(|state| state.must_withhold_renewal(session)) {
-            return Err(NotActive);
-        }
         let kept = seen.filter(|_| !leader.look(ControllerState::may_spread_versions));
         let metadata_version = kept.unwrap_or(leader.leadership.metadata_version());
         Ok(reply.map(|renewal| Renewal { lease, metadata_version, ..renewal }))

@@ -69,7 +69,7 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             let SealDeleteBatch { seal, delete, provenances } = batch.clone();
             let provenances = match provenances.is_empty() {
                 true => Added::default(),
-                false => Added::if_switched_on(leader.look(|state| state.cluster_version()), provenances),
+                false => Added::always(provenances),
             };
             let call = SealAndDelete {
                 metadata_version,

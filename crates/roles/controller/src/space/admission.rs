@@ -398,16 +398,15 @@ impl SpaceAccounts {
         };
         let small_extent_slots = self.small_extent_slots(extents);
 
-        let version = self.settings.cluster_version;
         let is_overfilled = self.deficit_bytes > 0 && self.is_overfilled();
         let summary = Space {
             write_admission: self.levels.map(|level| level.write_admission),
             garbage_allowance,
             small_extent_slots,
             under_pressure,
-            refuses_shared_trims: Added::if_switched_on(version, is_scarce),
-            is_overfilled: Added::if_switched_on(version, is_overfilled),
-            useless_stripes: Added::if_switched_on(version, self.useless_stripes.keys().copied().collect()),
+            refuses_shared_trims: Added::always(is_scarce),
+            is_overfilled: Added::always(is_overfilled),
+            useless_stripes: Added::always(self.useless_stripes.keys().copied().collect()),
         };
         cx.wake_if(summary.urgent_part() != self.summary.urgent_part());
         self.summary = summary;

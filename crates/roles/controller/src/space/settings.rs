@@ -27,6 +27,6 @@ pub(super) fn derive_settings(
         encode_after: cx.config.encode_after,
         heat_half_life: cx.config.heat_half_life.unwrap_or(derived),
         max_extent_slots,
-        rebuild_after: Added::if_switched_on(cell.cluster_version(), cx.config.rebuild_after),
+        rebuild_after: Added::always(cx.config.rebuild_after),
     }
 }

@@ -1,6 +1,5 @@
 //! Starting the background work that has become possible, and taking in its results.
 
-use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::control::{Examined, Refusal};
@@ -31,14 +30,7 @@ impl ControllerState {
             self.with_repairs(|repairs, env| repairs.start_repairs(env));
             let (rewrites, _, repairs, mut env) = self.background();
             rewrites.start_rewrites(&mut env, repairs);
-            if let Ok(gate) = Gate::open(self.cell.cluster_version()) {
-                self.scrubbing.examinations.ask_a_gateway(
-                    &mut self.cx,
-                    gate,
-                    &mut self.sessions,
-                    &self.extents,
-                );
-            }
+            self.scrubbing.examinations.ask_a_gateway(&mut self.cx, &mut self.sessions, &self.extents);
             self.scrubbing.start_scrubs(&mut self.cx, &self.nodes, &self.extents, &self.jobs, &self.repairs);
         }
     }
@@ -95,8 +87,7 @@ impl ControllerState {
 
     /// Begins a pass over all data, and returns its number.
     pub fn start_scrub(&mut self) -> u64 {
-        let pass =
-            self.scrubbing.begin_pass(self.cell.cluster_version(), &self.nodes, &self.extents, &self.space);
+        let pass = self.scrubbing.begin_pass(&self.nodes, &self.extents, &self.space);
         self.dispatch();
         pass
     }
@@ -140,7 +131,7 @@ impl ControllerState {
             // A job that has begun since the check may be decoding from it.
             self.abandon_job_on(extent);
             self.repairs.end_dispute(&mut self.cx, extent);
-            self.scrubbing.record_wrong_parity(&mut self.cx, self.cell.cluster_version(), piece.id);
+            self.scrubbing.record_wrong_parity(&mut self.cx, piece.id);
             self.mark_faulty(piece.node, piece.id, PieceFault::Wrong);
         }
         self.dispatch();
@@ -197,7 +188,7 @@ impl ControllerState {
         tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
         let cause = job.cause_of(error.as_ref());
         if job.has_met_disagreement(error.as_ref()) {
-            self.repairs.note_dispute(&mut self.cx, self.cell.cluster_version(), job.extent);
+            self.repairs.note_dispute(&mut self.cx, job.extent);
             self.scrubbing.examinations.want(job.extent);
         } else if let Some(JobError::Unreadable { at }) = error {
             self.repairs.note_unreadable(job.extent, at);

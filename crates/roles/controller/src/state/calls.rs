@@ -117,10 +117,9 @@ impl ControllerState {
     }
 
     pub fn lookup(&mut self, call: &Lookup) -> Option<LookedUp> {
-        let version = self.cell.cluster_version();
-        let found = self.volumes.lookup(&self.cx, &self.sessions, version, call)?;
+        let found = self.volumes.lookup(&self.cx, &self.sessions, call)?;
         if let Some(&session) = call.session.get() {
-            self.sessions.note_use(&mut self.cx, version, session, found.info.id);
+            self.sessions.note_use(&mut self.cx, session, found.info.id);
         }
         Some(LookedUp { is_name_checked: self.cell.are_names_checked(&self.cx), ..found })
     }

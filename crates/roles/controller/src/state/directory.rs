@@ -2,7 +2,7 @@
 //!
 //! The number of the next volume doubles as the directory's permit. It is durable, and never falls.
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_core::{CellId, MetadataVersion, Policy, VolumeId};
 use weir_wire::admin::GrowVolume;
 use weir_wire::control::{Answer, NotActive};
@@ -76,17 +76,14 @@ impl ControllerState {
             permit: self.cell.permit(),
             names: self.volumes.names(),
             marked: marked.collect(),
-            requests: Added::if_switched_on(cluster_version, self.volumes.naming_requests()),
-            tenants: Added::if_switched_on(cluster_version, self.volumes.tenants_by_name()),
-            directory: Added::if_switched_on(cluster_version, directory),
-            unsettled: Added::if_switched_on(
-                cluster_version,
-                self.cell.unsettled(&self.cx).cloned().unwrap_or_default(),
-            ),
-            quotas: Added::if_switched_on(
-                cluster_version,
-                QuotaCopy { revision: self.cell.quota_revision(), quotas: self.tenants.quotas().clone() },
-            ),
+            requests: Added::always(self.volumes.naming_requests()),
+            tenants: Added::always(self.volumes.tenants_by_name()),
+            directory: Added::always(directory),
+            unsettled: Added::always(self.cell.unsettled(&self.cx).cloned().unwrap_or_default()),
+            quotas: Added::always(QuotaCopy {
+                revision: self.cell.quota_revision(),
+                quotas: self.tenants.quotas().clone(),
+            }),
         })
     }
 
@@ -142,14 +139,13 @@ impl ControllerState {
     /// Serves the marked volumes again if the directory has been silent for long. It may have recorded their deletion, so
     /// each is listed from now on as another volume than the one which was found unused.
     pub(super) fn watch_marks(&mut self) {
-        let Some(gate) = self.is_validated().then(|| self.cell.take_lapse_of_marks(self.cx.now)).flatten()
-        else {
+        if !self.is_validated() || !self.cell.take_lapse_of_marks(self.cx.now) {
             return;
-        };
+        }
         let marked = self.volumes.iter().filter(|(_, volume)| volume.record.is_marked_for_deletion);
         let marked = Vec::from_iter(marked.filter(|(_, volume)| volume.record.is_listed).map(|(id, _)| id));
         if !marked.is_empty() && self.cell.void_permit(&mut self.cx).is_ok() {
-            marked.iter().for_each(|&id| self.volumes.outlast_deletion(&mut self.cx, gate, id));
+            marked.iter().for_each(|&id| self.volumes.outlast_deletion(&mut self.cx, id));
             self.hide_until_saved(marked);
         }
     }
@@ -161,9 +157,7 @@ impl ControllerState {
             self.volumes.named(&call.name).map(|volume| &volume.record.info).is_some_and(|info| {
                 call.tenant == *self.volumes.next_tenant_of(info.id).map_or(&info.tenant, |next| &next.tenant)
             });
-        let needs_permit =
-            self.cx.config.has_directory && Gate::<9>::open(self.cell.cluster_version()).is_ok();
-        !needs_permit || is_repeat || permit == Some(self.cell.permit())
+        !self.cx.config.has_directory || is_repeat || permit == Some(self.cell.permit())
     }
 
     /// Fails if the volume has grown or changed hands since the directory checked the new tenant's quota.
@@ -203,8 +197,7 @@ impl ControllerState {
         match checked {
             Some(checked) if info.tenant == checked.tenant && info.size_bytes >= checked.size_bytes => Ok(()),
             Some(_) => Err(changed_meanwhile(&call.name)),
-            None if Gate::<9>::open(self.cell.cluster_version()).is_ok() => self.check_stands_alone(),
-            None => Ok(()),
+            None => self.check_stands_alone(),
         }
     }
 

@@ -9,8 +9,7 @@ use super::ControllerState;
 use crate::records::NextTenant;
 
 impl ControllerState {
-    /// Begins the change, which then finishes by itself. Until it has, lookups find the volume for no tenant. Before
-    /// version 9 a failover calls it off, and leaves the volume with its old tenant.
+    /// Begins the change, which then finishes by itself. Until it has, lookups find the volume for no tenant.
     pub fn set_tenant(&mut self, call: &SetTenant) -> Result<(), AdminError> {
         call.check()?;
         self.cell.check_store(self.cx.now)?;
@@ -29,7 +28,7 @@ impl ControllerState {
             call.tenant.as_deref(),
             Allocation::of(1, info.size_bytes),
         )?;
-        let recorded = Added::if_switched_on(self.cell.cluster_version(), next.clone());
+        let recorded = Added::always(next.clone());
         self.volumes.record_next_tenant(&mut self.cx, id, recorded);
         self.volumes.evict_for_tenant(&mut self.cx, &mut self.sessions, id, next);
         self.watch_evictions();

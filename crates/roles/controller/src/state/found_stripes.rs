@@ -51,9 +51,7 @@ impl ControllerState {
     /// Call this when a rewrite has given an extent new pieces with the same slots.
     pub(super) fn send_provenances(&mut self, old: &Extent, new: &Extent) {
         let source = old.layout.pieces().iter().map(|piece| piece.id).min().expect("a layout has pieces");
-        if let Scheme::Stripe(stripe) = new.layout.scheme()
-            && Gate::<9>::open(self.cell.cluster_version()).is_ok()
-        {
+        if let Scheme::Stripe(stripe) = new.layout.scheme() {
             for (index, &piece) in (0..).zip(new.layout.pieces()) {
                 self.space.send_provenance(piece, Provenance { source, slots: slots(new), stripe, index });
             }
@@ -62,11 +60,12 @@ impl ControllerState {
 
     /// Returns what a node must be asked about the pieces in its inventory that no layout names.
     pub fn questions_about(&self, id: NodeId, held: &[Holding]) -> Vec<ListProvenances> {
-        let gate = Gate::open(self.cell.cluster_version()).ok().filter(|_| self.cell.has_been_restored());
-        let Some(gate) = gate else { return Vec::new() };
+        if !self.cell.has_been_restored() {
+            return Vec::new();
+        }
         let pieces = held.iter().map(|holding| holding.piece);
         let unnamed = Vec::from_iter(pieces.filter(|piece| !self.nodes[id].pieces.contains_key(piece)));
-        let question = |pieces: &[PieceId]| ListProvenances { gate, pieces: pieces.into() };
+        let question = |pieces: &[PieceId]| ListProvenances { gate: Gate::ALWAYS, pieces: pieces.into() };
         unnamed.chunks(PIECES_PER_QUESTION).map(question).collect()
     }
 

@@ -146,7 +146,6 @@ impl ControllerState {
             expiries: Expiries::default(),
             failure_domain_warning,
         };
-        state.jobs.set_cluster_version(state.cell.cluster_version());
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
         state.sessions.inherit_uses(now, records.uses);
         state.resume(records.volumes);
@@ -156,8 +155,7 @@ impl ControllerState {
     /// Works out all that follows from the records, and starts the work that is due.
     fn resume(&mut self, volumes: BTreeMap<VolumeId, VolumeRecord>) {
         self.nodes.ids().for_each(|id| self.describe_node(id));
-        for (id, volume) in volumes {
-            volume.owner.into_iter().for_each(|owner| self.presume_use(owner, id));
+        for volume in volumes.into_values() {
             self.volumes.add_volume(self.cx.now, &mut self.sessions, volume);
         }
         self.volumes.resume_evictions(&mut self.cx, &mut self.sessions);

@@ -4,7 +4,6 @@
 //! That word covers a range of identifiers, and the store issues none in it afterwards. So it holds for a node that
 //! returns at any time, but not for what this store goes on to write and might forget in turn.
 
-use weir_core::compat::Gate;
 use weir_core::{ExtentId, NodeId, PieceId};
 use weir_wire::admin::FinishRestore;
 use weir_wire::control::Extent;
@@ -24,7 +23,7 @@ const MAX_SKIPPED: u64 = 16 * SKIPPED_PIECES;
 impl ControllerState {
     pub fn finish_restore(
         &mut self,
-        FinishRestore { gate, cell, term, no_more_nodes }: FinishRestore,
+        FinishRestore { gate: _, cell, term, no_more_nodes }: FinishRestore,
     ) -> Result<(), AdminError> {
         self.cell.check_store(self.cx.now)?;
         if cell != self.cell.id() {
@@ -59,7 +58,7 @@ impl ControllerState {
         let below =
             PieceId(below.ok_or(refusal!(LimitReached, "the cell has run out of piece identifiers"))?);
         tracing::warn!("the pieces of which the store has no record have been given up");
-        self.cell.give_up_pieces(&mut self.cx, gate, below);
+        self.cell.give_up_pieces(&mut self.cx, below);
         self.space.give_up_pieces(&mut self.cx, below);
         self.nodes.retake_inventories();
         self.dispatch();
@@ -82,11 +81,9 @@ impl ControllerState {
     }
 
     fn how_to_finish(&self, flags: &str) -> String {
-        let first =
-            if Gate::<9>::open(self.cell.cluster_version()).is_ok() { "" } else { "finish the upgrade and " };
         let cell =
             if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
-        format!("{first}run `weir metadata finish-restore{cell}{flags}`")
+        format!("run `weir metadata finish-restore{cell}{flags}`")
     }
 
     /// Returns what to do about pieces of which the store has no record.

@@ -1,7 +1,6 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
-use weir_core::compat::Gate;
-use weir_core::{MetadataVersion, Policy, SessionId, VolumeId};
+use weir_core::{MetadataVersion, Policy, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{
     Claim, Claimed, Cursor, ExtentState, Grant, LeaseGrant, Notification, Origin, Refusal, Renew, Renewal,
@@ -29,7 +28,7 @@ impl ControllerState {
         self.sessions.note_report(self.cx.now, &mut self.counters, &mut self.latencies, &mut renew);
         if let Some(in_use) = renew.in_use.get() {
             for &volume in in_use.iter().filter(|&&volume| self.volumes.get(volume).is_some()) {
-                self.sessions.note_use(&mut self.cx, self.cell.cluster_version(), id, volume);
+                self.sessions.note_use(&mut self.cx, id, volume);
             }
             self.sessions.end_unreported_uses(&mut self.cx, id);
         }
@@ -61,14 +60,6 @@ impl ControllerState {
             }
         }
         Ok(lease)
-    }
-
-    /// Until version 9 no gateway says which volumes have clients, so any that it claims or owns may have.
-    pub(super) fn presume_use(&mut self, id: SessionId, volume: VolumeId) {
-        let version = self.cell.cluster_version();
-        if Gate::<9>::open(version).is_err() {
-            self.sessions.note_use(&mut self.cx, version, id, volume);
-        }
     }
 
     /// Returns the lease that was `granted` when the renewal arrived, or less if the confirmation has cast doubt on it.
@@ -134,18 +125,10 @@ impl ControllerState {
         if !self.sessions.contains_key(&claim.session) {
             return Err(Refusal::SessionEnded);
         }
-        if self.volumes.get(claim.volume).is_some() {
-            self.presume_use(claim.session, claim.volume);
-        }
         if !self.is_validated() {
             return Ok(Claimed::Wait);
         }
-        let new_writers = match self.volumes.decide_claim(
-            &mut self.cx,
-            &mut self.sessions,
-            self.cell.cluster_version(),
-            claim,
-        ) {
+        let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
             ClaimDecision::Answer(answer) => return Ok(answer),
             ClaimDecision::Grant(new_writers) => new_writers,
         };

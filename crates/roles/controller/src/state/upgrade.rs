@@ -1,6 +1,6 @@
 //! Which releases may be part of the cell, and raising its version once all of them have the next.
 
-use weir_core::compat::{Added, ClusterVersion, VERSION};
+use weir_core::compat::{Added, VERSION};
 use weir_wire::AdminError;
 use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
 
@@ -26,14 +26,7 @@ impl ControllerState {
         let own = ProcessReport::of_this_process(ProcessRole::Controller, &self.cx.config.name);
         let processes = nodes.chain(gateways).chain([own]).collect();
         let cluster_version = self.cell.cluster_version();
-        // A backup from before the switch brings back the cell's old version, but not that of the nodes' disks.
-        let has_gone_back =
-            cluster_version.get() < 9 && self.nodes.iter().any(|(_, it)| it.disks.have_version_9);
-        let partly_switched_to = match has_gone_back {
-            true => Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, 9),
-            false => Added::default(),
-        };
-        UpgradeReport { cluster_version, partly_switched_to, processes }.tidied()
+        UpgradeReport { cluster_version, partly_switched_to: Added::default(), processes }.tidied()
     }
 
     pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), AdminError> {
@@ -53,8 +46,6 @@ impl ControllerState {
 
         tracing::info!(version, "switching a new version on");
         self.cell.raise_version(&mut self.cx);
-        self.sessions.record_uses(&mut self.cx, self.cell.cluster_version());
-        self.jobs.set_cluster_version(self.cell.cluster_version());
         self.space.set_cluster_version(self.cell.cluster_version());
         Ok(())
     }

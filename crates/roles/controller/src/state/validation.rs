@@ -1,6 +1,6 @@
 //! What a term may give out before its store has been validated, and before witnesses have saved a change.
 
-use weir_core::{Epoch, NodeId, SessionId, VolumeId};
+use weir_core::{Epoch, NodeId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::Lookup;
 use weir_wire::snapshots::volume_name_of;
@@ -19,12 +19,6 @@ impl ControllerState {
 
     pub fn may_spread_versions(&self) -> bool {
         self.nodes.may_spread_versions(self.cx.now, &self.cell)
-    }
-
-    /// A gateway of version 8 keeps the version of its first renewal, so it gets none that nodes have not vouched for.
-    pub fn must_withhold_renewal(&self, id: SessionId) -> bool {
-        self.sessions.get(&id).is_some_and(|session| session.record.software.version < 9)
-            && !(self.may_spread_versions() && self.nodes.has_heard_any_node())
     }
 
     /// Fails with the reason if the store is known to be the wrong one.

@@ -55,7 +55,7 @@ impl VolumeIndex {
         }
         if self.lacks_quotas(cell, cells) {
             let copy = QuotaCopy { revision: self.quota_revision, quotas: self.quotas.clone() };
-            changes.quotas = Added::if_switched_on(list.cluster_version, copy);
+            changes.quotas = Added::always(copy);
         }
     }
 

@@ -43,7 +43,7 @@ impl VolumeIndex {
                 changes.rename.push(self.rename_restored(cell, from, list.permit.0.into()));
             }
         }
-        changes.unsettled = Added::if_switched_on(list.cluster_version, due);
+        changes.unsettled = Added::always(due);
     }
 
     /// Returns what the cell should have on record, if it has something else.

@@ -86,9 +86,7 @@ impl Membership {
     }
 
     fn under(&self, session: Option<SessionId>, lookup: &Lookup) -> Lookup {
-        let settings = self.state.borrow().settings_and_space.map(|(settings, _)| settings);
-        let session = session.zip(settings).map(|(id, it)| Added::if_switched_on(it.cluster_version, id));
-        Lookup { session: session.unwrap_or_default(), ..lookup.clone() }
+        Lookup { session: session.map(Added::always).unwrap_or_default(), ..lookup.clone() }
     }
 
     pub async fn until_in_session(&self) {
@@ -122,15 +120,6 @@ impl Membership {
         self.lease().map(|lease| lease.session)
     }
 
-    pub(super) fn has_answered(&self) -> bool {
-        self.state.borrow().settings_and_space.is_some()
-    }
-
-    pub(super) fn gate(&self) -> Option<Gate<9>> {
-        let (settings, _) = self.state.borrow().settings_and_space?;
-        Gate::open(settings.cluster_version).ok()
-    }
-
     pub fn has_lease(&self) -> bool {
         self.lease().is_some_and(|lease| lease.holds_at(self.host.now()))
     }
@@ -143,7 +132,7 @@ impl Membership {
     /// fell silent would hold up deletions until its lease had run out.
     pub fn farewell(&self) -> impl Future<Output = ()> + use<> {
         let controllers = self.controllers.clone();
-        let call = self.gate().zip(self.session()).map(|(gate, session)| Leave { gate, session });
+        let call = self.session().map(|session| Leave { gate: Gate::ALWAYS, session });
         async move {
             if let Some(call) = call {
                 let _unless_unreachable = controllers.try_each(&call, ANSWER_WITHIN).await;

@@ -60,10 +60,9 @@ impl Dispatcher {
         }
         if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
             renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
-            renew.in_use = Added::if_switched_on(settings.cluster_version, in_use);
-            renew.unreached_nodes =
-                Added::if_switched_on(settings.cluster_version, Vec::from_iter(unreached_nodes));
         }
+        renew.in_use = Added::always(in_use);
+        renew.unreached_nodes = Added::always(Vec::from_iter(unreached_nodes));
         renew.shut_outs.sort_by_key(|report| report.last_age);
         renew.shut_outs.truncate(ShutOuts::MAX_REPORTED);
     }

@@ -160,7 +160,7 @@ impl ExtentReader {
             scheme: extent.layout.scheme(),
             slots: extent.slots,
             pieces: pieces.collect(),
-            nodes: Added::if_switched_on(self.ownership.cell.settings().cluster_version, names.collect()),
+            nodes: Added::always(names.collect()),
             relays: Vec::new(),
         }
     }

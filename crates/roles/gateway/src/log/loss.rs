@@ -21,7 +21,7 @@ pub struct Loss {
     accepted_below: Cell<ExtentNumber>,
     /// Many slices may be waiting at once, and one question does for all.
     next_asking: Cell<Instant>,
-    occurred: Cell<Option<Gate<9>>>,
+    occurred: Cell<bool>,
     /// The slots with pages of the map that the recovery has gone on without.
     pub pages: RefCell<BTreeSet<Location>>,
 }
@@ -37,7 +37,7 @@ impl Loss {
             restoration,
             accepted_below: Cell::default(),
             next_asking: Cell::default(),
-            occurred: Cell::new(None),
+            occurred: Cell::new(false),
             pages: RefCell::default(),
         }
     }
@@ -56,13 +56,10 @@ impl Loss {
 
     /// Returns whether the recovery may go on without what `extent` has lost. If not, status shows `why` it waits.
     pub async fn is_accepted(&self, ownership: &Ownership, extent: ExtentNumber, why: &str) -> bool {
-        let gate = Gate::open(ownership.cell.settings().cluster_version).ok();
-        if let Some(gate) = gate
-            && extent >= self.accepted_below.get()
-            && ownership.host.now() >= self.next_asking.get()
-        {
+        if extent >= self.accepted_below.get() && ownership.host.now() >= self.next_asking.get() {
             self.next_asking.set(ownership.host.now() + Self::ASK_EVERY);
-            let report = ReportLoss { gate, volume: ownership.info.id, epoch: ownership.epoch, extent };
+            let report =
+                ReportLoss { gate: Gate::ALWAYS, volume: ownership.info.id, epoch: ownership.epoch, extent };
             if let Ok(Ok(below)) =
                 ownership.host.timeout(Self::ANSWERED_WITHIN, ownership.change(&report)).await
             {
@@ -72,9 +69,8 @@ impl Loss {
         let (is_accepted, volume) = (extent < self.accepted_below.get(), &ownership.info.name);
         if is_accepted {
             tracing::warn!(volume, %extent, "going on with what is left of the log, as the operator has allowed");
-            self.occurred.set(self.occurred.get().or(gate));
+            self.occurred.set(true);
         } else {
-            let first = if gate.is_some() { "" } else { "finish the upgrade and " };
             let next =
                 if ownership.info.is_deleted { "undelete it if it is still deleted, and " } else { "" };
             let hope = match self.is_from_backup(extent) {
@@ -83,7 +79,7 @@ impl Loss {
             };
             ownership.report_wait(warning!(
                 LossAwaitsAcceptance,
-                "{why}. {hope}, {first}{next}run `weir volume accept-loss {volume}`"
+                "{why}. {hope}, {next}run `weir volume accept-loss {volume}`"
             ));
         }
         ownership.fail_early_requests(!is_accepted && self.is_from_backup(extent));
@@ -92,11 +88,6 @@ impl Loss {
 
     /// Whether the recovery has gone on without a part of the log.
     pub fn has_occurred(&self) -> bool {
-        self.occurred().is_some()
-    }
-
-    /// A loss can be accepted only from version 9 on, so this returns that gate if one has occurred.
-    pub fn occurred(&self) -> Option<Gate<9>> {
         self.occurred.get()
     }
 }

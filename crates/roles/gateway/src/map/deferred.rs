@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::mem::take;
 use std::ops::Range;
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 
 use super::page::FANOUT;
 use super::{BlockMap, Location, Missing, leaves_of};
@@ -35,13 +35,13 @@ impl BlockMap {
 
     /// Defers the trim of those of the blocks whose leaves are missing. Reading them then needs the leaf. Returns the
     /// other blocks.
-    pub fn defer_trim(&mut self, gate: Gate<9>, blocks: &Range<u64>) -> Vec<Range<u64>> {
+    pub fn defer_trim(&mut self, blocks: &Range<u64>) -> Vec<Range<u64>> {
         let part_in = |leaf: u64| blocks.start.max(leaf * FANOUT)..blocks.end.min((leaf + 1) * FANOUT);
         let (with, without): (Vec<_>, Vec<_>) =
             leaves_of(blocks).map(part_in).partition(|part| self.locate(part.start).is_ok());
         for part in without {
             if self.summary.deferred_trims.get().is_none() {
-                self.summary.deferred_trims = Added::new(gate, BTreeSet::new());
+                self.summary.deferred_trims = Added::always(BTreeSet::new());
             }
             self.change_deferred_trims(|trims| _ = trims.insert((part.start, part.end)));
             self.summary.partial.forget(&part);

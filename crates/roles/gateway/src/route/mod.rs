@@ -32,7 +32,7 @@ use permit::{Openings, Permits, WritePermit};
 pub use routes::Routes;
 use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
 use weir_host::{Backoff, Host, Instant, Signal};
 use weir_wire::control::{Claim, Claimed, PollId, Release, VolumeInfo};
@@ -418,11 +418,9 @@ impl Route {
             scheduler.admit_metadata(if self.owned().is_some() { 0 } else { self.info.size_bytes }).await;
         let session = cell.lease_changed.until_some(|| cell.leased_session()).await;
         let held = self.owned().map(|volume| volume.ownership.epoch);
-        let claimant = match Gate::open(cell.settings().cluster_version) {
-            Ok(gate) if self.info.shared => {
-                Added::new(gate, self.last_writers.borrow_mut().claimant(|| self.host.random()))
-            }
-            _ => Added::default(),
+        let claimant = match self.info.shared {
+            true => Added::always(self.last_writers.borrow_mut().claimant(|| self.host.random())),
+            false => Added::default(),
         };
         let claim = Claim { session, volume: self.info.id, held, writer, seen: cell.seen(), claimant };
         // It stays astray if nobody waits for the answer.

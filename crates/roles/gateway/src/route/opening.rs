@@ -87,7 +87,6 @@ impl Route {
                 Owner::Unknown => self.find_owner(caller).await?,
                 usable => usable,
             };
-            let gate = Gate::open(self.cell.settings().cluster_version).ok();
             match owner {
                 _ if writers_epoch.is_some() && self.owners_epoch() > writers_epoch => {
                     return Ok(Default::default());
@@ -99,11 +98,8 @@ impl Route {
                 }
                 Owner::Here(volume) => return Ok(volume.write_serializer.sequence()),
                 Owner::Elsewhere(_, epoch) if Some(epoch) < writers_epoch => self.forget_owner(epoch),
-                // The controller has switched to version 9, and this gateway is about to hear of it.
-                Owner::Elsewhere(..) if writers_epoch.is_some() && gate.is_none() => {}
                 Owner::Elsewhere(link, epoch) => {
-                    // Every answer of a shared volume's owner has its write sequence.
-                    let operation = gate.map_or(Operation::BlockStatus, Operation::Open);
+                    let operation = Operation::Open(Gate::ALWAYS);
                     let writer = Writer::reading(id.fencing_token);
                     let probe = forwarding::probe(self, &link, epoch, writer, operation, 0);
                     // After a takeover the client's first write has yet to claim, and should not find the network full.
@@ -115,11 +111,9 @@ impl Route {
                         Some(Err(ProbeError::Unreachable)) => failures += 1,
                         Some(Err(ProbeError::NotOwner)) | None => {}
                     }
-                    if let Some(gate) =
-                        gate.filter(|_| writers_epoch.is_some() && failures >= FAILURES_BEFORE_HAND_OVER)
-                    {
+                    if writers_epoch.is_some() && failures >= FAILURES_BEFORE_HAND_OVER {
                         if self.cell.nodes.is_any_in_reach().await {
-                            let call = AskForHandOver { gate, volume: self.info.id, epoch };
+                            let call = AskForHandOver { gate: Gate::ALWAYS, volume: self.info.id, epoch };
                             self.cell.controllers.call(&call).await;
                         } else {
                             failures = 0;

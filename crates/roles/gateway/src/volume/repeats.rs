@@ -58,10 +58,7 @@ impl ReplayedWrites {
 impl Volume {
     pub fn log_position(&self) -> Added<9, u64> {
         match self.ownership.info.shared {
-            true => Added::if_switched_on(
-                self.ownership.cell.settings().cluster_version,
-                self.log.applied().to_bits(),
-            ),
+            true => Added::always(self.log.applied().to_bits()),
             false => Added::default(),
         }
     }

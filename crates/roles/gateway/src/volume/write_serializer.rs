@@ -11,11 +11,10 @@ use std::collections::BTreeMap;
 use std::num::NonZeroU64;
 use std::ops::Range;
 use std::rc::Rc;
-use std::time::Duration;
 
 use weir_core::FencingToken;
 use weir_host::{Instant, Signal};
-use weir_wire::forward::{Conflict, WriteSequence, Writer};
+use weir_wire::forward::{WriteSequence, Writer};
 use weir_wire::writers::AttachmentId;
 
 use super::LastWriters;
@@ -39,7 +38,7 @@ pub struct WriteSerializer {
 }
 
 pub enum NotQueued {
-    Conflict(Conflict),
+    Conflict,
     /// Its bytes are kept for another's write, until this time at most.
     HeldUntil(Instant),
     /// It may have been repeated already, so it is taken only as a repeat.
@@ -109,11 +108,7 @@ impl WriteSerializer {
         if self.may_be_stale(&bytes, writer) || places.in_the_way(writer, &bytes, now).is_some() {
             places.hold(writer, &bytes, now);
             self.places_changed.raise();
-            // With no age to its credit, a gateway of version 8 repeats only a write that it has had for under a second.
-            return Err(NotQueued::Conflict(Conflict {
-                sequence: self.sequence(),
-                age: Some(Duration::ZERO),
-            }));
+            return Err(NotQueued::Conflict);
         }
         self.last_writers.borrow_mut().note(&bytes, writer.fencing_token, number);
         if let Some(number) = number.filter(|_| is_repeat) {

@@ -4,7 +4,7 @@ use std::cell::{RefCell, RefMut};
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
@@ -145,7 +145,7 @@ impl Cluster {
     }
 
     pub fn dry_run(&self, build: &Build, compares_sources: bool) -> Result<Vec<Digest>, JobError> {
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+        let gate = Gate::ALWAYS;
         self.world.block_on(self.jobs.dry_run(&DryRun { gate, build: build.clone(), compares_sources }))
     }
 
@@ -165,7 +165,7 @@ impl Cluster {
     }
 
     pub fn repair_with(&self, witness: Witness, indexes: &[usize]) -> Result<(), JobError> {
-        let witness = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, witness);
+        let witness = Added::always(witness);
         self.build(&Build { witness, ..self.request(self.source.scheme, indexes.iter().copied()) })
     }
 

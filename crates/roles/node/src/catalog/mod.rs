@@ -33,7 +33,7 @@ use space::Space;
 use tombstones::Tombstones;
 use unsaved::Unsaved;
 use weir_core::PieceId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_wire::node::{Append, CatchUp, Holding, NodeError, Provenance, Put};
 
@@ -222,13 +222,7 @@ impl Catalog {
 
     /// Seals a piece at `slots`, or at its own length if that is less. Returns whether it has all of those
     /// slots intact.
-    pub fn seal(
-        &mut self,
-        id: PieceId,
-        slots: u32,
-        version: ClusterVersion,
-        deferred_frees: &mut DeferredFrees,
-    ) -> bool {
+    pub fn seal(&mut self, id: PieceId, slots: u32, deferred_frees: &mut DeferredFrees) -> bool {
         self.fence(id);
         self.lost_while_open.remove(&id);
         let Some(piece) = self.pieces.get(&id).filter(|piece| piece.has_record()) else { return false };
@@ -240,7 +234,7 @@ impl Catalog {
             // One that is shorter than its seal is not whole either.
             let (length, is_uncut) =
                 (slots.min(piece.length), slots == piece.length && !self.journal_is_unreliable);
-            let uncut = is_uncut.then(|| Added::if_switched_on(version, ()));
+            let uncut = is_uncut.then(|| Added::always(()));
             self.pieces.entry(id).and_modify(|piece| piece.uncut = uncut);
             self.seal_at(id, length, deferred_frees);
         }

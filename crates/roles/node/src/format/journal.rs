@@ -4,7 +4,7 @@
 //! a large segment is full, a summary of its frames is written too, which spares recovery from reading its slots.
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{Gate, UnknownFormat};
+use weir_core::compat::UnknownFormat;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{Incarnation, PieceId};
 use weir_device::PAGE_BYTES;
@@ -153,8 +153,7 @@ impl SegmentContents {
             let mut slots = bytes[slots_offset..].chunks_exact(SLOT_BYTES);
             let (sequence, first_unconfirmed, runs) =
                 (header.sequence, header.first_unconfirmed, header.runs.clone());
-            let may_be_old =
-                Gate::<9>::open(header.metadata_versions.metadata_versions.cluster_version).is_err();
+            let may_be_old = header.metadata_versions.metadata_versions.cluster_version.get() < 9;
             let has_membership = header.membership.is_some();
             let membership = header.membership.as_ref().filter(|_| may_be_old);
             let incarnation = membership.and_then(|it| it.intact_incarnations.first()).copied();

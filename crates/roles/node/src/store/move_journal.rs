@@ -6,7 +6,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_device::Tier;
 use weir_wire::node::Class;
 
@@ -111,14 +111,12 @@ impl Store {
         self.unconfirmed_slots.take();
         self.commits.forget_journal();
         // The tables will be ahead of the new journal until its first frame, which must not look like a rollback.
-        let cluster_version = self.metadata_versions().cluster_version;
-        let is_recorded = Gate::<9>::open(cluster_version).is_ok();
         self.change_members(|members| {
-            for member in members.iter_mut().filter(|member| is_recorded && Some(member.device) == journal) {
+            for member in members.iter_mut().filter(|member| Some(member.device) == journal) {
                 member.covered_sequence = self.commits.durable_sequence();
             }
             for member in members.iter_mut().filter(|member| Some(member.device) == left) {
-                member.left_by = Added::if_switched_on(cluster_version, self.incarnation);
+                member.left_by = Added::always(self.incarnation);
             }
         });
         self.commit_to_tables().await;

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::PieceId;
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_wire::node::{Inventory, NodeError, PieceList, Provenance, SealAndDelete};
 
 use super::Store;
@@ -68,7 +68,7 @@ impl Store {
             if catalog.piece(id).is_some_and(|piece| piece.length > slots) {
                 shortened.push(id);
             }
-            if !catalog.seal(id, slots, self.metadata_versions().cluster_version, &mut deferred_frees) {
+            if !catalog.seal(id, slots, &mut deferred_frees) {
                 lacking.push(id);
             }
             if catalog.backlog.range_of(id).is_none() {
@@ -76,8 +76,7 @@ impl Store {
             }
         }
         for &(id, provenance) in call.provenances.get().into_iter().flatten() {
-            // The call shows that the version has been switched on, even if no heartbeat has yet.
-            let provenance = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, provenance);
+            let provenance = Added::always(provenance);
             self.catalog.borrow_mut().note_provenance(id, provenance);
         }
         for id in call.delete {

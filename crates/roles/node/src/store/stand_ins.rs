@@ -12,7 +12,7 @@ use std::time::Duration;
 
 use futures::future::join_all;
 use weir_core::checksum;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_device::Device;
 use weir_host::Instant;
 use weir_host::device::Site;
@@ -126,11 +126,9 @@ impl Store {
         }
     }
 
-    /// Records the mounts that the members in service lie on, once version 9 is switched on.
+    /// Records the mounts that the members in service lie on.
     pub(super) fn note_mounts(&self) {
-        let Ok(gate) = Gate::<9>::open(self.metadata_versions().cluster_version) else { return };
-        let latest =
-            |it: &Member| self.latest_mount(it).map_or_else(Added::default, |it| Added::new(gate, it));
+        let latest = |it: &Member| self.latest_mount(it).map_or_else(Added::default, Added::always);
         let has_moved = self.membership.borrow().members.iter().any(|member| member.mount != latest(member));
         if has_moved && self.check_ready().is_ok() {
             self.change_members(|members| members.iter_mut().for_each(|it| it.mount = latest(it)));

@@ -36,7 +36,7 @@ fn a_slot_that_was_damaged_on_its_way_is_not_stored() {
 #[test]
 fn only_a_finished_piece_of_the_right_length_has_a_digest() {
     let rig = Rig::small(1);
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     let digest = |piece, slots| {
         rig.call(&DigestPiece { gate, piece: PieceId(piece), slots, class: Class::Background })
     };
@@ -296,7 +296,7 @@ fn a_node_does_not_deny_a_deletion_since_the_backup_because_its_flash_was_late()
     rig.flash().revive();
     rig.world.run_for(30 * SECOND);
     let restoration = Restoration { backup: metadata_version(1), first: metadata_version(100) };
-    let restoration = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, restoration);
+    let restoration = Added::always(restoration);
     let fenced = rig.call(&Fence { piece: PieceId(1), incarnation, restoration }).unwrap();
     assert_eq!((fenced.slots, fenced.intact, fenced.recalls_deletion.get()), (0, true, Some(&false)));
 }
@@ -305,7 +305,7 @@ fn a_node_does_not_deny_a_deletion_since_the_backup_because_its_flash_was_late()
 fn vouches_for_absence(rig: &mut Rig, piece: u64, incarnation: Incarnation) -> bool {
     rig.restart();
     let restoration = Restoration { backup: metadata_version(1), first: metadata_version(100) };
-    let restoration = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, restoration);
+    let restoration = Added::always(restoration);
     let fenced = rig.call(&Fence { piece: PieceId(piece), incarnation, restoration }).unwrap();
     fenced.slots == 0 && fenced.intact && fenced.recalls_deletion.get() == Some(&true)
 }
@@ -379,7 +379,7 @@ fn a_sealed_copy_is_intact_only_if_the_node_knows_that_the_seal_cut_nothing_off(
 fn provenances_outlast_restarts_but_give_way_to_the_records_of_a_full_table() {
     let mut rig = Rig::new(1, config(64, 4096, false));
     rig.switch_on_this_version();
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     let provenance = Provenance { source: PieceId(7), slots: 4, stripe: "4+2".parse().unwrap(), index: 5 };
     rig.put(1, 1).unwrap();
     let (seal, delete, restoration) = Default::default();

@@ -85,6 +85,7 @@ impl Rig {
 
     pub fn new(seed: u64, config: Config) -> Self {
         let (world, controller) = (World::new(seed), Rc::new(Controller::default()));
+        controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
         let (host, heard) = (world.host(), controller.clone());
         host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
             let ControlCall::Heartbeat(heartbeat, responder) = call else { return };

@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
@@ -53,7 +53,7 @@ impl Orchestrator {
             id: AttachmentId(self.host.random()),
             gateway: Machine::Gateway(gateway).to_string(),
             address: String::new(),
-            accepts_late_writes: Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, accepts_late_writes),
+            accepts_late_writes: Added::always(accepts_late_writes),
         };
         let export = attachment.export_name(&self.volume.name);
         let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;
@@ -73,7 +73,7 @@ impl Orchestrator {
 
     /// Ends one attachment of a shared volume. Returns None if the controller refuses.
     pub async fn detach_one(&self, uri: &Uri) -> Option<()> {
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has version 9");
+        let gate = Gate::ALWAYS;
         let id = parse_export_name(&uri.export).and_then(|(_, id)| id).expect("it is an attachment's URI");
         self.change(AttachmentChange::DetachOne(gate, id)).await?;
         self.volume.end_sharer(uri.generation);

@@ -77,7 +77,7 @@ async fn take(cell: &Client, names: &[String], together: bool) -> Result<Vec<Vol
     let (request, names, seen) = (cell.host().random(), names.to_vec(), sighting.seen());
     let call = CreateSnapshots { request, names, together, unix_seconds: unix_seconds(), seen };
     let mut asks = 0;
-    while sighting.order(cell, &call).await? == Creation::Pending {
+    while cell.order(&call).await? == Creation::Pending {
         cell.host().sleep(BETWEEN_ASKS.after(asks)).await;
         asks += 1;
     }

@@ -83,10 +83,10 @@ impl Attach {
         if self.migrate
             && let Some(old) = migration::in_the_way(cell, &volume).await?
         {
-            change(cell, &volume, AttachmentChange::DetachOne(gate(cell).await?, old)).await?;
+            change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
             volume = describe_again(cell, &volume.info).await?;
         }
-        let accepts_late_writes = Added::new(gate(cell).await?, self.accept_late_writes);
+        let accepts_late_writes = Added::always(self.accept_late_writes);
         let id = AttachmentId(client.host().random());
         let attachment = Attachment { id, gateway: self.gateway, address, accepts_late_writes };
         let mode = match (self.migrate, self.force) {
@@ -115,10 +115,11 @@ impl Detach {
         // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
         let ending: Vec<_> = if self.complete_migration {
             let id = migration::to_complete(cell, &volume, self.attachment).await?;
-            change(cell, &volume, AttachmentChange::CompleteMigration(gate(cell).await?, id)).await?;
+            let gate = Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?;
+            change(cell, &volume, AttachmentChange::CompleteMigration(gate, id)).await?;
             all().take_while(|older| older.id != id).collect()
         } else if let Some(id) = one {
-            change(cell, &volume, AttachmentChange::DetachOne(gate(cell).await?, id)).await?;
+            change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, id)).await?;
             all().filter(|one| one.id == id).collect()
         } else if self.abort_migration {
             Vec::new()
@@ -133,10 +134,6 @@ impl Detach {
             _ => format!("Detached {} from {}.", self.name, gateways.join(", ")),
         })
     }
-}
-
-async fn gate<const VERSION: u8>(cell: &Client) -> Result<Gate<VERSION>> {
-    Ok(Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?)
 }
 
 /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.

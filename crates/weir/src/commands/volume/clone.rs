@@ -40,7 +40,7 @@ impl MakeClones {
         let sighting = Sighting::in_cell(cell, slice::from_ref(&snapshot)).await?;
         let (request, seen) = (client.host().random(), sighting.seen());
         let call = CloneSnapshot { request, snapshot, names, shared, tenant, seen };
-        sighting.order(client, &call).await?;
+        client.order(&call).await?;
         output.show(&json!({ "created": call.names, "origin": call.snapshot }), || {
             let created = format!("Cloned {} as {}.", call.snapshot, some_of(&call.names));
             match (&call.names[..], client.nbd_uris(&call.names[0]).first()) {
@@ -67,8 +67,8 @@ impl Flatten {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { name, wait, cancel } = self;
         let (cell, before) = describe(client, &name).await?;
-        let sighting = Sighting::of(cell, &before.info).await?;
-        sighting.order(cell, &FlattenVolume { name: name.clone(), cancel, seen: sighting.seen() }).await?;
+        let sighting = Sighting::of(cell, &before.info);
+        cell.order(&FlattenVolume { name: name.clone(), cancel, seen: sighting.seen() }).await?;
         if cancel {
             let state = json!({ "name": name, "flattening": false, "left_bytes": before.inherited_bytes });
             return output.show(&state, || format!("{name} is not being flattened any more."));

@@ -44,7 +44,7 @@ impl Delete {
         consent.obtain(&format!("delete {what} with all the data"))?;
         sighting.check_unchanged().await?;
         let call = DeleteVolumes { names: names.clone(), force, seen: sighting.seen() };
-        if let Err(refusal) = sighting.order(client, &call).await {
+        if let Err(refusal) = client.order(&call).await {
             // A call that was repeated finds its own work done.
             if !sighting.are_deleted().await {
                 return Err(refusal);

@@ -21,11 +21,15 @@ impl Accept {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { name, consent } = self;
         let (cell, volume) = describe(client, &name).await?;
-        let gate = Gate::open(cell.status().await?.upgrade.cluster_version)?;
         consent.obtain(&format!(
             "give up the writes to {name} that no node can supply, so that their blocks read as they were before"
         ))?;
-        cell.order(&AcceptLoss { gate, request: client.host().random(), volume: volume.info.id }).await?;
+        cell.order(&AcceptLoss {
+            gate: Gate::ALWAYS,
+            request: client.host().random(),
+            volume: volume.info.id,
+        })
+        .await?;
         output.show(&json!({ "name": name, "loss_accepted": true }), || {
             format!("{name} goes on in a moment, without those writes. Restart its guest, and check its file systems.")
         })

@@ -146,19 +146,19 @@ impl Command {
             Self::Grow { name, size } => {
                 let (cell, volume) = describe(client, &name).await?;
                 let size = size.applied_to(volume.info.size_bytes);
-                let sighting = Sighting::of(cell, &volume.info).await?;
+                let sighting = Sighting::of(cell, &volume.info);
                 let call = GrowVolume { name: name.clone(), size_bytes: size.0, seen: sighting.seen() };
                 // Only the directory knows the quotas, and the volume may be getting a tenant.
-                sighting.order(client, &call).await?;
+                client.order(&call).await?;
                 output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })
             }
             Self::Cap(Cap { name, ops, bandwidth, .. }) => {
                 let (cell, volume) = describe(client, &name).await?;
-                let sighting = Sighting::of(cell, &volume.info).await?;
+                let sighting = Sighting::of(cell, &volume.info);
                 let caps = Caps { ops_per_second: ops, bytes_per_second: bandwidth };
-                sighting.order(cell, &CapVolume { name: name.clone(), caps, seen: sighting.seen() }).await?;
+                cell.order(&CapVolume { name: name.clone(), caps, seen: sighting.seen() }).await?;
                 output.show(&json!({ "name": name, "caps": caps }), || {
                     format!("Caps of {name}: {}.", limits(caps))
                 })
@@ -167,13 +167,7 @@ impl Command {
                 let sighting = Sighting::in_cluster(client, slice::from_ref(&name)).await?;
                 let (request, seen) = (client.host().random(), sighting.seen());
                 let call = RenameVolume { request, from: name, to: new_name, seen };
-                if let Err(refusal) = sighting.order(client, &call).await {
-                    // Before version 9, a repeat is not even sent once the old name has gone.
-                    let is_done = |(_, now): (_, VolumeReport)| sighting.ids() == Some(vec![now.info.id]);
-                    if call.from == call.to || !describe(client, &call.to).await.is_ok_and(is_done) {
-                        return Err(refusal);
-                    }
-                }
+                client.order(&call).await?;
                 output.show(&json!({ "name": call.to, "old_name": call.from }), || {
                     format!("{} is {} now.", call.from, call.to)
                 })

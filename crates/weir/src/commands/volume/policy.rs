@@ -51,8 +51,8 @@ impl Change {
         let Self { name, copies, stripe, wait } = self;
         let (cell, before) = describe(client, &name).await?;
         let policy = changed(before.info.policy, copies, stripe.as_deref())?;
-        let sighting = Sighting::of(cell, &before.info).await?;
-        sighting.order(cell, &ChangePolicy { name: name.clone(), policy, seen: sighting.seen() }).await?;
+        let sighting = Sighting::of(cell, &before.info);
+        cell.order(&ChangePolicy { name: name.clone(), policy, seen: sighting.seen() }).await?;
         let (progress, mut total) = (Progress::default(), 0);
         let left = loop {
             let volume = describe_again(cell, &before.info).await?;

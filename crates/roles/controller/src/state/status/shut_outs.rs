@@ -4,8 +4,7 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use weir_core::VolumeId;
-use weir_core::compat::Gate;
-use weir_wire::writers::{ShutOuts, WriteRefusal};
+use weir_wire::writers::ShutOuts;
 use weir_wire::{Warning, warning};
 
 use crate::state::ControllerState;
@@ -24,24 +23,10 @@ impl ControllerState {
         }
         let warn = |(id, reports): (VolumeId, Vec<_>)| {
             let info = &self.volumes.get(id)?.record.info;
-            match info.shared && Gate::<9>::open(self.cluster_version()).is_err() {
-                true => warning_before_version_9(&info.name, &reports),
-                false => warning(&info.name, &reports),
-            }
+            warning(&info.name, &reports)
         };
         by_volume.into_iter().filter_map(warn).take(MAX_VOLUMES_SHOWN).collect()
     }
-}
-
-/// A gateway cannot report the true reason yet, but on a shared volume there is only one.
-fn warning_before_version_9(volume: &str, reports: &[(&str, &ShutOuts)]) -> Option<Warning> {
-    let (gateway, latest) = reports.iter().find(|(_, report)| report.last_age < SINGLE_SHOWN_FOR)?;
-    Some(warning!(WriteRefused, "A write to volume {volume} by {} at {gateway} was refused {} s ago, and the client disconnected: {}, \
-         after `weir upgrade finish`.",
-        latest.last_client,
-        latest.last_age.as_secs(),
-        WriteRefusal::OVERWRITES,
-    ).volume(volume))
 }
 
 /// Each report comes with the name of its gateway.

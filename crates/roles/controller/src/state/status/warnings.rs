@@ -3,7 +3,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt;
 
-use weir_core::compat::Gate;
 use weir_core::size::Size;
 use weir_core::{ExtentId, Scheme};
 use weir_wire::control::{HEARTBEAT_INTERVAL, WriteAdmission};
@@ -192,9 +191,6 @@ impl ControllerState {
     /// Says what a gateway would say if one were running, or that one is needed.
     fn warn_of_open_extents(&self, warnings: &mut Vec<Warning>) {
         let mut by_awaited = BTreeMap::<_, Vec<_>>::new();
-        if Gate::<9>::open(self.cell.cluster_version()).is_err() {
-            self.repairs.open().keys().for_each(|id| by_awaited.entry(None).or_default().push(id));
-        }
         self.repairs.doubted_extents().for_each(|(id, nodes)| by_awaited.entry(nodes).or_default().push(id));
         for (awaited, ids) in by_awaited.into_iter().take(MAX_GATEWAY_WAITS) {
             let volumes = self.volumes_of(ids);

@@ -1,4 +1,4 @@
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::size::MIB;
 use weir_core::{NodeId, PieceId};
 use weir_wire::admin::CommandDisk;
@@ -175,15 +175,11 @@ fn errors_are_remembered_through_restarts_and_failovers_until_the_disk_is_replac
 /// Such a node refuses every piece, and a job that is to write two pieces writes both or neither.
 #[test]
 fn a_node_that_misses_its_journal_gets_no_piece_rebuilt_in_place_until_that_is_back() {
-    // The first report is as at version 8.
-    assert_waits_for_journal(DiskState::Missing, Added::default());
-    assert_waits_for_journal(
-        DiskState::Failed("unreadable".into()),
-        Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, true),
-    );
+    assert_waits_for_journal(DiskState::Missing);
+    assert_waits_for_journal(DiskState::Failed("unreadable".into()));
 }
 
-fn assert_waits_for_journal(state: DiskState, lacks_journal: Added<9, bool>) {
+fn assert_waits_for_journal(state: DiskState) {
     let mut rig = Rig::new(&[256; 4]);
     let (_, owned) = rig.attach(copies(3));
     let extent = rig.write(owned, 1).remove(0);
@@ -192,7 +188,7 @@ fn assert_waits_for_journal(state: DiskState, lacks_journal: Added<9, bool>) {
     rig.run(5.0);
     rig.nodes[homes[0]].beat.disks.each = vec![DiskReport { tier: Tier::Flash, ..spindle(state, 1) }];
     rig.nodes[homes[0]].beat.disks.refuses_new_data = true;
-    rig.nodes[homes[0]].beat.disks.lacks_journal = lacks_journal;
+    rig.nodes[homes[0]].beat.disks.lacks_journal = Added::always(true);
     rig.hear(homes[0]);
     for &home in &homes[..2] {
         rig.nodes[home].beat.damaged = rig.nodes[home].pieces.keys().copied().collect();

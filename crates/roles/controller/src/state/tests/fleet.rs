@@ -4,7 +4,7 @@ use std::time::Duration;
 
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::Added;
 use weir_core::size::{GIB, MIB};
 use weir_core::{NodeId, Scheme};
 use weir_wire::admin::{CapVolume, GrowVolume, MaintainNode};
@@ -177,7 +177,7 @@ fn a_gateway_that_only_forwards_a_volume_is_told_of_its_cap() {
     let mut rig = Rig::new(&[64; 3]);
     let (_, owned) = rig.attach(copies(2));
     let [forwarder, bystander] = ["forwarder", "bystander"].map(|name| rig.join(name));
-    let in_use = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, vec![owned.volume]);
+    let in_use = Added::always(vec![owned.volume]);
     rig.cell.renew(Renew { in_use, ..rig.renewal_call(forwarder) }).unwrap();
     let caps = Caps { ops_per_second: 10.try_into().ok(), bytes_per_second: None };
     rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();

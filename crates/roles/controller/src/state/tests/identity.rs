@@ -1,12 +1,9 @@
 use std::mem::take;
 
-use weir_core::compat::ClusterVersion;
 use weir_core::{DiskId, MetadataVersion, StoreId, TermNonce};
-use weir_wire::ErrorCode;
 use weir_wire::control::Refusal;
 
 use super::rig::*;
-use crate::records::{Key, Records, put};
 
 /// Returns a cell whose first node holds pieces.
 fn filled() -> Rig {
@@ -15,17 +12,6 @@ fn filled() -> Rig {
     rig.write(owned, 20);
     assert!(!rig.nodes[0].pieces.is_empty());
     rig
-}
-
-pub(super) fn go_back_to_version_8(rig: &mut Rig) {
-    let mut records = Records::default();
-    rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
-    let mut cell = records.cell.unwrap();
-    cell.cluster_version = ClusterVersion::default();
-    let (key, value) = put(Key::Cell, &cell);
-    rig.store.records.insert(key.into(), value.unwrap());
-    rig.fail_over();
-    rig.run(0.2);
 }
 
 #[test]
@@ -59,32 +45,15 @@ fn a_piece_that_a_layout_has_on_another_node_is_kept_until_it_has_been_rebuilt()
 }
 
 #[test]
-fn a_job_names_its_nodes_once_version_9_is_on() {
-    for is_on in [true, false] {
-        let mut rig = filled();
-        if !is_on {
-            go_back_to_version_8(&mut rig);
-        }
-        rig.hold_builds = true;
-        rig.kill(0);
-        rig.run(10.0);
-        let (_, _, build) = &rig.builds[0];
-        let target = &build.targets[0];
-        assert_eq!(target.node.get().cloned(), is_on.then(|| format!("n{}", target.address)));
-        assert_eq!(build.source.nodes.get().is_some(), is_on);
-    }
-}
-
-#[test]
-fn at_version_8_a_node_gets_the_address_of_another_only_once_no_job_writes_to_that_one() {
+fn a_job_names_its_nodes() {
     let mut rig = filled();
-    go_back_to_version_8(&mut rig);
+    rig.hold_builds = true;
     rig.kill(0);
-    rig.restart(1);
-    rig.nodes[1].beat.profile.address = rig.nodes[0].beat.profile.address.clone();
-    assert!(matches!(rig.cell.heartbeat(rig.nodes[1].beat.clone()), Err(Refusal::Invalid(_))));
-    rig.run(2.0);
-    assert!(rig.cell.heartbeat(rig.nodes[1].beat.clone()).is_ok());
+    rig.run(10.0);
+    let (_, _, build) = &rig.builds[0];
+    let target = &build.targets[0];
+    assert_eq!(target.node.get(), Some(&format!("n{}", target.address)));
+    assert!(build.source.nodes.get().is_some());
 }
 
 /// Has the node say once that it has seen a revision which the store has never had.
@@ -133,19 +102,4 @@ fn a_stray_node_of_another_cell_is_turned_away_and_stops_nothing() {
     rig.run(1.0);
     assert!(rig.cell.is_validated() && rig.warns("n4 is turned away: it knows another metadata store"));
     rig.create("w", copies(2)).unwrap();
-}
-
-/// Version 8 has no `--lose-data`, and a store that is not validated declares no node lost.
-#[test]
-fn at_version_8_a_term_that_waits_for_dead_nodes_with_last_copies_can_still_forget_them() {
-    let mut rig = filled();
-    go_back_to_version_8(&mut rig);
-    (0..3).for_each(|node| rig.kill(node));
-    rig.fail_over();
-    rig.run(4.5);
-    assert_eq!(rig.cell.forget_node("n0", false).unwrap_err().code, ErrorCode::LastCopy);
-    rig.run(60.0);
-    ["n0", "n1"].into_iter().for_each(|name| rig.cell.forget_node(name, false).unwrap());
-    rig.run(1.0);
-    assert!(rig.cell.is_validated());
 }

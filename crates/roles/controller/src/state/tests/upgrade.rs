@@ -4,10 +4,22 @@ use weir_core::compat::VERSION;
 use weir_wire::control::Join;
 use weir_wire::upgrade::SwitchOn;
 
-use super::identity::go_back_to_version_8;
 use super::rig::{Rig, copies};
+use crate::records::{Key, Records, put};
 
 const NEXT: u8 = VERSION + 1;
+
+/// Leaves the cell as it is before `weir upgrade finish`.
+pub(super) fn go_back_one_version(rig: &mut Rig) {
+    let mut records = Records::default();
+    rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
+    let mut cell = records.cell.unwrap();
+    cell.cluster_version = Default::default();
+    let (key, value) = put(Key::Cell, &cell);
+    rig.store.records.insert(key.into(), value.unwrap());
+    rig.fail_over();
+    rig.run(0.2);
+}
 
 fn refusal(rig: &mut Rig) -> String {
     rig.cell.switch_on(SwitchOn { version: NEXT, cell: None }).unwrap_err().message
@@ -39,7 +51,7 @@ fn a_node_that_is_away_is_remembered_to_be_behind_through_a_failover_until_it_is
 #[test]
 fn the_end_of_a_use_leaves_no_trace_in_the_store_before_version_9() {
     let mut rig = Rig::new(&[64; 3]);
-    go_back_to_version_8(&mut rig);
+    go_back_one_version(&mut rig);
     rig.attach(copies(2));
     rig.flush();
     let (name, address, software) = ("g0".to_owned(), "g0".to_owned(), Default::default());

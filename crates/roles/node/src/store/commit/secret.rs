@@ -1,9 +1,9 @@
-//! Gives the journal's device a secret to mark its frames, once version 9 is switched on.
+//! Gives the journal's device a secret to mark its frames, before the first that this release writes.
 //!
-//! Recovery looks for frames also where guests' slots have lain. Version 8 knows them by the device's identity, which
+//! Recovery looks for frames also where guests' slots have lain. Version 8 knew them by the device's identity, which
 //! release 0.1.0 showed in status and drew from a weak generator.
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Added;
 use weir_device::PAGE_BYTES;
 use weir_wire::node::Class;
 
@@ -21,7 +21,6 @@ impl Store {
     /// without being durable.
     pub(super) async fn begin_using_secret(&self) {
         let Some(journal) = self.journal().filter(|_| !self.commits.uses_secret.get()) else { return };
-        let Ok(gate) = Gate::<9>::open(self.metadata_versions().cluster_version) else { return };
         let Ok(permit) = journal.permit() else { return };
         let secret = journal.secret.get().unwrap_or_else(|| DeviceId(self.host.random().max(1)));
         journal.secret.set(Some(secret));
@@ -40,7 +39,7 @@ impl Store {
         self.commits.uses_secret.set(true);
         self.catalog.borrow_mut().segments.iter_mut().for_each(Segments::outdate_all);
         let mut membership = self.membership.borrow_mut();
-        membership.has_secret = Added::new(gate, ());
+        membership.has_secret = Added::always(());
         membership.revision += 1;
         self.commits.membership_is_unlogged.set(true);
     }

@@ -6,7 +6,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::CellId;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_metastore::{MemoryStore, Overwrite, Replica};
 use weir_nbd::Client;
 use weir_sim::Machine::{self, Controller, Directory, Gateway};
@@ -684,7 +684,7 @@ fn a_directory_that_has_lost_its_store_does_not_deny_the_volumes_of_a_cell_that_
     cluster.ensure_running(Directory(0));
     cluster.world.run_for(10 * SECOND);
     assert_ne!(opens(&cluster, "db"), Some(false), "the volume is denied");
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     let (directory, call) =
         (client_of(&cluster, Directory(0)), FindBearers { gate, names: vec!["db".into()] });
     let refusal = cluster.wait("an answer", directory.try_once(&call, 15 * SECOND)).unwrap().unwrap_err();
@@ -874,7 +874,7 @@ fn a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_be
         cluster.ask_cell(1, &GetStatus).warnings.iter().map(ToString::to_string).collect::<String>();
     let (_, advice) = warnings.split_once("`weir metadata dismiss ").expect("status shows a way out");
     let name = advice.split('`').next().unwrap().into();
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     assert_eq!(cluster.ask_cell(1, &DismissObjection { gate, name }), Ok(true));
     cluster.restart(Controller(1));
     cluster.world.run_for(30 * SECOND);

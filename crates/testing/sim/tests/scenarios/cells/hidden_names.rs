@@ -3,7 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::CellId;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_sim::Machine::{Controller, Directory};
 use weir_sim::{Cluster, Shape};
 use weir_wire::Controllers;
@@ -30,7 +30,7 @@ fn two_cells_with_a_volume_of(tenant: &str) -> Cluster {
 }
 
 fn is_found_for(cluster: &Cluster, tenant: &str) -> bool {
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     cluster.ask_front(&FindCellFor { gate, name: "db".into(), tenant: tenant.into() }).is_some()
 }
 

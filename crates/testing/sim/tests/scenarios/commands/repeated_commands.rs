@@ -4,7 +4,7 @@ use std::num::NonZeroU64;
 
 use futures::future::join;
 use weir_core::Policy;
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_sim::{Cluster, Machine, Shape};
 use weir_wire::admin::{CapVolume, ChangePolicy, DeleteVolumes, GrowVolume};
 use weir_wire::control::VolumeInfo;
@@ -21,7 +21,7 @@ use weir_wire::{AdminError, ErrorCode};
 use crate::replicated;
 
 fn gate() -> Gate<9> {
-    Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
+    Gate::ALWAYS
 }
 
 /// Returns a cluster with the volumes "db" and "restored".

@@ -3,7 +3,7 @@
 use std::time::Duration;
 
 use weir_core::Policy;
-use weir_core::compat::{ClusterVersion, Gate, VERSION};
+use weir_core::compat::{Gate, VERSION};
 use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
@@ -54,7 +54,7 @@ fn status_says_that_a_restore_is_unfinished_while_the_nodes_that_keep_its_pieces
 }
 
 pub fn word(cluster: &Cluster) -> FinishRestore {
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     FinishRestore { gate, cell: Default::default(), term: cluster.status().term, no_more_nodes: false }
 }
 

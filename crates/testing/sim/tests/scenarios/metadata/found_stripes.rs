@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::time::Duration;
 
 use weir_core::Policy;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Shape};
 use weir_wire::Warning;
@@ -50,7 +50,7 @@ fn last_word(cluster: &Cluster) -> FinishRestore {
 }
 
 fn try_to_accept_loss(cluster: &Cluster) {
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     let _refused = cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id });
     cluster.world.run_for(30 * SECOND);
 }

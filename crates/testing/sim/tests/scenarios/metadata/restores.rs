@@ -7,7 +7,7 @@ use bytes::Bytes;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 use weir_core::Policy;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
 use weir_metastore::{Backup, Overwrite};
 use weir_nbd::Client;
@@ -89,7 +89,7 @@ pub fn restart_gateway(cluster: &Cluster) {
 pub fn accept_loss(cluster: &Cluster) {
     let advises = |warning: &Warning| warning.message.contains("`weir volume accept-loss disk`");
     cluster.wait_until("status to advise", || cluster.status().warnings.iter().any(advises));
-    let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+    let gate = Gate::ALWAYS;
     cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id }).unwrap();
     // The owner learns of it when it next asks.
     cluster.world.run_for(SECOND);

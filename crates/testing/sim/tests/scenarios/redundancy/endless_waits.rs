@@ -5,7 +5,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::join;
-use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::compat::Gate;
 use weir_sim::Machine::{self, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::MaintainNode;
@@ -166,7 +166,7 @@ fn the_last_writes_outlive_both_their_nodes_if_the_second_dies_while_the_first_i
         cluster.forget(survivor);
         cluster.ensure_running(Gateway(1));
         cluster.wait_until("status to advise", || says(&cluster, "`weir volume accept-loss disk`"));
-        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap();
+        let gate = Gate::ALWAYS;
         cluster.ask(&AcceptLoss { gate, request: 1, volume: cluster.volumes()[0].info.id }).unwrap();
         cluster.attach(&volume, 1).verify(0..8);
     }

@@ -92,7 +92,7 @@ fn the_only_client_of_a_shared_volume_keeps_its_connection_though_its_gateway_s_
 fn a_tenure_goes_on_across_a_failover_but_only_for_the_same_claimant() {
     let (cluster, volume, session) = with_a_known_session();
     let tenure_of = |claimant| {
-        let claimant = Added::if_switched_on(cluster.status().upgrade.cluster_version, claimant);
+        let claimant = Added::always(claimant);
         let volume = cluster.report_on(&volume).info.id;
         let claim = Claim { session, volume, held: None, writer: None, seen: None, claimant };
         let Ok(Claimed::Granted(grant)) = cluster.ask(&claim) else { panic!("it was not granted") };

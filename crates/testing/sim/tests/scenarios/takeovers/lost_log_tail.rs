@@ -3,7 +3,7 @@
 
 use bytes::Bytes;
 use weir_core::Policy;
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_sim::Machine::{Gateway, Node};
@@ -57,7 +57,7 @@ fn write(cluster: &Cluster, client: &Client, block: u64, byte: u8) {
 }
 
 fn gate() -> Gate<9> {
-    Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
+    Gate::ALWAYS
 }
 
 impl Stage {
