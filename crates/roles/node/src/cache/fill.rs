@@ -27,9 +27,11 @@ impl Shard {
             let batch = self.unwritten.take();
             let parts = self.parts_to_write(&batch);
             let adjacent = parts.chunk_by(|(one, _), (next, _)| one.address + one.slots == next.address);
+            self.is_writing.set(true);
             let is_written =
                 join_all(adjacent.map(|parts| self.write(parts))).await.iter().all(Result::is_ok);
             batch.into_iter().for_each(|(run, _)| self.cache.borrow_mut().filled(run, is_written));
+            self.is_writing.set(false);
             self.is_unsaved.set(true);
             self.filled.raise();
         }

@@ -44,6 +44,11 @@ impl Layout {
         self.page_offset(self.saved_pages) + bytes_of(address)
     }
 
+    /// Returns how many slots lie wholly before an offset of the device.
+    pub fn slots_before(&self, offset: u64) -> u32 {
+        (offset.saturating_sub(self.slot_offset(0)) / SLOT_BYTES as u64).min(self.slots.into()) as u32
+    }
+
     /// Keeps a saved index from being taken for that of another device, or of a region with another size.
     pub fn salt(&self) -> u32 {
         mix(self.identity ^ mix(self.start ^ mix(self.slots.into()))) as u32

@@ -8,10 +8,12 @@ mod bulk_budget;
 mod fill;
 mod journal_heat;
 mod layout;
+mod lending;
 mod saved_index;
 mod shard;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
@@ -26,7 +28,7 @@ pub use shard::Shard;
 use weir_cache::Reserved;
 use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
-use weir_host::{Host, Task};
+use weir_host::{Host, Signal, Task};
 
 use crate::format::SaltedSlots;
 use crate::store::{Observer, Store};
@@ -37,6 +39,9 @@ const HOUSEKEEPING_INTERVAL: Duration = Duration::from_secs(30);
 pub struct FlashCache {
     host: Host,
     shards: RefCell<Vec<(Rc<Shard>, Task)>>,
+    /// The bytes at the end of each device's region that hold the metadata. A device has no shard until that is known.
+    lent_bytes: RefCell<BTreeMap<u64, u64>>,
+    lent_more: Signal,
     journaled: RefCell<JournaledHeat>,
     pub benefit: RefCell<Benefit>,
     bulk_budget: RefCell<BulkBudget>,
@@ -52,6 +57,8 @@ impl FlashCache {
         Rc::new(Self {
             host: host.clone(),
             shards: RefCell::default(),
+            lent_bytes: RefCell::default(),
+            lent_more: Signal::default(),
             journaled: RefCell::default(),
             benefit: RefCell::default(),
             bulk_budget: RefCell::default(),
@@ -72,21 +79,22 @@ impl FlashCache {
         loop {
             self.update_shards(store);
             let has_changed = || {
-                let (regions, shards) = (store.cache_regions(), self.shards.borrow());
+                let (regions, shards) = (self.regions(store), self.shards.borrow());
                 regions.len() != shards.len()
-                    || !regions.iter().all(|region| shards.iter().any(|(shard, _)| shard.is_on(region)))
+                    || !regions.iter().all(|(region, _)| shards.iter().any(|(shard, _)| shard.is_on(region)))
             };
-            let _ = self.host.timeout(HOUSEKEEPING_INTERVAL, store.disks_changed.until(has_changed)).await;
+            let (disks, lent) = (pin!(store.disks_changed.until(has_changed)), pin!(self.lent_more.until(has_changed)));
+            let _ = self.host.timeout(HOUSEKEEPING_INTERVAL, select(disks, lent)).await;
             self.journaled.borrow_mut().retain(|piece| store.destaged_slots(piece).is_some());
         }
     }
 
     fn update_shards(&self, store: &Rc<Store>) {
-        let (regions, mut shards) = (store.cache_regions(), self.shards.borrow_mut());
-        shards.retain(|(shard, _)| regions.iter().any(|region| shard.is_on(region)));
-        for region in regions {
+        let (regions, mut shards) = (self.regions(store), self.shards.borrow_mut());
+        shards.retain(|(shard, _)| regions.iter().any(|(region, _)| shard.is_on(region)));
+        for (region, lent_bytes) in regions {
             if !shards.iter().any(|(shard, _)| shard.is_on(&region)) {
-                let shard = Shard::new(&self.host, region);
+                let shard = Shard::new(&self.host, region, lent_bytes);
                 shards.push((shard.clone(), self.host.spawn_scoped(shard.run(store.clone()))));
             }
         }

@@ -32,13 +32,16 @@ pub struct Shard {
     pub filled: Signal,
     /// Whether runs have been written since the index was last saved.
     pub(super) is_unsaved: Cell<bool>,
+    pub(super) is_writing: Cell<bool>,
+    /// It is about to be replaced by a smaller one, and begins no further write.
+    pub(super) is_retired: Cell<bool>,
     reading_slots: Cell<u32>,
 }
 
 impl Shard {
-    pub(super) fn new(host: &Host, region: CacheRegion) -> Rc<Self> {
+    pub(super) fn new(host: &Host, region: CacheRegion, lent_bytes: u64) -> Rc<Self> {
         let layout = Layout::new(&region.bytes, region.identity);
-        let mut cache = Cache::new(layout.slots, host.rng());
+        let mut cache = Cache::new(layout.slots_before(region.bytes.end - lent_bytes), host.rng());
         cache.begin_restoring();
         Rc::new(Self {
             host: host.clone(),
@@ -49,6 +52,8 @@ impl Shard {
             more_unwritten: Signal::default(),
             filled: Signal::default(),
             is_unsaved: Cell::new(false),
+            is_writing: Cell::new(false),
+            is_retired: Cell::new(false),
             reading_slots: Cell::new(0),
         })
     }
@@ -118,7 +123,7 @@ impl Shard {
         if reserved.is_empty() {
             return;
         }
-        let Some(slots) = slots else {
+        let Some(slots) = slots.filter(|_| !self.is_retired.get()) else {
             reserved.iter().for_each(|&run| self.cache.borrow_mut().filled(run, false));
             return self.filled.raise();
         };

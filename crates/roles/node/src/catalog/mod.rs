@@ -10,6 +10,7 @@ mod free_runs;
 mod journal;
 mod piece;
 mod restore;
+mod room;
 mod rot;
 mod segments;
 mod space;
@@ -25,7 +26,8 @@ pub use backlog::MAX_STEP_SLOTS;
 pub use batch::{Batch, EncodedFrame};
 pub use journal::JournalSlot;
 use piece::pages_for;
-pub use piece::{Piece, State, shares_page};
+pub use piece::{Piece, State, locate, shares_page};
+use room::FIRST_OF_ROOMS;
 pub use restore::{Restore, SpindleState};
 pub use segments::{RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
 pub use space::Access;
@@ -68,12 +70,18 @@ pub struct DeferredFrees(Vec<(DeviceId, Span)>);
 
 impl Catalog {
     pub fn piece(&self, id: PieceId) -> Option<&Piece> {
-        self.pieces.get(&id)
+        self.pieces.get(&id).filter(|_| id < FIRST_OF_ROOMS)
     }
 
     pub fn pieces_after(&self, after: Option<PieceId>) -> impl Iterator<Item = (PieceId, &Piece)> {
         let start = after.map_or(Bound::Unbounded, Bound::Excluded);
-        self.pieces.range((start, Bound::Unbounded)).map(|(&id, piece)| (id, piece))
+        let later = self.pieces.range((start, Bound::Unbounded)).map(|(&id, piece)| (id, piece));
+        later.take_while(|&(id, _)| id < FIRST_OF_ROOMS)
+    }
+
+    /// Returns all that has pages on a spindle: its pieces, and the parts of its room.
+    fn entries_on(&self, spindle: DeviceId) -> impl Iterator<Item = (PieceId, &Piece)> {
+        self.pieces.iter().filter(move |(_, piece)| piece.spindle == spindle).map(|(&id, piece)| (id, piece))
     }
 
     pub fn pieces_on(&self, spindle: DeviceId) -> impl Iterator<Item = (PieceId, &Piece)> {
@@ -285,6 +293,7 @@ impl Catalog {
                 self.lost_while_open.insert(id);
             }
         }
+        self.pieces.retain(|_, part_of_room| part_of_room.spindle != spindle);
         self.space.remove_spindle(spindle);
         self.unsaved.remove_spindle(spindle);
         pieces.into_iter().map(|(id, _)| id).collect()
@@ -320,7 +329,7 @@ impl Catalog {
             }
             Change::Set(record)
         };
-        self.pieces_on(spindle).filter(|(_, piece)| piece.has_record()).map(change).collect()
+        self.entries_on(spindle).filter(|(_, piece)| piece.has_record()).map(change).collect()
     }
 
     fn create_if_new(&mut self, id: PieceId, at: u32, capacity: u32, state: State) -> Result<(), NodeError> {
@@ -330,7 +339,7 @@ impl Catalog {
     }
 
     fn create(&mut self, id: PieceId, capacity: u32, state: State) -> Result<(), NodeError> {
-        if capacity > MAX_EXTENT_SLOTS {
+        if capacity > MAX_EXTENT_SLOTS || id >= FIRST_OF_ROOMS {
             return Err(NodeError::Invalid);
         } else if self.deleted.has(id) {
             return Err(NodeError::Closed);

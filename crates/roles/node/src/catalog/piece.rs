@@ -59,6 +59,17 @@ pub fn shares_page(index: u32) -> bool {
     !bytes_of(index).is_multiple_of(PAGE)
 }
 
+/// Translates bytes of spans that are laid end to end into bytes of their spindle's data pages.
+pub fn locate(spans: impl Iterator<Item = Span>, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
+    let mut span_end = 0;
+    spans.filter_map(move |span| {
+        let span_start = span_end;
+        span_end += u64::from(span.pages) * PAGE;
+        let (start, end) = (bytes.start.max(span_start), bytes.end.min(span_end));
+        (start < end).then(|| span.start * PAGE + (start - span_start)..span.start * PAGE + (end - span_start))
+    })
+}
+
 impl Piece {
     pub fn new(spindle: DeviceId, spans: Spans, capacity: u32, state: State) -> Self {
         let (version, rewriting, destaged, length, accepted, acknowledged, provenance, uncut) =
@@ -96,14 +107,7 @@ impl Piece {
 
     /// Translates bytes of the piece into bytes of its spindle's data pages.
     pub fn locate(&self, bytes: Range<u64>) -> impl Iterator<Item = Range<u64>> {
-        let mut span_end = 0;
-        self.spans.iter().filter_map(move |span| {
-            let span_start = span_end;
-            span_end += u64::from(span.pages) * PAGE;
-            let (start, end) = (bytes.start.max(span_start), bytes.end.min(span_end));
-            (start < end)
-                .then(|| span.start * PAGE + (start - span_start)..span.start * PAGE + (end - span_start))
-        })
+        locate(self.spans.iter().copied(), bytes)
     }
 
     /// Lowers the capacity, and returns the pages that are no longer needed.

@@ -1,6 +1,7 @@
 //! Encodes and decodes the bytes on a node's devices, as `docs/formats/node.md` describes them. It does no
 //! I/O.
 
+pub mod copy;
 mod frame;
 mod geometry;
 mod journal;

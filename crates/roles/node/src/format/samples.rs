@@ -12,6 +12,7 @@ fn formats_match_their_samples() {
         samples.of::<JournalHeader>("journal frame");
         samples.of::<SegmentContents>("segment summary");
         samples.of::<TableBatch>("table frame");
+        samples.of::<copy::CopyHead>("head of the metadata");
 
         let (node, device) = (DiskId(1), DeviceId(2));
         samples.bytes(

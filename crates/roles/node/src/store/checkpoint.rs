@@ -74,7 +74,7 @@ impl Store {
             .map(|disk| disk.id)
     }
 
-    async fn checkpoint(&self, disk: &Disk, class: Class) -> io::Result<()> {
+    pub(super) async fn checkpoint(&self, disk: &Disk, class: Class) -> io::Result<()> {
         let permit = disk.permit()?;
         let keeps_metadata_versions = self.metadata_versions_device() == Some(disk.id);
         let is_current = {

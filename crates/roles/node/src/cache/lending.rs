@@ -1,0 +1,47 @@
+//! Lends the end of a flash device's cache to the copy of the metadata.
+//!
+//! The shard is replaced by one with the same layout and fewer slots. That reads the saved index, so it stays warm.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use super::FlashCache;
+use crate::format::copy::BLOCK_BYTES;
+use crate::store::{CacheRegion, Room, Store};
+
+/// A copy gets at least this share of the device, so a large cache, whose index takes long to read, is replaced only once.
+const DEVICE_BYTES_PER_LENT_BYTE: u64 = 2048;
+const LOOK_AGAIN_AFTER: Duration = Duration::from_millis(100);
+
+impl FlashCache {
+    /// Returns once the cache will no longer write to the first `bytes` of a room.
+    pub async fn lend(&self, room: &Room, bytes: u64) {
+        let (device, bytes) = (room.device().0, bytes.min(room.size_bytes()));
+        if !room.is_on_flash() || self.lent_bytes.borrow().get(&device).is_some_and(|&lent| lent >= bytes) {
+            return;
+        }
+        let least = if bytes == 0 { 0 } else { room.device_bytes() / DEVICE_BYTES_PER_LENT_BYTE };
+        let ample = (bytes + bytes / 4).max(least).next_multiple_of(BLOCK_BYTES);
+        self.lent_bytes.borrow_mut().insert(device, ample.min(room.size_bytes()));
+
+        let shard = self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
+        if let Some(shard) = shard {
+            shard.is_retired.set(true);
+            shard.unwritten.take().into_iter().for_each(|(run, _)| shard.fill(&[run], run.first, None));
+            // If the device leaves the cache meanwhile, nobody is left to end the write.
+            let is_in_use = || self.shards.borrow().iter().any(|it| Rc::ptr_eq(&it.0, &shard));
+            while shard.is_writing.get() && is_in_use() {
+                let _ = self.host.timeout(LOOK_AGAIN_AFTER, shard.filled.until(|| !shard.is_writing.get())).await;
+            }
+            self.shards.borrow_mut().retain(|(shard, _)| !shard.is_retired.get() || shard.is_writing.get());
+        }
+        self.lent_more.raise();
+    }
+
+    /// Returns the regions that may have a shard, each with the bytes at its end that are lent.
+    pub(super) fn regions(&self, store: &Store) -> Vec<(CacheRegion, u64)> {
+        let lent = self.lent_bytes.borrow();
+        let with_lent = |region: CacheRegion| lent.get(&region.identity).map(|&bytes| (region, bytes));
+        store.cache_regions().into_iter().filter_map(with_lent).collect()
+    }
+}

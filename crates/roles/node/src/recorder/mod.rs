@@ -1,0 +1,179 @@
+//! The node as a recorder, which keeps a copy of its cell's metadata. [`Recorder`] decides, and this does the I/O.
+//!
+//! The calls have a queue of their own and the copy has a room of its own, so neither waits for the journal.
+
+mod copy;
+mod home;
+
+use std::cell::RefCell;
+use std::collections::VecDeque;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::{Bytes, BytesMut};
+use futures::future::select;
+use home::Home;
+use weir_host::Signal;
+use weir_wire::recorder::{
+    Canvass, FetchCopy, Kept, Mandate, Record, Recorder, RecorderCall, RecorderError, Standing,
+};
+
+use crate::Node;
+
+/// A leader waits for its replies, so the queue is this long only while a device hangs.
+const MAX_QUEUED_CALLS: usize = 32;
+/// One slice of the copy is read back this often. A full cell's copy is thus checked about twice an hour.
+const CHECK_EVERY: Duration = Duration::from_secs(10);
+
+#[derive(Default)]
+pub struct RecorderQueue {
+    calls: RefCell<VecDeque<(RecorderCall, BytesMut)>>,
+    more: Signal,
+}
+
+impl RecorderQueue {
+    pub fn push(&self, call: RecorderCall, payload: BytesMut) {
+        if self.calls.borrow().len() < MAX_QUEUED_CALLS {
+            self.calls.borrow_mut().push_back((call, payload));
+            return self.more.raise();
+        }
+        match call {
+            RecorderCall::Canvass(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+            RecorderCall::Record(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+            RecorderCall::FetchCopy(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+        }
+    }
+}
+
+/// Serves the queue from the node's present store, and returns once that has stopped.
+pub async fn serve(node: Rc<Node>) {
+    let (store, host, queue) = (node.store(), &node.host, &node.recorder_queue);
+    let home = Home::new(store.clone(), node.cache.clone());
+    let mut keeper = Keeper { node: &node, rules: Recorder::new(Kept::default()), home, checks: 0 };
+    let mut next_check = host.now() + CHECK_EVERY;
+    while !store.is_stopped() {
+        let next_call = || queue.calls.borrow_mut().pop_front();
+        if keeper.home.have_devices_changed() {
+            keeper.start_afresh().await;
+            keeper.home.settle(keeper.rules.kept()).await;
+        } else if host.now() >= next_check {
+            keeper.check_a_slice().await;
+            keeper.home.settle(keeper.rules.kept()).await;
+            next_check = host.now() + CHECK_EVERY;
+        } else if let Some((call, payload)) = next_call() {
+            keeper.answer(call, &payload).await;
+        } else {
+            let called = queue.more.until(|| !queue.calls.borrow().is_empty());
+            let changed = store.disks_changed.until(|| store.is_stopped() || keeper.home.have_devices_changed());
+            select(select(pin!(called), pin!(changed)), pin!(host.sleep_until(next_check))).await;
+        }
+    }
+}
+
+struct Keeper<'a> {
+    node: &'a Node,
+    /// Its label is that of the home's copy, except for a while after the copy's device has failed.
+    rules: Recorder,
+    home: Home,
+    checks: usize,
+}
+
+impl Keeper<'_> {
+    async fn answer(&mut self, call: RecorderCall, payload: &[u8]) {
+        match call {
+            RecorderCall::Canvass(call, responder) => responder.reply(self.canvass(&call).await),
+            RecorderCall::Record(call, responder) => responder.reply(self.record(&call, payload).await),
+            RecorderCall::FetchCopy(call, responder) => match self.fetch(&call).await {
+                Ok(bytes) => responder.reply_with(Ok(()), bytes),
+                Err(error) => responder.reply(Err(error)),
+            },
+        }
+    }
+
+    async fn canvass(&mut self, call: &Canvass) -> Result<Standing, RecorderError> {
+        if let Some(mandate) = &call.mandate {
+            self.admit(mandate)?;
+            if mandate.pace.is_some() {
+                self.own_up_to_lost_copy();
+            }
+        }
+        let mut rules = self.rules.clone();
+        let standing = rules.canvass(self.node.host.now(), call)?;
+        if rules.kept() != self.rules.kept()
+            && let Err(error) = self.home.for_writing().await?.promise(&rules.kept().promise).await
+        {
+            return Err(self.after_failure(error).await);
+        }
+        self.rules = rules;
+        Ok(standing)
+    }
+
+    async fn record(&mut self, call: &Record, payload: &[u8]) -> Result<(), RecorderError> {
+        self.admit(&call.mandate)?;
+        self.home.for_writing().await?;
+        self.own_up_to_lost_copy();
+        let mut rules = self.rules.clone();
+        let write = rules.record(self.node.host.now(), call, payload.len() as u64)?;
+        let copy = self.home.copy.as_mut().expect("there is one for writing");
+        if let Err(error) = copy.write(write, call.copy, payload, rules.kept()).await {
+            return Err(self.after_failure(error).await);
+        }
+        self.rules = rules;
+        Ok(())
+    }
+
+    async fn fetch(&mut self, call: &FetchCopy) -> Result<Bytes, RecorderError> {
+        self.own_up_to_lost_copy();
+        self.rules.fetch(call)?;
+        let copy = self.home.copy.as_ref().expect("a label has its copy");
+        let bytes = copy.read(call.at..call.at + u64::from(call.bytes)).await;
+        bytes.map(Bytes::from).inspect_err(|_| self.give_up_copy())
+    }
+
+    /// Any controller may look at the copy, since one that has lost its store accepts no node. Only its own may change it.
+    fn admit(&self, mandate: &Mandate) -> Result<(), RecorderError> {
+        self.node.is_accepted_by(mandate.promise.store).then_some(()).ok_or(RecorderError::OtherStore)
+    }
+
+    async fn check_a_slice(&mut self) {
+        let Some(copy) = self.home.copy.as_ref().filter(|copy| copy.room.is_writable()) else { return };
+        self.checks += 1;
+        let slice = copy.slices().nth(self.checks % copy.slices().count()).expect("there are that many");
+        if copy.read(slice).await.is_err() {
+            self.give_up_copy();
+        }
+    }
+
+    fn give_up_copy(&mut self) {
+        self.home.copy.iter_mut().for_each(|copy| copy.drop_label());
+        self.own_up_to_lost_copy();
+    }
+
+    /// A label whose device has failed still tells a new leader truly how far the node had come. It goes once somebody needs
+    /// the bytes, or a leader could write them again.
+    fn own_up_to_lost_copy(&mut self) {
+        if self.rules.kept().label.as_ref() != self.home.label() {
+            self.home.copy.iter_mut().for_each(|copy| copy.drop_label());
+            self.rules = Recorder::new(Kept { label: None, ..self.rules.kept().clone() });
+        }
+    }
+
+    /// Goes by what the devices have, unless it remembers a higher promise or label.
+    async fn start_afresh(&mut self) {
+        let (known, found) = (self.rules.kept().clone(), self.home.search().await);
+        let promise = known.promise.into_iter().chain(found.promise).max_by_key(|promise| promise.ballot);
+        let label = known.label.into_iter().chain(found.label).max_by_key(|label| label.rank());
+        self.rules = Recorder::new(Kept { promise, label });
+    }
+
+    async fn after_failure(&mut self, error: RecorderError) -> RecorderError {
+        if error == RecorderError::Full {
+            self.rules = Recorder::new(self.rules.kept().clone());
+            self.home.try_other_tier(self.rules.kept()).await;
+        } else {
+            self.start_afresh().await;
+        }
+        error
+    }
+}

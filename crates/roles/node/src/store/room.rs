@@ -1,0 +1,148 @@
+//! The room that a device has for a recorder's copy of the metadata. It is read and written past the journal.
+//!
+//! On flash it is the end of the cache's region, and grows downwards a block at a time. On a spindle it is pages that the
+//! catalog has set aside.
+
+use std::io;
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::future::{join_all, try_join_all};
+use weir_device::{Device, Tier};
+use weir_wire::node::Class;
+use weir_wire::recorder::RecorderError;
+
+use super::Store;
+use super::disk::Disk;
+use crate::catalog::DeferredFrees;
+use crate::format::copy::BLOCK_BYTES;
+use crate::format::{DeviceId, PAGE};
+
+#[derive(Clone)]
+pub struct Room {
+    store: Rc<Store>,
+    disk: Rc<Disk>,
+}
+
+impl Store {
+    /// Returns a room, which may be empty, on each device that can be read.
+    pub fn rooms(self: &Rc<Self>) -> Vec<Room> {
+        let readable = self.disks().into_iter().filter(|disk| disk.is_readable() && self.is_member(disk));
+        readable.map(|disk| Room { store: self.clone(), disk }).collect()
+    }
+
+    pub(super) fn room_pages_on(&self, disk: &Disk) -> u64 {
+        self.catalog.borrow().room_on(disk.id).map(|span| u64::from(span.pages)).sum()
+    }
+}
+
+impl Room {
+    pub fn device(&self) -> DeviceId {
+        self.disk.id
+    }
+
+    pub fn path(&self) -> &str {
+        &self.disk.path
+    }
+
+    pub fn device_bytes(&self) -> u64 {
+        self.disk.size_bytes
+    }
+
+    pub fn is_on_flash(&self) -> bool {
+        self.disk.tier == Tier::Flash
+    }
+
+    pub fn is_writable(&self) -> bool {
+        self.disk.permit().is_ok()
+    }
+
+    pub fn is_draining(&self) -> bool {
+        self.disk.is_draining.get()
+    }
+
+    /// Returns how much can be addressed. On flash that leaves a quarter to the cache, which must lend what is written.
+    pub fn size_bytes(&self) -> u64 {
+        match self.disk.flash_geometry().map(|geometry| geometry.cache()) {
+            Some(cache) => (cache.end - cache.start) / 4 * 3 / BLOCK_BYTES * BLOCK_BYTES,
+            None => self.store.room_pages_on(&self.disk) * PAGE,
+        }
+    }
+
+    /// Whether pages that hold no copy may be written. A journal that has not been read may give them to a piece.
+    pub fn knows_its_free_pages(&self) -> bool {
+        self.is_on_flash() || !self.store.lacks_journal() && self.store.check_recovered().is_ok()
+    }
+
+    pub async fn grow_to(&self, bytes: u64) -> Result<(), RecorderError> {
+        if bytes <= self.size_bytes() {
+            return Ok(());
+        }
+        let spindle_pages = self.disk.spindle_geometry().ok_or(RecorderError::Full)?.data_pages;
+        if !self.is_writable() || !self.knows_its_free_pages() {
+            return Err(RecorderError::NoDisk);
+        }
+        let grow = || self.store.catalog.borrow_mut().grow_room(self.disk.id, spindle_pages);
+        while self.size_bytes() < bytes && grow().is_some() {}
+        if self.size_bytes() < bytes { Err(RecorderError::Full) } else { Ok(()) }
+    }
+
+    /// Returns once the next start would find all of the room, even without the journal.
+    pub async fn save_place(&self) -> io::Result<()> {
+        if self.is_on_flash() { Ok(()) } else { self.store.checkpoint(&self.disk, Class::Client).await }
+    }
+
+    /// Gives a spindle's pages back.
+    pub async fn give_up(&self) {
+        if !self.is_on_flash() && self.is_writable() && self.knows_its_free_pages() {
+            let mut pages = DeferredFrees::default();
+            self.store.catalog.borrow_mut().delete_room(self.disk.id, &mut pages);
+            // If this fails, the deletion is still saved before any record that could name the same pages.
+            let _ = self.store.commit().await;
+            self.store.catalog.borrow_mut().release(pages);
+        }
+    }
+
+    /// Reads pages of one block.
+    pub async fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
+        let device = self.disk.for_reading()?;
+        let read = |place: Range<u64>| device.read(Class::Destage, place.start, (place.end - place.start) as usize);
+        Ok(try_join_all(self.locate(bytes)?.into_iter().map(read)).await?.concat())
+    }
+
+    /// Writes pages of one block durably.
+    pub async fn write(&self, offset: u64, mut pages: Bytes) -> io::Result<()> {
+        let (device, places) = (self.for_writing()?, self.locate(offset..offset + pages.len() as u64)?);
+        let write = |place: Range<u64>| {
+            let part = pages.split_to((place.end - place.start) as usize);
+            device.write_durably(Class::Client, place.start, vec![part])
+        };
+        join_all(places.into_iter().map(write)).await.into_iter().collect()
+    }
+
+    pub async fn sync(&self) -> io::Result<()> {
+        self.for_writing()?.sync(Class::Client).await
+    }
+
+    fn for_writing(&self) -> io::Result<&Device> {
+        self.disk.for_writing(self.disk.permit()?)
+    }
+
+    /// Translates bytes of one block into bytes of the device.
+    fn locate(&self, bytes: Range<u64>) -> io::Result<Vec<Range<u64>>> {
+        if bytes.end > self.size_bytes() {
+            return Err(io::Error::other("the room for the metadata is not that large"));
+        }
+        let block = bytes.start / BLOCK_BYTES;
+        assert!(bytes.end <= (block + 1) * BLOCK_BYTES, "an access keeps to one block");
+        if let Some(flash) = self.disk.flash_geometry() {
+            let start = flash.cache().end - (block + 1) * BLOCK_BYTES + bytes.start % BLOCK_BYTES;
+            return Ok(Vec::from_iter(Some(start..start + (bytes.end - bytes.start))));
+        }
+        let first = self.disk.spindle_geometry().expect("a room that is not empty has a device").page_offset(0);
+        let catalog = self.store.catalog.borrow();
+        let places = crate::catalog::locate(catalog.room_on(self.disk.id), bytes);
+        Ok(places.map(|place| first + place.start..first + place.end).collect())
+    }
+}
