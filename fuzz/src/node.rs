@@ -6,14 +6,15 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::compat::ClusterVersion;
-use weir_core::{Incarnation, Labels, MetadataVersion, PieceId, StoreId, TermNonce, slot};
-use weir_device::LocalDisks;
+use weir_core::compat::{ClusterVersion, VERSION};
+use weir_core::{Incarnation, Labels, MetadataVersion, PieceId, StoreId, TermNonce, checksum, slot};
+use weir_device::{LocalDisks, PAGE_BYTES};
 use weir_node::Config;
 use weir_wire::control::{ControlCall, HeartbeatReply, Settings};
 use weir_wire::rpc::serve;
-use weir_world::{Drives, Process, World};
+use weir_world::{Drive, Drives, Process, World};
 
+const PREFIX_BYTES: usize = 24;
 pub const CONTROLLER: &str = "controller:1";
 pub const ADDRESS: &str = "node:1";
 pub const METADATA_VERSION: MetadataVersion =
@@ -76,4 +77,22 @@ pub fn start_alone(
     world.run_for(Duration::from_millis(500));
     controller.crash();
     Some((node, heard.get()?))
+}
+
+/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit. Its version is
+/// never a later one, whatever other damage has done to it, since a node rightly refuses to start on that.
+pub fn forge_frame(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
+    let mut prefix = drive.read(offset, PREFIX_BYTES);
+    let header_bytes = u32::from_le_bytes(prefix[8..12].try_into().unwrap()) as usize;
+    if (2..=PAGE_BYTES).contains(&header_bytes) {
+        let header_offset = offset + 2 * PREFIX_BYTES as u64;
+        let mut header = drive.read(header_offset, header_bytes);
+        changes.iter().for_each(|&(at, value)| header[1 + usize::from(at) % (header_bytes - 1)] = value);
+        header[0] = header[0].min(VERSION);
+        prefix[12..16].copy_from_slice(&checksum(&header).to_le_bytes());
+        let sum = checksum(&prefix[..20]);
+        prefix[20..].copy_from_slice(&sum.to_le_bytes());
+        drive.overwrite(offset, &prefix);
+        drive.overwrite(header_offset, &header);
+    }
 }

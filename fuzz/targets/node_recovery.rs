@@ -7,18 +7,17 @@ use std::time::Duration;
 
 use arbitrary::Arbitrary;
 use libfuzzer_sys::fuzz_target;
-use weir_core::compat::{ClusterVersion, VERSION};
-use weir_core::{Incarnation, PieceId, checksum};
-use weir_fuzz::node::{ADDRESS, METADATA_VERSION, slots, start_alone};
+use weir_core::compat::ClusterVersion;
+use weir_core::{Incarnation, PieceId};
+use weir_fuzz::node::{ADDRESS, METADATA_VERSION, forge_frame, slots, start_alone};
 use weir_wire::node::{Append, Class, Inventory, NodeError, Put, Read, Scrub, SealAndDelete};
 use weir_wire::rpc::Link;
-use weir_world::{Drive, DriveImage, Drives, World};
+use weir_world::{DriveImage, Drives, World};
 
 const PIECES: [PieceId; 3] = [PieceId(1), PieceId(2), PieceId(3)];
 const SLOTS: u32 = 3;
 const FILES: [&str; 3] = ["flash/journal", "slow/spindle-0", "slow/spindle-1"];
 const PAGE_BYTES: u64 = 4096;
-const PREFIX_BYTES: usize = 24;
 
 #[derive(Arbitrary, Debug)]
 enum Damage<'a> {
@@ -98,27 +97,9 @@ fn inflict(disks: &Drives, damages: &[Damage<'_>]) {
                 drive(to).overwrite(to.offset.into(), &drive(from).read(from.offset.into(), bytes.into()));
             }
             Damage::ForgeHeader { frame, ref changes } => {
-                forge(&drive(frame), u64::from(frame.offset) / PAGE_BYTES * PAGE_BYTES, changes);
+                forge_frame(&drive(frame), u64::from(frame.offset) / PAGE_BYTES * PAGE_BYTES, changes);
             }
         }
-    }
-}
-
-/// Changes the first copy of the header of the frame at `offset`, and makes its checksums fit. Its version is
-/// never a later one, whatever other damage has done to it, since a node rightly refuses to start on that.
-fn forge(drive: &Drive, offset: u64, changes: &[(u16, u8)]) {
-    let mut prefix = drive.read(offset, PREFIX_BYTES);
-    let header_bytes = u32::from_le_bytes(prefix[8..12].try_into().unwrap()) as usize;
-    if (2..=PAGE_BYTES as usize).contains(&header_bytes) {
-        let header_offset = offset + 2 * PREFIX_BYTES as u64;
-        let mut header = drive.read(header_offset, header_bytes);
-        changes.iter().for_each(|&(at, value)| header[1 + usize::from(at) % (header_bytes - 1)] = value);
-        header[0] = header[0].min(VERSION);
-        prefix[12..16].copy_from_slice(&checksum(&header).to_le_bytes());
-        let sum = checksum(&prefix[..20]);
-        prefix[20..].copy_from_slice(&sum.to_le_bytes());
-        drive.overwrite(offset, &prefix);
-        drive.overwrite(header_offset, &header);
     }
 }
 

@@ -24,14 +24,16 @@ impl FlashCache {
         let ample = (bytes + bytes / 4).max(least).next_multiple_of(BLOCK_BYTES);
         self.lent_bytes.borrow_mut().insert(device, ample.min(room.size_bytes()));
 
-        let shard = self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
+        let shard =
+            self.shards.borrow().iter().map(|it| it.0.clone()).find(|it| it.region.identity == device);
         if let Some(shard) = shard {
             shard.is_retired.set(true);
             shard.unwritten.take().into_iter().for_each(|(run, _)| shard.fill(&[run], run.first, None));
             // If the device leaves the cache meanwhile, nobody is left to end the write.
             let is_in_use = || self.shards.borrow().iter().any(|it| Rc::ptr_eq(&it.0, &shard));
             while shard.is_writing.get() && is_in_use() {
-                let _ = self.host.timeout(LOOK_AGAIN_AFTER, shard.filled.until(|| !shard.is_writing.get())).await;
+                let _ =
+                    self.host.timeout(LOOK_AGAIN_AFTER, shard.filled.until(|| !shard.is_writing.get())).await;
             }
             self.shards.borrow_mut().retain(|(shard, _)| !shard.is_retired.get() || shard.is_writing.get());
         }

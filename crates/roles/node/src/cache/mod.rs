@@ -83,7 +83,8 @@ impl FlashCache {
                 regions.len() != shards.len()
                     || !regions.iter().all(|(region, _)| shards.iter().any(|(shard, _)| shard.is_on(region)))
             };
-            let (disks, lent) = (pin!(store.disks_changed.until(has_changed)), pin!(self.lent_more.until(has_changed)));
+            let (disks, lent) =
+                (pin!(store.disks_changed.until(has_changed)), pin!(self.lent_more.until(has_changed)));
             let _ = self.host.timeout(HOUSEKEEPING_INTERVAL, select(disks, lent)).await;
             self.journaled.borrow_mut().retain(|piece| store.destaged_slots(piece).is_some());
         }

@@ -66,7 +66,8 @@ pub fn locate(spans: impl Iterator<Item = Span>, bytes: Range<u64>) -> impl Iter
         let span_start = span_end;
         span_end += u64::from(span.pages) * PAGE;
         let (start, end) = (bytes.start.max(span_start), bytes.end.min(span_end));
-        (start < end).then(|| span.start * PAGE + (start - span_start)..span.start * PAGE + (end - span_start))
+        (start < end)
+            .then(|| span.start * PAGE + (start - span_start)..span.start * PAGE + (end - span_start))
     })
 }
 

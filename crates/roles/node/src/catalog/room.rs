@@ -36,10 +36,13 @@ impl Catalog {
     /// Adds pages at the end of the room, which the next commit saves. Returns None if there are no more for it.
     pub fn grow_room(&mut self, spindle: DeviceId, spindle_pages: u64) -> Option<()> {
         let all = identifiers_on(spindle);
-        let id = self.pieces.range(all.clone()).next_back().map_or(all.start, |(last, _)| PieceId(last.0 + 1));
+        let id =
+            self.pieces.range(all.clone()).next_back().map_or(all.start, |(last, _)| PieceId(last.0 + 1));
         all.contains(&id).then_some(())?;
-        let slots = (spindle_pages / SPINDLE_PAGES_PER_SLOT).clamp(MIN_PART_SLOTS, MAX_EXTENT_SLOTS.into()) as u32;
-        let empty = Piece::new(spindle, self.space.allocate_on(spindle, pages_for(slots))?, slots, State::Sealed);
+        let slots =
+            (spindle_pages / SPINDLE_PAGES_PER_SLOT).clamp(MIN_PART_SLOTS, MAX_EXTENT_SLOTS.into()) as u32;
+        let empty =
+            Piece::new(spindle, self.space.allocate_on(spindle, pages_for(slots))?, slots, State::Sealed);
         self.pieces.insert(id, Piece { destaged: slots, length: slots, accepted: slots, ..empty });
         self.record(id);
         Some(())

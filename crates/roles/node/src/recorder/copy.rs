@@ -38,7 +38,8 @@ impl StoredCopy {
         };
         let heads = join_all([0, 1].map(read)).await.into_iter().flatten();
         let (head, weaker_head) = heads.max_by_key(|(head, _)| head.sequence).unwrap_or_default();
-        let copy = Self { room, cache, head, weaker_head, lengthened: None, draft: None, saved_room_bytes: 0 };
+        let copy =
+            Self { room, cache, head, weaker_head, lengthened: None, draft: None, saved_room_bytes: 0 };
         let in_use = copy.head.copy().map_or(BLOCK_BYTES, |run| run.room_bytes());
         copy.cache.lend(&copy.room, if copy.is_blank() { 0 } else { in_use }).await;
         if !copy.is_blank() {
@@ -110,10 +111,12 @@ impl StoredCopy {
             Target::Draft => self.draft.take().filter(|_| write.at > 0).or(Some(self.head.draft(id))),
         };
         // What had no label is gone if the copy has moved meanwhile.
-        let mut run = run.filter(|run| (run.id, run.bytes()) == (id, write.at)).ok_or(RecorderError::Misplaced)?;
+        let mut run =
+            run.filter(|run| (run.id, run.bytes()) == (id, write.at)).ok_or(RecorderError::Misplaced)?;
         let writes = run.push(payload);
         self.make_room(run.room_bytes()).await?;
-        let written = join_all(writes.into_iter().map(|(offset, pages)| self.room.write(offset, pages))).await;
+        let written =
+            join_all(writes.into_iter().map(|(offset, pages)| self.room.write(offset, pages))).await;
         written.into_iter().collect::<io::Result<()>>().map_err(|error| self.failure("write", &error))?;
         if !write.is_labelled {
             match write.target {

@@ -28,11 +28,22 @@ pub struct Home {
 
 impl Home {
     pub fn new(store: Rc<Store>, cache: Rc<FlashCache>) -> Self {
-        Self { store, cache, copy: None, outdated: Vec::new(), searched: Vec::new(), has_outgrown_flash: false }
+        Self {
+            store,
+            cache,
+            copy: None,
+            outdated: Vec::new(),
+            searched: Vec::new(),
+            has_outgrown_flash: false,
+        }
     }
 
     fn devices(&self) -> Vec<(DeviceId, bool, bool)> {
-        self.store.rooms().iter().map(|room| (room.device(), room.is_writable(), room.is_draining())).collect()
+        self.store
+            .rooms()
+            .iter()
+            .map(|room| (room.device(), room.is_writable(), room.is_draining()))
+            .collect()
     }
 
     pub fn have_devices_changed(&self) -> bool {
@@ -51,7 +62,9 @@ impl Home {
         let promises = found.iter().filter_map(|copy| copy.kept().promise.clone());
         let promise = promises.max_by_key(|promise| promise.ballot);
         found.retain(|copy| !copy.is_blank() || !copy.room.is_on_flash() && copy.room.size_bytes() > 0);
-        found.sort_by_key(|copy| (copy.kept().label.as_ref().map(Label::rank), copy.kept().promise == promise));
+        found.sort_by_key(|copy| {
+            (copy.kept().label.as_ref().map(Label::rank), copy.kept().promise == promise)
+        });
         (self.copy, self.outdated) = (found.pop(), found);
         if let Some(copy) = &mut self.copy
             && !copy.is_intact().await
@@ -98,7 +111,8 @@ impl Home {
     fn best_room(&self) -> Option<Room> {
         let merit = |room: &Room| {
             let is_present = self.copy.as_ref().is_some_and(|copy| copy.room.device() == room.device());
-            let fits = self.copy.as_ref().is_none_or(|copy| copy.bytes() <= room.size_bytes() / ROOM_PER_COPY);
+            let fits =
+                self.copy.as_ref().is_none_or(|copy| copy.bytes() <= room.size_bytes() / ROOM_PER_COPY);
             let is_fit_flash = room.is_on_flash() && !self.has_outgrown_flash && (is_present || fits);
             (!room.is_draining(), is_fit_flash, !room.is_on_flash(), is_present, room.device_bytes())
         };

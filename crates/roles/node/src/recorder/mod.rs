@@ -65,7 +65,8 @@ pub async fn serve(node: Rc<Node>) {
             keeper.answer(call, &payload).await;
         } else {
             let called = queue.more.until(|| !queue.calls.borrow().is_empty());
-            let changed = store.disks_changed.until(|| store.is_stopped() || keeper.home.have_devices_changed());
+            let changed =
+                store.disks_changed.until(|| store.is_stopped() || keeper.home.have_devices_changed());
             select(select(pin!(called), pin!(changed)), pin!(host.sleep_until(next_check))).await;
         }
     }

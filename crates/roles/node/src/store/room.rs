@@ -107,7 +107,8 @@ impl Room {
     /// Reads pages of one block.
     pub async fn read(&self, bytes: Range<u64>) -> io::Result<Vec<u8>> {
         let device = self.disk.for_reading()?;
-        let read = |place: Range<u64>| device.read(Class::Destage, place.start, (place.end - place.start) as usize);
+        let read =
+            |place: Range<u64>| device.read(Class::Destage, place.start, (place.end - place.start) as usize);
         Ok(try_join_all(self.locate(bytes)?.into_iter().map(read)).await?.concat())
     }
 
@@ -140,7 +141,8 @@ impl Room {
             let start = flash.cache().end - (block + 1) * BLOCK_BYTES + bytes.start % BLOCK_BYTES;
             return Ok(Vec::from_iter(Some(start..start + (bytes.end - bytes.start))));
         }
-        let first = self.disk.spindle_geometry().expect("a room that is not empty has a device").page_offset(0);
+        let first =
+            self.disk.spindle_geometry().expect("a room that is not empty has a device").page_offset(0);
         let catalog = self.store.catalog.borrow();
         let places = crate::catalog::locate(catalog.room_on(self.disk.id), bytes);
         Ok(places.map(|place| first + place.start..first + place.end).collect())

@@ -151,8 +151,9 @@ fn a_full_journal_does_not_hold_up_the_copy() {
 #[test]
 fn a_busy_cache_gives_way_to_a_growing_copy_and_keeps_what_lies_elsewhere() {
     let mut rig = Rig::new(1, config(64, 2048, true));
-    let promotion = Some(weir_core::Promotion { heat: Heat(200), ..Default::default() });
-    let read_all = |rig: &Rig, piece| (0..500).for_each(|at| rig.read_with(piece, at..at + 1, promotion).unwrap());
+    let promotion = Some(weir_core::Promotion { heat: Heat::of_reads(50), ..Default::default() });
+    let read_all =
+        |rig: &Rig, piece| (0..500).for_each(|at| rig.read_with(piece, at..at + 1, promotion).unwrap());
     (1..3).for_each(|piece| rig.put(piece, 500).unwrap());
     read_all(&rig, 1);
     rig.world.run_for(3 * SECOND);
@@ -229,7 +230,8 @@ fn a_copy_that_outgrows_flash_moves_to_a_spindle_and_one_that_outgrows_that_is_r
 fn flash_that_comes_late_brings_its_copy_back_under_the_promise_that_was_made_meanwhile() {
     let mut rig = with_two_flash_devices();
     record(&rig, 1, 0..20 * KIB, 1).unwrap();
-    let holder = rig.drives("flash").into_iter().find(|it| !it.find(&contents(1, 0..100)).is_empty()).unwrap();
+    let holder =
+        rig.drives("flash").into_iter().find(|it| !it.find(&contents(1, 0..100)).is_empty()).unwrap();
     rig.process.crash();
     holder.unplug();
     rig.restart();
