@@ -12,7 +12,9 @@ fn formats_match_their_samples() {
         samples.of::<JournalHeader>("journal frame");
         samples.of::<SegmentContents>("segment summary");
         samples.of::<TableBatch>("table frame");
-        samples.of::<copy::CopyHead>("head of the metadata");
+        if samples.version() >= 10 {
+            samples.of::<copy::CopyHead>("head of the metadata");
+        }
 
         let (node, device) = (DiskId(1), DeviceId(2));
         samples.bytes(
