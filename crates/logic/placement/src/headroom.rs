@@ -20,9 +20,9 @@ use std::cmp::Reverse;
 use smallvec::SmallVec;
 use weir_core::{NodeId, Scheme};
 
-use crate::SpaceMap;
 use crate::space_map::Unit;
 use crate::space_map::demand::{Domain, DomainSet, add_to_row, covers};
+use crate::{Narrowing, SpaceMap};
 
 /// A search that has read this many rows makes do with lower bounds. That is safe, and happens only with
 /// stripes far wider than 4+2 on a nearly full cluster.
@@ -44,6 +44,8 @@ pub(crate) struct WhatIf<'a> {
     pub without: &'a [NodeId],
     /// The members that are taken to have no room.
     pub full: &'a [NodeId],
+    /// This takes the place of the space map's own.
+    pub narrowing: Option<Narrowing>,
 }
 
 /// The slacks of a space map, as it is or as it would be.
@@ -77,7 +79,11 @@ impl<'a> Headroom<'a> {
     /// Returns the lower of the two levels, in bytes of data. It is negative if the headroom is broken.
     pub fn free_bytes(&self, scheme: Scheme) -> i128 {
         let by_entries = self.of_entries(|entries| entries.level(scheme.width()));
-        self.bytes.level(scheme.width()).min(by_entries.unwrap_or(i128::MAX)) * scheme.data_pieces() as i128
+        let kept_bytes =
+            self.change.narrowing.or(self.bytes.space_map.narrowing).map_or(0, |it| it.growth_bytes);
+        let by_bytes =
+            self.bytes.level(scheme.width()) - i128::from(kept_bytes.div_ceil(scheme.width() as u64));
+        by_bytes.min(by_entries.unwrap_or(i128::MAX)) * scheme.data_pieces() as i128
     }
 
     /// The slacks in bytes alone, by which nodes are chosen.
@@ -95,6 +101,8 @@ pub(crate) struct Slacks<'a> {
     /// Entry `n` is the room of the first `n` domains in `order`.
     room_before: Vec<i128>,
     debt: i128,
+    /// Extents with this many pieces or more are being narrowed, and are neither demand nor debt.
+    narrowed_from: usize,
     widest: usize,
     demand_changes: SmallVec<[(DomainSet, i64); 2]>,
 }
@@ -108,6 +116,7 @@ impl<'a> Slacks<'a> {
         let retired = change.retired.map(|(nodes, bytes)| (nodes, unit.of(1, bytes)));
         let mut rooms = vec![None; space_map.domain_count()];
         let mut debt = 0;
+        let narrowed_from = change.narrowing.or(space_map.narrowing).map_or(usize::MAX, |it| it.from_width);
         for (node, account) in space_map.nodes() {
             if account.is_member() && !change.without.contains(&node) {
                 let taken = if change.taking.contains(&node) { piece } else { 0 };
@@ -123,7 +132,7 @@ impl<'a> Slacks<'a> {
                 let room = if change.full.contains(&node) { 0 } else { room };
                 *rooms[account.domain].get_or_insert(0) += i128::from(room);
             } else {
-                debt += i128::from(unit.of(account.pieces, account.piece_bytes));
+                debt += i128::from(space_map.held_below(narrowed_from, unit, node));
             }
         }
         let mut rooms: Vec<_> =
@@ -139,12 +148,12 @@ impl<'a> Slacks<'a> {
         if !change.transient {
             demand_changes.push((space_map.domains_of(change.taking), piece.cast_signed()));
         }
-        if let Some((nodes, size)) = retired {
+        if let Some((nodes, size)) = retired.filter(|(nodes, _)| nodes.len() < narrowed_from) {
             demand_changes.push((space_map.domains_of(nodes), -size.cast_signed()));
         }
         let order = rooms.into_iter().map(|(domain, _)| domain).collect();
-        let widest = space_map.widest().max(change.taking.len());
-        Self { space_map, unit, order, room_before, debt, widest, demand_changes }
+        let widest = space_map.widest_below(narrowed_from).max(change.taking.len());
+        Self { space_map, unit, order, room_before, debt, narrowed_from, widest, demand_changes }
     }
 
     fn deficit(&self) -> i128 {
@@ -203,7 +212,7 @@ impl<'a> Slacks<'a> {
     }
 
     fn demand_row(&self, set: &DomainSet) -> Vec<u64> {
-        let mut row = self.space_map.demand_row(self.unit, set);
+        let mut row = self.space_map.demand_row_below(self.narrowed_from, self.unit, set);
         for (extent, bytes) in self.demand_changes.iter().filter(|(extent, _)| covers(extent, set)) {
             add_to_row(&mut row, extent, *bytes);
         }

@@ -10,6 +10,7 @@
 //!   [`SpaceMap::add`] it at its full size. A seal is a [`SpaceMap::remove`] and a smaller `add`.
 //! - To encode, ask [`SpaceMap::stripe_gain`], then [`SpaceMap::place_replacing`].
 //! - After a loss or for a drain, [`SpaceMap::plan_repair`], and promise [`RepairModel::promise`].
+//! - If too few domains are left for some extents, [`SpaceMap::set_narrowing`] while they are rewritten.
 //! - After nodes are added, [`SpaceMap::plan_rebalancing`] if [`SpaceMap::rebalancing_gain_bytes`] is worth it.
 //!
 //! Sizes are bytes as stored, slot overhead included, unless they are called user bytes.
@@ -19,6 +20,7 @@ mod bound;
 mod cells;
 mod draw;
 mod headroom;
+mod narrowing;
 mod plan;
 mod rebalance;
 mod repair;
@@ -30,6 +32,7 @@ mod space_map;
 pub use admission::{Mode, ProtectedScheme, Refusal, Request};
 pub use bound::{NoGain, bound_bytes, bound_without_headroom_bytes, stripe_gain};
 pub use cells::{AssignError, Candidate, assign_cells};
+pub use narrowing::Narrowing;
 pub use plan::{Plan, SchemePlan};
 pub use rebalance::{Movable, PieceMove};
 pub use repair::{Damage, Leave, LostPiece, Rebuild, RepairModel, RepairPlan, Survivor};

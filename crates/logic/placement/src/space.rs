@@ -109,11 +109,16 @@ impl SpaceMap {
     /// Whether headroom is sure to hold again once the largest domain has been lost and rebuilt. If not, that
     /// loss may stop writes, though it loses no data.
     pub fn keeps_headroom_after_largest_loss(&self) -> bool {
+        Headroom::new(self, WhatIf { without: &self.largest_domain(), ..WhatIf::default() }).deficit_bytes()
+            == 0
+    }
+
+    /// Returns the members of the domain with the most capacity.
+    pub fn largest_domain(&self) -> Vec<NodeId> {
         let capacities = self.sum_by_domain(|_, account| account.capacity_bytes);
         let largest = (0..capacities.len()).max_by_key(|&domain| capacities[domain]);
         let members = self.members().filter(|(_, account)| Some(account.domain) == largest);
-        let without: Vec<_> = members.map(|(node, _)| node).collect();
-        Headroom::new(self, WhatIf { without: &without, ..WhatIf::default() }).deficit_bytes() == 0
+        members.map(|(node, _)| node).collect()
     }
 
     /// The reserves for the present members.

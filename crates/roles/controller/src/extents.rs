@@ -16,6 +16,15 @@ pub struct Extents {
     all: BTreeMap<ExtentId, Extent>,
     raw_bytes: u64,
     open_raw_bytes: u64,
+    by_scheme: BTreeMap<Scheme, SchemeTotals>,
+}
+
+/// The sum of the extents that have one scheme.
+#[derive(Clone, Copy, Default)]
+pub struct SchemeTotals {
+    pub extents: u64,
+    /// The size of one piece of each.
+    pub piece_bytes: u64,
 }
 
 /// The sum of the extents that one version keeps.
@@ -87,6 +96,12 @@ impl Extents {
         self.open_raw_bytes
     }
 
+    /// Returns the schemes of at least `width` pieces that some extents have.
+    pub fn schemes_from_width(&self, width: usize) -> impl Iterator<Item = (Scheme, SchemeTotals)> {
+        let all = self.by_scheme.iter().map(|(&scheme, &totals)| (scheme, totals));
+        all.filter(move |(scheme, totals)| scheme.width() >= width && totals.extents > 0)
+    }
+
     pub fn insert(&mut self, id: ExtentId, extent: Extent) {
         self.count(&extent, |total, amount| *total += amount);
         assert!(self.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
@@ -101,6 +116,9 @@ impl Extents {
     fn count(&mut self, extent: &Extent, change: impl Fn(&mut u64, u64)) {
         let raw_bytes = raw_bytes(extent.layout.scheme(), slots(extent));
         change(&mut self.raw_bytes, raw_bytes);
+        let totals = self.by_scheme.entry(extent.layout.scheme()).or_default();
+        change(&mut totals.extents, 1);
+        change(&mut totals.piece_bytes, piece_bytes(extent));
         if is_open(extent) {
             change(&mut self.open_raw_bytes, raw_bytes);
         }

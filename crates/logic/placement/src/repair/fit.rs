@@ -16,16 +16,16 @@ impl SpaceMap {
         let domains = capacities.len();
         (0..self.widest().min(domains)).any(|largest| {
             let others: u128 = capacities[..domains - largest].iter().copied().map(u128::from).sum();
-            let rest = |(&width, &bytes): (&usize, &u64)| {
+            let rest = |(width, bytes): (usize, u64)| {
                 width.min(domains).saturating_sub(largest) as u128 * u128::from(bytes)
             };
-            self.piece_bytes_by_width.iter().map(rest).sum::<u128>() > others
+            self.piece_bytes_by_width().map(rest).sum::<u128>() > others
         })
     }
 
-    /// Whether some extent has more pieces than there would be domains.
-    pub fn lacks_domains_without(&self, without: &[NodeId]) -> bool {
-        self.capacities_without(without).len() < self.widest()
+    /// Counts the domains that have other members than these.
+    pub fn domains_without(&self, without: &[NodeId]) -> usize {
+        self.capacities_without(without).len()
     }
 
     /// Returns the members whose room counts, although no repair can use it now.

@@ -53,6 +53,22 @@ impl RepairModel {
         (reads + pieces as f64 * self.write_seconds(piece_bytes)).max(self.least_job.as_secs_f64())
     }
 
+    /// The work of a job that gives an extent all new pieces. Each run that it writes is read from all the data pieces.
+    pub fn rewrite_seconds(&self, old: Scheme, piece_bytes: u64, new: Scheme) -> f64 {
+        let in_parts =
+            |scheme: Scheme| Self { run_bytes: self.run_bytes / scheme.data_pieces() as u64, ..*self };
+        let new_piece_bytes = piece_bytes * old.data_pieces() as u64 / new.data_pieces() as u64;
+        let mut reads = old.data_pieces() as f64;
+        let mut write = in_parts(new).write_seconds(new_piece_bytes);
+        // Where jobs are checked, a second node reads the old pieces, and the new ones are read back.
+        if self.reads_a_witness {
+            reads += (old.data_pieces() + 1) as f64;
+            write += self.read_seconds(new_piece_bytes);
+        }
+        (reads * in_parts(old).read_seconds(piece_bytes) + new.width() as f64 * write)
+            .max(self.least_job.as_secs_f64())
+    }
+
     fn pieces_read(&self, scheme: Scheme) -> f64 {
         (scheme.data_pieces() + usize::from(self.reads_a_witness))
             .min(scheme.width() - 1)
@@ -133,9 +149,7 @@ impl Rebuild {
         let LostPiece { scheme, bytes, urgency, sources, target } = piece;
         let (read, write) = (self.model.read_seconds(bytes), self.model.write_seconds(bytes));
         self.total.add(count * self.model.job_seconds(scheme, bytes, 1), urgency);
-        if write / urgency.share() > self.longest_write.at_share {
-            self.longest_write = SpindleTime { alone: write, at_share: write / urgency.share() };
-        }
+        self.note_write(write, urgency);
 
         let needed = self.model.pieces_read(scheme);
         let reads_of_each = count * needed / (sources.len() as f64).max(needed);
@@ -151,6 +165,30 @@ impl Rebuild {
             work.spindle_time.add(reads * read + writes * write, urgency);
             work.sent_bytes += reads * bytes as f64;
             work.received_bytes += writes * needed * bytes as f64;
+        }
+    }
+
+    /// Adds `count` extents that get all new pieces. They are read from all survivors, and go where the room is.
+    pub fn add_rewrites(&mut self, old: Scheme, piece_bytes: u64, new: Scheme, count: f64) {
+        let seconds = self.model.rewrite_seconds(old, piece_bytes, new);
+        self.total.add(count * seconds, Urgency::Normal);
+        self.note_write(seconds / new.width() as f64, Urgency::Normal);
+        let moved_bytes = count * (piece_bytes * old.data_pieces() as u64) as f64 * (1.0 + new.expansion());
+        let all_room = self.nodes.values().map(|work| work.survivor.free_bytes as f64).sum::<f64>().max(1.0);
+        let read_share = 1.0 / self.nodes.len() as f64;
+        for work in self.nodes.values_mut() {
+            let write_share =
+                (work.survivor.free_bytes as f64 / all_room).min(1.0 / new.width() as f64).max(read_share);
+            let share = (read_share + new.expansion() * write_share) / (1.0 + new.expansion());
+            work.spindle_time.add(count * seconds * share, Urgency::Normal);
+            work.sent_bytes += moved_bytes * share;
+            work.received_bytes += moved_bytes * share;
+        }
+    }
+
+    fn note_write(&mut self, seconds: f64, urgency: Urgency) {
+        if seconds / urgency.share() > self.longest_write.at_share {
+            self.longest_write = SpindleTime { alone: seconds, at_share: seconds / urgency.share() };
         }
     }
 

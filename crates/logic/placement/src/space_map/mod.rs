@@ -8,6 +8,7 @@
 //! A node has two kinds of room: bytes, and entries in the tables that list its pieces. Small pieces use up the second.
 
 pub(crate) mod demand;
+mod widths;
 
 use std::collections::BTreeMap;
 use std::collections::hash_map::Entry;
@@ -17,7 +18,9 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_core::NodeId;
 
-use demand::{Demand, Domain, DomainSet};
+use crate::Narrowing;
+use demand::{Domain, DomainSet};
+use widths::OfWidth;
 
 /// The nodes of one extent's pieces.
 pub type Nodes = SmallVec<[NodeId; 6]>;
@@ -134,14 +137,6 @@ impl Group {
     pub fn average_pieces(self) -> impl Iterator<Item = u64> {
         (0..self.extents).map(move |index| (self.piece_bytes + index) / self.extents)
     }
-
-    /// Adds these extents to the demands, or takes them out if `sign` is negative.
-    fn count(self, domains: &DomainSet, sign: i64, demands: &mut [Demand; 2]) {
-        for unit in [Unit::Bytes, Unit::Entries] {
-            demands[unit as usize]
-                .apply(domains, sign * unit.of(self.extents, self.piece_bytes).cast_signed());
-        }
-    }
 }
 
 #[derive(Clone, Debug)]
@@ -151,29 +146,24 @@ pub struct SpaceMap {
     /// The key is the group's nodes, in sorted order.
     pub(crate) groups: FxHashMap<Nodes, Group>,
     domains: BTreeMap<String, Domain>,
-    /// There is one for each [`Unit`].
-    demands: [Demand; 2],
     largest_piece_bytes: u64,
     piece_sizes: Multiset<u64>,
-    widths: Multiset<usize>,
-    /// For each number of pieces, the size of one piece of all the extents that have so many.
-    pub(crate) piece_bytes_by_width: BTreeMap<usize, u64>,
+    /// The key is the number of pieces.
+    by_width: BTreeMap<usize, OfWidth>,
+    pub(crate) narrowing: Option<Narrowing>,
 }
 
 impl SpaceMap {
     /// Makes an empty space map. See [`Self::set_largest_piece`].
     pub fn new(largest_piece_bytes: u64) -> Self {
-        let mut demand = Demand::default();
-        demand.grow_to(UNKNOWN_DOMAIN + 1);
         Self {
             accounts: Vec::new(),
             groups: FxHashMap::default(),
             domains: BTreeMap::new(),
-            demands: [demand.clone(), demand],
             largest_piece_bytes,
             piece_sizes: Multiset::default(),
-            widths: Multiset::default(),
-            piece_bytes_by_width: BTreeMap::new(),
+            by_width: BTreeMap::new(),
+            narrowing: None,
         }
     }
 
@@ -189,7 +179,7 @@ impl SpaceMap {
         let next = self.domain_count();
         let domain = *self.domains.entry(spec.domain).or_insert(next);
         if domain == next {
-            self.demands.iter_mut().for_each(|demand| demand.grow_to(next + 1));
+            self.by_width.values_mut().for_each(|of_width| of_width.grow_to(next + 1));
         }
         let largest_piece_bytes = self.largest_piece_bytes;
         let account = self.account_mut(node);
@@ -239,8 +229,6 @@ impl SpaceMap {
     pub fn add(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
         let nodes = sorted(nodes);
         self.piece_sizes.insert(piece_bytes);
-        self.widths.insert(nodes.len());
-        *self.piece_bytes_by_width.entry(nodes.len()).or_default() += piece_bytes;
         self.add_group(nodes, Group { extents: 1, piece_bytes });
     }
 
@@ -248,8 +236,6 @@ impl SpaceMap {
     pub fn remove(&mut self, nodes: impl IntoIterator<Item = NodeId>, piece_bytes: u64) {
         let nodes = sorted(nodes);
         self.piece_sizes.remove(piece_bytes);
-        self.widths.remove(nodes.len());
-        *self.piece_bytes_by_width.entry(nodes.len()).or_default() -= piece_bytes;
         self.remove_group(nodes, Group { extents: 1, piece_bytes });
     }
 
@@ -339,16 +325,44 @@ impl SpaceMap {
 
     /// Returns the number of pieces of the widest extent.
     pub fn widest(&self) -> usize {
-        self.widths.max()
+        self.widest_below(usize::MAX)
     }
 
-    /// Returns D(`set` + d) for every domain d.
-    pub(crate) fn demand_row(&self, unit: Unit, set: &DomainSet) -> Vec<u64> {
+    pub(crate) fn widest_below(&self, width: usize) -> usize {
+        self.narrower_than(width).next_back().map_or(0, |(width, _)| width)
+    }
+
+    fn narrower_than(&self, width: usize) -> impl DoubleEndedIterator<Item = (usize, &OfWidth)> {
+        self.by_width.range(..width).filter(|(_, it)| it.total.extents > 0).map(|(&width, it)| (width, it))
+    }
+
+    /// For each number of pieces, returns the size of one piece of all the extents that have so many.
+    pub(crate) fn piece_bytes_by_width(&self) -> impl Iterator<Item = (usize, u64)> {
+        self.by_width.iter().map(|(&width, it)| (width, it.total.piece_bytes))
+    }
+
+    /// Returns the room that extents of fewer than `width` pieces take on a node.
+    pub(crate) fn held_below(&self, width: usize, unit: Unit, node: NodeId) -> u64 {
+        self.narrower_than(width).map(|(_, it)| unit.of(it.on(node).extents, it.on(node).piece_bytes)).sum()
+    }
+
+    /// Returns D(`set` + d) for every domain d, among the extents of fewer than `width` pieces.
+    pub(crate) fn demand_row_below(&self, width: usize, unit: Unit, set: &DomainSet) -> Vec<u64> {
         let holds = |nodes: &Nodes, domain| nodes.iter().any(|&node| self.domain_of(node) == domain);
-        let groups = self.groups.iter().filter(|(nodes, _)| set.iter().all(|&domain| holds(nodes, domain)));
-        let extents =
-            groups.map(|(nodes, group)| (self.domains_of(nodes), unit.of(group.extents, group.piece_bytes)));
-        self.demands[unit as usize].row(set, extents)
+        let rows = self.narrower_than(width).map(|(width, of_width)| {
+            let groups = self
+                .groups
+                .iter()
+                .filter(|(nodes, _)| nodes.len() == width && set.iter().all(|&domain| holds(nodes, domain)));
+            let extents = groups
+                .map(|(nodes, group)| (self.domains_of(nodes), unit.of(group.extents, group.piece_bytes)));
+            of_width.demand(unit).row(set, extents)
+        });
+        let add = |mut sum: Vec<u64>, row: Vec<u64>| {
+            sum.iter_mut().zip(row).for_each(|(sum, demand)| *sum += demand);
+            sum
+        };
+        rows.reduce(add).unwrap_or_else(|| vec![0; self.domain_count()])
     }
 
     /// Moves one of the extents on `from` to as many other nodes.
@@ -364,7 +378,7 @@ impl SpaceMap {
             account.piece_bytes += added.piece_bytes;
             account.pieces += added.extents;
         }
-        added.count(&self.domains_of(&nodes), 1, &mut self.demands);
+        self.count(&nodes, added, 1);
         let group = self.groups.entry(nodes).or_default();
         group.extents += added.extents;
         group.piece_bytes += added.piece_bytes;
@@ -386,17 +400,22 @@ impl SpaceMap {
             account.piece_bytes -= removed.piece_bytes;
             account.pieces -= removed.extents;
         }
-        removed.count(&self.domains_of(&nodes), -1, &mut self.demands);
+        self.count(&nodes, removed, -1);
+    }
+
+    fn count(&mut self, nodes: &[NodeId], group: Group, sign: i64) {
+        let (domains, count) = (self.domains_of(nodes), self.domain_count());
+        self.by_width
+            .entry(nodes.len())
+            .or_insert_with(|| OfWidth::new(count))
+            .count(nodes, &domains, group, sign);
     }
 
     fn recount_demand(&mut self) {
-        let mut demand = Demand::default();
-        demand.grow_to(self.domain_count());
-        let mut demands = [demand.clone(), demand];
-        for (nodes, group) in &self.groups {
-            group.count(&self.domains_of(nodes), 1, &mut demands);
-        }
-        self.demands = demands;
+        self.by_width.clear();
+        let groups = std::mem::take(&mut self.groups);
+        groups.iter().for_each(|(nodes, &group)| self.count(nodes, group, 1));
+        self.groups = groups;
     }
 
     fn account_mut(&mut self, node: NodeId) -> &mut Account {

@@ -64,6 +64,10 @@ codes! {
         PiecesCrowded = "pieces_crowded",
         /// Pieces are kept apart at a lower level than the controller was started with.
         FailureDomainNotRaised = "failure_domain_not_raised",
+        /// Too few failure domains are left for some stripes, so they are being rewritten with fewer pieces.
+        Narrowing = "narrowing",
+        /// Too few failure domains are left for some stripes, and there is no room to rewrite them with fewer pieces.
+        NoRoomToNarrow = "no_room_to_narrow",
         /// Some extents have no node with room to be rebuilt on.
         NoRoomToRebuild = "no_room_to_rebuild",
         /// A new controller has not yet checked what some nodes hold.

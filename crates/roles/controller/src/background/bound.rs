@@ -3,7 +3,7 @@
 
 use std::time::Duration;
 
-use weir_core::{ExtentId, NodeId, Piece, Urgency, slot};
+use weir_core::{ExtentId, NodeId, Piece, Scheme, Urgency, slot};
 use weir_placement::{LostPiece, Nodes, Rebuild, Survivor};
 use weir_wire::control::Extent;
 use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
@@ -51,22 +51,29 @@ struct SuspectExtents<'a> {
 impl Repairs {
     pub fn repair_forecast(&mut self, env: &mut Resources) -> Forecast {
         let suspects = self.suspects(env.nodes, env.extents);
-        if suspects.degraded_bytes == 0 {
+        let degraded_bytes = suspects.degraded_bytes + self.wide.degraded_bytes(env.space);
+        if degraded_bytes == 0 {
             self.deadline = Deadline::NoneStated;
             return Forecast { degraded_bytes: 0, bound: Ok(Duration::ZERO), estimate: Some(Duration::ZERO) };
         }
-        let (wait, rebuild) = (
+        let (wait, mut rebuild) = (
             self.wait_before_repair(env.cx, env.nodes),
             self.rebuild_of(env.cx, env.nodes, env.space, &suspects),
         );
+        let silent = env
+            .nodes
+            .iter()
+            .filter(|(_, node)| node.state == NodeState::Suspect && !node.answers(env.cx.now));
+        let silent = Vec::from_iter(silent.map(|(id, _)| id));
+        let will_narrow = (silent.is_empty() && env.space.keeps_room_to_narrow())
+            || env.space.could_narrow_without(env.volumes, env.extents, &silent);
+        add_narrowings(&mut rebuild, env, &silent);
         let sealing = if suspects.has_open { SEALING } else { Duration::ZERO };
         let bound = wait.max(sealing).saturating_add(rebuild.promise()).saturating_add(SLACK);
         let pace = self.progress.part_of_spindles(self.pace.has_clients(env.cx.now));
         let estimate = wait.saturating_add(rebuild.estimate(pace)).min(bound);
-        let degraded_bytes = suspects.degraded_bytes;
-        let bound = if let Some(obstacle) = self
-            .obstacle_to_repair(env.cx.now, env.cell, env.volumes, env.versions)
-            .or_else(|| obstacle_after_losses(env.cx.now, env.nodes, env.space))
+        let bound = if let Some(obstacle) =
+            self.obstacle_to_repair(env).or_else(|| obstacle_after_losses(env, &silent, will_narrow))
         {
             self.deadline = Deadline::NoneStated;
             Err(obstacle)
@@ -194,6 +201,23 @@ impl Repairs {
             }
         }
         rebuild
+    }
+}
+
+/// Adds the work of turning all that would be too wide without the `silent` nodes into copies. It counts even if those do
+/// not fit, since cleaning may yet make room for them.
+fn add_narrowings(rebuild: &mut Rebuild, env: &Resources, silent: &[NodeId]) {
+    let domains = env.space.map().domains_without(silent);
+    let Some(copies) = env.volumes.copies_in_use().filter(|&copies| domains > copies.into()).max() else {
+        return;
+    };
+    for (scheme, totals) in env.extents.schemes_from_width(domains) {
+        rebuild.add_rewrites(
+            scheme,
+            totals.piece_bytes / totals.extents,
+            Scheme::Copies(copies),
+            totals.extents as f64,
+        );
     }
 }
 

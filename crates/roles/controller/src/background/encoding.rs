@@ -144,7 +144,7 @@ impl Rewrites {
 
     fn start_encodings_of(&mut self, env: &mut Resources, repairs: &Repairs, policy: Policy) {
         let mut fruitless = 0;
-        while let Some(id) = self.next_to_encode(env, policy) {
+        while let Some(id) = self.next_to_encode(env, repairs, policy) {
             if repairs.pending.contains_key(&id) || env.jobs.is_busy(id) {
                 self.withdraw_from_encoding(env.extents, id);
                 self.encoding.set_aside.insert(id);
@@ -169,14 +169,14 @@ impl Rewrites {
     }
 
     /// Under pressure, encoding does not yield to repair, and takes young extents too unless cleaning is better.
-    fn next_to_encode(&self, env: &Resources, policy: Policy) -> Option<ExtentId> {
+    fn next_to_encode(&self, env: &Resources, repairs: &Repairs, policy: Policy) -> Option<ExtentId> {
         let (queue, level) = (&self.encoding.queues[&policy], env.space.level(policy.copies()));
         let &(sealed_at, id) = queue.waiting.first()?;
         let is_cold = sealed_at == Instant::default() || env.cx.now - sealed_at >= env.cx.config.encode_after;
         let is_calm = env.jobs.running(Kind::Repair) + env.jobs.running(Kind::Move) == 0;
         let is_due = match level.is_tight() {
             true => is_cold || !self.is_cleaning_better(env.volumes, env.extents, env.space),
-            false => is_cold && is_calm,
+            false => is_cold && is_calm && !repairs.wide.may_recur(env.cx),
         };
         if !is_due || env.cx.now < queue.not_before || env.space.useless_stripes().contains_key(&policy) {
             return None;

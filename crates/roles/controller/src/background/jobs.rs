@@ -210,6 +210,11 @@ impl Jobs {
         self.by_extent.get(&extent).is_some_and(|job| self.all[job].kind == Kind::Move)
     }
 
+    /// Whether some job counts against the pace of repair.
+    pub fn is_repairing(&self) -> bool {
+        self.all.values().any(|job| job.charge.is_some())
+    }
+
     pub fn running_on(&self, node: NodeId, kind: Kind) -> usize {
         self.by_worker.get(&(node, kind)).copied().unwrap_or(0)
     }

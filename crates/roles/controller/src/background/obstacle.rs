@@ -6,18 +6,12 @@
 
 use std::time::Duration;
 
-use weir_core::ExtentId;
+use weir_core::{ExtentId, NodeId};
 use weir_host::Instant;
-use weir_wire::status::NodeState;
 
-use super::Repairs;
 use super::bound::SEALING;
-use crate::cell_info::CellInfo;
+use super::{Repairs, Resources};
 use crate::context::TICK;
-use crate::membership::Membership;
-use crate::ownership::Volumes;
-use crate::space::SpaceAccounts;
-use crate::versions::Versions;
 
 /// A repair that has been failing for this long is not just waiting for a failure to be noticed.
 const FAILING_FOR: Duration = Duration::from_secs(5);
@@ -55,21 +49,17 @@ impl Deadline {
 impl Repairs {
     /// Returns a phrase that says what keeps some degraded extent from being repaired. The warnings say what would
     /// help.
-    pub(super) fn obstacle_to_repair(
-        &self,
-        now: Instant,
-        cell: &CellInfo,
-        volumes: &Volumes,
-        versions: &Versions,
-    ) -> Option<String> {
-        let is_degraded = |id: &&ExtentId| self.pending[id].degraded_bytes > 0;
+    pub(super) fn obstacle_to_repair(&self, env: &Resources) -> Option<String> {
+        let (now, &Resources { cell, volumes, versions, .. }) = (env.cx.now, env);
+        let is_degraded = |id: &&ExtentId| self.is_degraded(**id);
         if cell.stale_store(now).is_some() {
             return Some("the metadata store cannot be trusted, so nothing is repaired".into());
         }
         if !self.critical.is_empty() {
             return Some("some extents have too few good pieces left to be rebuilt".into());
         }
-        let mut failing = self.failing.iter().filter(|(id, _)| is_degraded(id));
+        let narrowing = self.wide.failing.iter().filter(|_| env.space.keeps_room_to_narrow());
+        let mut failing = self.failing.iter().filter(|(id, _)| is_degraded(id)).chain(narrowing);
         if let Some((id, failure)) = failing.find(|(_, failure)| now - failure.since >= FAILING_FOR) {
             let volume = &volumes.keeper_record(versions, *id).info.name;
             return Some(format!(
@@ -77,7 +67,7 @@ impl Repairs {
                 failure.description
             ));
         }
-        if self.unplaceable.iter().any(|id| is_degraded(&id)) {
+        if self.stranded(env.space).any(|id| is_degraded(&id)) {
             return Some("some extents have no node with room to be rebuilt on".into());
         }
         let mut open = self.open.iter().filter(|(id, _)| is_degraded(id));
@@ -95,13 +85,13 @@ impl Repairs {
 /// A bound assumes that no absent node returns. The pieces of a suspect are given no room before it is lost, so
 /// this tells in advance whether they would find any.
 pub(super) fn obstacle_after_losses(
-    now: Instant,
-    nodes: &Membership,
-    space: &SpaceAccounts,
+    env: &Resources,
+    suspects: &[NodeId],
+    will_narrow: bool,
 ) -> Option<String> {
-    let suspects = nodes.iter().filter(|(_, node)| node.state == NodeState::Suspect && !node.answers(now));
-    let (suspects, map) = (Vec::from_iter(suspects.map(|(id, _)| id)), space.map());
-    let lacks_room = map.lacks_domains_without(&suspects) || map.is_overfilled_without(&suspects);
+    let map = env.space.map();
+    let lacks_room =
+        !will_narrow && (map.domains_without(suspects) < map.widest() || map.is_overfilled_without(suspects));
     lacks_room
         .then(|| "unless nodes come back, some extents will have no node with room to be rebuilt on".into())
 }

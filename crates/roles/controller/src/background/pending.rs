@@ -13,6 +13,7 @@ use weir_core::{ExtentId, NodeId, Piece, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
+use super::narrowing::WideExtents;
 use super::obstacle::Deadline;
 use super::pace::Pace;
 use super::planning::Unplanned;
@@ -115,6 +116,7 @@ pub struct Repairs {
     /// The extents for which the last plan found too few targets.
     pub(super) unplaceable: BTreeSet<ExtentId>,
     pub(super) unplanned: Unplanned,
+    pub wide: WideExtents,
     /// Each target's queue, with the most endangered first. Entries may be out of date, and are checked when they come up.
     pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
@@ -168,6 +170,10 @@ impl Repairs {
         self.pending.get(&id).is_some_and(|repair| !repair.moves.is_empty())
     }
 
+    pub(super) fn is_degraded(&self, id: ExtentId) -> bool {
+        self.pending.get(&id).is_some_and(|repair| repair.degraded_bytes > 0)
+    }
+
     /// Whether the extent is only being moved to rebalance the cell.
     pub fn is_optional(&self, id: ExtentId) -> bool {
         self.pending.get(&id).is_some_and(|repair| repair.is_optional)
@@ -183,7 +189,7 @@ impl Repairs {
     }
 
     pub fn note_dispute(&mut self, cx: &mut Context, id: ExtentId) {
-        if self.pending.contains_key(&id) && self.disputed.insert(id) {
+        if (self.pending.contains_key(&id) || self.wide.contains(id)) && self.disputed.insert(id) {
             cx.put(Key::Dispute(id), &Dispute { gate: Gate::ALWAYS });
         }
     }
@@ -249,6 +255,11 @@ impl Repairs {
 
     /// Adds, updates or removes an extent's pending repair, according to the state of its pieces.
     pub fn update_health(&mut self, env: &mut Resources, id: ExtentId) {
+        self.update_pending_repair(env, id);
+        self.consider_for_narrowing(env, id);
+    }
+
+    fn update_pending_repair(&mut self, env: &mut Resources, id: ExtentId) {
         let extent = &env.extents[&id];
         let (scheme, pieces) = (extent.layout.scheme(), extent.layout.pieces());
         let good = env.nodes.good_pieces(extent);

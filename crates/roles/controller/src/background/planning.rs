@@ -36,6 +36,10 @@ impl Unplanned {
         self.0.values_mut().for_each(|ids| _ = ids.remove(&id));
     }
 
+    pub fn contains(&self, id: ExtentId) -> bool {
+        self.0.values().any(|ids| ids.contains(&id))
+    }
+
     fn is_empty(&self) -> bool {
         self.0.values().all(BTreeSet::is_empty)
     }

@@ -54,8 +54,8 @@ impl Repairs {
         self.update_health_and_retry(env, ids);
     }
 
-    /// Begins a term, with the extents that are not sound.
-    pub fn recheck_inherited(&mut self, env: &mut Resources, ids: Vec<ExtentId>) {
+    /// Has these extents looked at, however many they are.
+    pub fn recheck_extents(&mut self, env: &mut Resources, ids: Vec<ExtentId>) {
         self.rechecks.listed.extend(ids);
         self.recheck_a_slice(env);
     }

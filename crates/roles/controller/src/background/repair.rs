@@ -24,12 +24,14 @@ use super::{FailureCause, Jobs, Kind, Repairs, Resources};
 use crate::context::{Context, TICK};
 use crate::extents::{Extents, piece_bytes};
 use crate::membership::Membership;
+use crate::space::SpaceAccounts;
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);
 /// While there are clients, a node runs only one move of a whole extent for this many spindles.
 const SPINDLES_PER_MOVE: usize = 2;
-const BACKOFF: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
+pub(super) const BACKOFF: Backoff =
+    Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(5) };
 /// After this many failures that were a target's fault, the piece is planned anew.
 const FAILURES_PER_TARGET: u32 = 3;
 /// How often pieces without a target are planned again, and owners are reminded of open extents.
@@ -62,12 +64,20 @@ impl Rank {
 
 impl Repairs {
     /// Adjusts the pace of repair to what clients have felt, going by the cell's running totals.
-    pub fn observe_clients(&mut self, now: Instant, jobs: &Jobs, counters: &Counters, latencies: &Latencies) {
+    pub fn observe_clients(
+        &mut self,
+        now: Instant,
+        space: &SpaceAccounts,
+        jobs: &Jobs,
+        counters: &Counters,
+        latencies: &Latencies,
+    ) {
         let requests = counters.client_reads.saturating_add(counters.client_writes);
-        self.pace.observe(now, requests, latencies, self.degraded_bytes > 0);
-        if self.degraded_bytes == 0 {
+        let is_degraded = self.degraded_bytes + self.wide.degraded_bytes(space) > 0;
+        self.pace.observe(now, requests, latencies, is_degraded);
+        if !is_degraded {
             self.progress = Progress::default();
-        } else if jobs.running(Kind::Repair) > 0 || self.pace.is_holding_back() {
+        } else if jobs.is_repairing() || self.pace.is_holding_back() {
             self.progress.note_running_for(TICK);
         }
     }
@@ -122,7 +132,7 @@ impl Repairs {
     }
 
     pub fn start_repairs(&mut self, env: &mut Resources) {
-        let mut may_repair = true;
+        let mut may_repair = self.start_narrowings(env);
         for _ in 0..MAX_DEQUEUED_AT_ONCE {
             let next = self.next_repair(env.cx.now, env.nodes, env.jobs, may_repair);
             let Some((worker, rank, id)) = next else { break };
@@ -195,9 +205,19 @@ impl Repairs {
         let pieces = new.pieces().iter().filter(|piece| !extent.layout.pieces().contains(piece)).count();
         let seconds =
             cx.config.repair_model().job_seconds(extent.layout.scheme(), piece_bytes(extent), pieces);
+        self.charge(now, nodes, seconds, Urgency::of(self.pending[&id].redundancy.into()))
+    }
+
+    /// Counts a job against the pace, which takes so many `seconds` of one spindle.
+    pub(super) fn charge(
+        &mut self,
+        now: Instant,
+        nodes: &Membership,
+        seconds: f64,
+        urgency: Urgency,
+    ) -> Charge {
         let spindles: usize = nodes.survivors(now).map(|(_, node)| node.spindles()).sum();
         let cell_seconds = seconds / spindles.max(1) as f64;
-        let urgency = Urgency::of(self.pending[&id].redundancy.into());
         Charge { urgency, cell_seconds, gap: self.pace.charge(now, cell_seconds, urgency) }
     }
 
@@ -214,10 +234,17 @@ impl Repairs {
         if self.awaits_recheck(env.extents, id) {
             return false;
         }
+        let Some(description) = self.obstacle_in_sources(env, id) else { return true };
+        self.repair_failed(env, id, FailureCause::Sources, description);
+        false
+    }
+
+    /// Says why no job may read the extent now, in words that complete the sentence "The repair keeps failing".
+    pub(super) fn obstacle_in_sources(&self, env: &Resources, id: ExtentId) -> Option<String> {
         let layout = &env.extents[&id].layout;
         let readable =
             layout.pieces().iter().filter(|&&piece| env.nodes.may_be_readable(env.cx.now, piece)).count();
-        let obstacle = if readable < layout.scheme().data_pieces() {
+        if readable < layout.scheme().data_pieces() {
             Some("because too few of its pieces are in reach".into())
         } else {
             let lacks_witness =
@@ -235,10 +262,7 @@ impl Repairs {
                     env.nodes[piece.node].name()
                 )
             })
-        };
-        let Some(description) = obstacle else { return true };
-        self.repair_failed(env, id, FailureCause::Sources, description);
-        false
+        }
     }
 
     /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.

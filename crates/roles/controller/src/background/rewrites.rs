@@ -122,6 +122,7 @@ impl Rewrites {
             is_halted: cell.stale_store(now).is_some(),
             degraded_bytes: repairs.degraded_bytes,
             awaits_nodes: repairs.repairs_await_nodes(nodes),
+            is_listing_wide_extents: repairs.has_rechecks_left() && space.map().widest() >= space.domains(),
             is_mass_failure: repairs.held_off_until().is_some(),
             encoding_gain_bytes: self.encoding.gain_bytes(space),
             is_encoding_likely: self.is_encoding_likely(nodes, jobs),
@@ -141,11 +142,20 @@ impl Jobs {
     /// fewer at once.
     pub(super) fn may_start_rewrite(&self, nodes: &Membership, space: &SpaceAccounts, copies: u8) -> bool {
         let level = space.level(copies);
-        let running: usize = Kind::REWRITES.map(|kind| self.running(kind)).iter().sum();
-        let has_room = running == 0 || level.free_bytes > level.last_bytes() || space.deficit_bytes() > 0;
+        let has_room = self.running_rewrites() == 0
+            || level.free_bytes > level.last_bytes()
+            || space.deficit_bytes() > 0;
+        has_room && self.has_workers_for_rewrite(nodes)
+    }
+
+    pub(super) fn has_workers_for_rewrite(&self, nodes: &Membership) -> bool {
         let concurrency =
             nodes.iter().filter(|(_, node)| node.is_up()).map(|(id, _)| encode_concurrency(nodes, id));
-        has_room && 2 * running < concurrency.sum()
+        2 * self.running_rewrites() < concurrency.sum()
+    }
+
+    fn running_rewrites(&self) -> usize {
+        Kind::REWRITES.map(|kind| self.running(kind)).iter().sum()
     }
 
     /// Chooses the node that runs a rewrite. One with an old piece reads it locally. Failing that, one of the `targets`
@@ -165,7 +175,7 @@ impl Jobs {
             let free = nodes.iter().copied().filter(|&node| load(node) < 100);
             free.min_by_key(|&node| (self.failed_checks.count_of(node), load(node)))
         };
-        let old_nodes: Nodes = extents[&id].layout.nodes().collect();
+        let old_nodes: Nodes = extents[&id].layout.nodes().filter(|&node| nodes[node].is_up()).collect();
         idlest(&old_nodes).or_else(|| idlest(targets))
     }
 }

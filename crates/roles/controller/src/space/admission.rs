@@ -56,6 +56,8 @@ pub struct Backlog {
     pub degraded_bytes: u64,
     /// Whether a shortage may be no more than the absence of nodes that are expected back.
     pub awaits_nodes: bool,
+    /// Whether it is not known yet if the extents that are too wide can be narrowed.
+    pub is_listing_wide_extents: bool,
     /// Whether so many nodes have failed at once that even those which count as lost are expected back.
     pub is_mass_failure: bool,
     /// The raw bytes that encoding everything now would free.
@@ -575,7 +577,8 @@ impl SpaceAccounts {
         let is_recoverable =
             has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes) || nodes.have_spindles_astray();
         let may_wait = now - since < if is_recoverable { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
-        let must_wait = may_wait || backlog.awaits_nodes || backlog.is_halted;
+        let must_wait =
+            may_wait || backlog.awaits_nodes || backlog.is_listing_wide_extents || backlog.is_halted;
         level.write_admission = if must_wait { WriteAdmission::Paused } else { WriteAdmission::Nothing };
         level.shortage = Some((since, least_bytes));
         (level.could_grow, level.awaits_squeezing) = (false, false);

@@ -5,10 +5,12 @@
 //! - `pending_frees` counts the space that nodes have yet to give back.
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
+//! - `narrowing` keeps room for the extents that have too many pieces for the failure domains that are left.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
 mod garbage;
+mod narrowing;
 mod pending_frees;
 mod piece_ids;
 mod placement;

@@ -42,7 +42,7 @@ pub struct Limits {
 }
 
 impl Limits {
-    fn above(mode: Mode, protected: Vec<ProtectedScheme>) -> Self {
+    pub(super) fn above(mode: Mode, protected: Vec<ProtectedScheme>) -> Self {
         Self { mode, protected, bare_floor_bytes: 0 }
     }
 
@@ -203,7 +203,15 @@ impl SpaceAccounts {
     /// Returns the floors that a placement must keep. There are none while room is ample, since each costs a search and
     /// no one extent could reach it.
     fn floors(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
-        let mut protected = if self.is_tight() { self.schemes_in_use(volumes, floor) } else { Vec::new() };
+        if self.is_tight() { self.placeable_schemes(volumes, floor) } else { Vec::new() }
+    }
+
+    pub(super) fn placeable_schemes(
+        &self,
+        volumes: &Volumes,
+        floor: fn(&Level) -> u64,
+    ) -> Vec<ProtectedScheme> {
+        let mut protected = self.schemes_in_use(volumes, floor);
         protected.retain(|protected| self.domains > protected.scheme.width());
         protected
     }

@@ -193,10 +193,11 @@ impl ControllerState {
         } else if let Some(JobError::Unreadable { at }) = error {
             self.repairs.note_unreadable(job.extent, at);
         }
+        let description = job.describe_failure(&self.nodes, error);
         if job.kind.is_rewrite() {
+            self.repairs.wide.note_failure(self.cx.now, job.extent, description);
             self.rewrites.rewrite_failed(&self.cx, &self.volumes, &self.versions, &self.extents, job, cause);
         } else {
-            let description = job.describe_failure(&self.nodes, error);
             self.with_repairs(|repairs, env| repairs.repair_failed(env, job.extent, cause, description));
         }
     }

@@ -45,7 +45,7 @@ impl ControllerState {
                 id,
             )
         });
-        self.with_repairs(|repairs, env| repairs.recheck_inherited(env, unsound));
+        self.with_repairs(|repairs, env| repairs.recheck_extents(env, unsound));
     }
 
     pub(super) fn put_extent(&mut self, id: ExtentId, extent: Extent) {
@@ -69,6 +69,7 @@ impl ControllerState {
     pub(super) fn take_extent(&mut self, id: ExtentId) -> Extent {
         self.abandon_job_on(id);
         self.with_repairs(|repairs, env| repairs.remove_pending_repair(env, id));
+        self.repairs.wide.withdraw(id);
         self.rewrites.withdraw(&self.extents, id);
         let extent = self.extents.remove(id);
         self.space.remove_extent(&extent);

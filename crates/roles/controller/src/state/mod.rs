@@ -201,7 +201,7 @@ impl ControllerState {
         self.watch_versions();
         self.watch_trash();
         self.watch_marks();
-        self.repairs.observe_clients(self.cx.now, &self.jobs, &self.counters, &self.latencies);
+        self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
         self.space.watch_room(self.cx.now, &mut self.volumes);
         self.rebalance();

@@ -46,8 +46,9 @@ impl ControllerState {
 
     fn sort_again(&mut self, ids: &[ExtentId]) {
         ids.iter().for_each(|&id| self.abandon_outdated_rewrite(id));
-        let (rewrites, _, _, env) = self.background();
+        let (rewrites, _, repairs, env) = self.background();
         rewrites.sort_again(&env, ids);
+        ids.iter().for_each(|&id| repairs.consider_for_narrowing(&env, id));
     }
 
     /// This waits for neither repairs nor the pace of conversions, since new writes are at stake.

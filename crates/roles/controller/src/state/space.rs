@@ -10,6 +10,7 @@ impl ControllerState {
     }
 
     pub(super) fn update_admission(&mut self) {
+        self.with_repairs(|repairs, env| repairs.review_wide_extents(env));
         self.space.update_admission(self.backlog(), &mut self.cx, &self.nodes, &self.volumes, &self.extents)
     }
 

@@ -115,12 +115,13 @@ impl ControllerState {
             ).volumes(self.volumes_of(repairs.crowded()).iter()));
         }
         warnings.extend(self.failure_domain_warning.clone());
-        if !repairs.unplaceable().is_empty() {
+        warnings.extend(self.narrowing_warning());
+        if repairs.stranded(&self.space).next().is_some() {
             warnings.push(warning!(
                 NoRoomToRebuild,
                 "{} extents have no node with room to be rebuilt on, so no bound holds for them. \
                  Bring back a node, add one, or delete data.",
-                repairs.unplaceable().len()
+                repairs.stranded(&self.space).count()
             ));
         }
         let unchecked = self.nodes.iter().filter(|(_, node)| node.is_unchecked() && !node.pieces.is_empty());
@@ -207,7 +208,10 @@ impl ControllerState {
     fn warn_of_room(&self, warnings: &mut Vec<Warning>) {
         let (domains, deficit_bytes) = (self.space.domains(), self.space.deficit_bytes());
         let is_at_risk = |copies: u8| {
-            domains <= usize::from(copies) + 1 || !self.space.map().keeps_headroom_after_largest_loss()
+            let map = self.space.map();
+            let goes_on = map.keeps_headroom_after_largest_loss()
+                || self.space.could_narrow_without(&self.volumes, &self.extents, &map.largest_domain());
+            domains <= usize::from(copies) + 1 || !goes_on
         };
         let refused =
             || self.volumes.copies_in_use().filter(|&copies| self.space.has_given_up(self.cx.now, copies));
@@ -362,7 +366,7 @@ impl ControllerState {
         }
     }
 
-    fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> Names<'_> {
+    pub(super) fn volumes_of<'a>(&self, extents: impl IntoIterator<Item = &'a ExtentId>) -> Names<'_> {
         list(
             extents
                 .into_iter()

@@ -13,7 +13,11 @@ const BLOCKS: u32 = 192;
 
 /// Returns a cluster with three copies of everything, which is about to become 4+2.
 fn cluster_about_to_encode(seed: u64) -> (Cluster, Rc<Volume>) {
-    let cluster = Cluster::new(seed, Shape { encode_after: SECOND, ..Shape::roomy(8) });
+    nodes_about_to_encode(seed, 8)
+}
+
+fn nodes_about_to_encode(seed: u64, nodes: usize) -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(seed, Shape { encode_after: SECOND, ..Shape::roomy(nodes) });
     let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
     cluster.attach(&volume, 0).write(0..BLOCKS);
     (cluster, volume)
@@ -50,7 +54,7 @@ fn await_encoding(cluster: &Cluster) {
 
 #[test]
 fn cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes() {
-    let (cluster, volume) = cluster_about_to_encode(1);
+    let (cluster, volume) = nodes_about_to_encode(1, 9);
     await_stripes(&cluster, &volume);
     cluster.first_extent_nodes()[..2].iter().for_each(|&node| cluster.destroy(node));
     cluster.attach(&volume, 0).verify(0..BLOCKS);

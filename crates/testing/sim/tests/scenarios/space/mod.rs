@@ -3,4 +3,5 @@
 mod capacity;
 mod cleaning;
 mod full_cells;
+mod narrowing;
 mod unusable_room;

@@ -1,0 +1,53 @@
+//! The sums over the extents that have one number of pieces. They are kept apart, so that the headroom can leave out
+//! those that are [being narrowed](crate::Narrowing) without counting anything again.
+
+use weir_core::NodeId;
+
+use super::demand::{Demand, DomainSet};
+use super::{Group, Unit};
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct OfWidth {
+    pub total: Group,
+    /// The part of those that has a piece on each node, indexed by its identifier.
+    on_nodes: Vec<Group>,
+    /// There is one for each [`Unit`].
+    demands: [Demand; 2],
+}
+
+impl OfWidth {
+    pub fn new(domains: usize) -> Self {
+        let mut new = Self::default();
+        new.grow_to(domains);
+        new
+    }
+
+    pub fn grow_to(&mut self, domains: usize) {
+        self.demands.iter_mut().for_each(|demand| demand.grow_to(domains));
+    }
+
+    /// Adds the extents of a group, or takes them out if `sign` is negative.
+    pub fn count(&mut self, nodes: &[NodeId], domains: &DomainSet, group: Group, sign: i64) {
+        let apply = |sum: &mut Group| {
+            sum.extents = sum.extents.strict_add_signed(sign * group.extents.cast_signed());
+            sum.piece_bytes = sum.piece_bytes.strict_add_signed(sign * group.piece_bytes.cast_signed());
+        };
+        apply(&mut self.total);
+        for &NodeId(node) in nodes {
+            self.on_nodes.resize(self.on_nodes.len().max(node as usize + 1), Group::default());
+            apply(&mut self.on_nodes[node as usize]);
+        }
+        for unit in [Unit::Bytes, Unit::Entries] {
+            let amount = unit.of(group.extents, group.piece_bytes).cast_signed();
+            self.demands[unit as usize].apply(domains, sign * amount);
+        }
+    }
+
+    pub fn on(&self, node: NodeId) -> Group {
+        self.on_nodes.get(node.0 as usize).copied().unwrap_or_default()
+    }
+
+    pub fn demand(&self, unit: Unit) -> &Demand {
+        &self.demands[unit as usize]
+    }
+}
