@@ -112,6 +112,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-late-disks](bug-late-disks.md) (L3): disks that came late turned writes into zeros
 - [bug-flash-outage](bug-flash-outage.md) (L4): an outage of ten seconds threw the journal away
 - [bug-old-policy-for-new-writes](bug-old-policy-for-new-writes.md) (L5): new writes and a pending snapshot kept the old policy
+- [bug-two-copies-on-one-machine](bug-two-copies-on-one-machine.md): by default, two nodes of one machine held both copies, and three spellings of a rack were three racks
 - [bug-forgotten-failure-domain](bug-forgotten-failure-domain.md) (L6): a controller without `--failure-domain` put both copies in one rack
 - [bug-guessed-log-end](bug-guessed-log-end.md) (L7): a takeover guessed where the log ended
 - [bug-migration](bug-migration.md) (W2): a migration could undo a write, or take a running guest's disk away

@@ -16,7 +16,32 @@ pub enum Distance {
     Far,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
+#[error(
+    "its {kind} {label:?} differs from {usual:?} only in case or spaces, and would count as another {kind}"
+)]
+pub struct MisspelledLabel {
+    kind: &'static str,
+    label: String,
+    usual: String,
+}
+
 impl Labels {
+    /// Fails unless each label is written just like the first of the `known` ones that reads the same.
+    pub fn check_spelling(&self, known: &[&Labels]) -> Result<(), MisspelledLabel> {
+        let check = |kind, of: fn(&Labels) -> Option<&str>| {
+            let Some(label) = of(self) else { return Ok(()) };
+            match known.iter().filter_map(|other| of(other)).find(|other| letters(other).eq(letters(label))) {
+                Some(usual) if usual != label => {
+                    Err(MisspelledLabel { kind, label: label.into(), usual: usual.into() })
+                }
+                _ => Ok(()),
+            }
+        };
+        check("machine", |labels| labels.machine.as_deref())?;
+        check("rack", |labels| labels.rack.as_deref())
+    }
+
     pub fn distance_to(&self, other: &Labels) -> Distance {
         if self.machine.is_some() && self.machine == other.machine {
             Distance::SameMachine
@@ -26,4 +51,8 @@ impl Labels {
             Distance::Far
         }
     }
+}
+
+fn letters(label: &str) -> impl Iterator<Item = char> {
+    label.chars().filter(|letter| !letter.is_whitespace()).flat_map(char::to_lowercase)
 }

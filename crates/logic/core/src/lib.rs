@@ -21,7 +21,7 @@ pub use expiry::Expiry;
 pub use heat::{Heat, Promotion};
 pub use identity::{Identity, IdentityError, Role, is_plain_name};
 pub use ids::*;
-pub use labels::{Distance, Labels};
+pub use labels::{Distance, Labels, MisspelledLabel};
 pub use layout::{Layout, LayoutError, Piece};
 pub use lineage::{ExtentSpan, Lineage, LineageError};
 pub use policy::{Policy, PolicyError, Scheme, StripedPolicies};

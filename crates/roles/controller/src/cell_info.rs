@@ -93,6 +93,10 @@ impl CellInfo {
         self.record.cluster_version
     }
 
+    pub fn takes_unlabelled_nodes(&self) -> bool {
+        self.record.takes_unlabelled_nodes.get().is_some()
+    }
+
     pub fn has_never_had_volumes(&self) -> bool {
         self.record.next_volume == 0
     }
@@ -134,9 +138,13 @@ impl CellInfo {
     }
 
     fn record_failure_domain(&mut self, cx: &mut Context) {
-        let level = Added::always(cx.config.failure_domain);
+        let level = Added::always(cx.failure_domain);
         if std::mem::replace(&mut self.record.failure_domain, level) != level {
-            tracing::info!(level = cx.config.failure_domain.name(), "recording the cell's failure domain");
+            tracing::info!(level = cx.failure_domain.name(), "recording the cell's failure domain");
+            self.record.takes_unlabelled_nodes = match cx.config.failure_domain {
+                None => Added::if_switched_on(self.record.cluster_version, ()),
+                Some(_) => Added::default(),
+            };
             self.save(cx);
         }
     }

@@ -23,8 +23,8 @@ pub struct Config {
     pub encode_after: Duration,
     /// How long a volume that is deleted from now on can be brought back.
     pub keep_deleted: Duration,
-    /// The cell keeps a wider level that it has recorded. A leader has the level that is in force here.
-    pub failure_domain: FailureDomain,
+    /// The cell keeps a wider level that it has recorded. By default, a new cell goes by machine.
+    pub failure_domain: Option<FailureDomain>,
     /// The operator wants `failure_domain` even if the cell has recorded a wider one.
     pub may_lower_failure_domain: bool,
     /// No job is taken on its worker's word, and new extents get keys. That is pointless without credentials, since
@@ -54,7 +54,7 @@ impl Config {
             rebuild_after: Duration::from_secs(600),
             encode_after: Duration::from_secs(600),
             keep_deleted: Duration::ZERO,
-            failure_domain: FailureDomain::Node,
+            failure_domain: None,
             may_lower_failure_domain: false,
             checks_jobs: true,
             fencing_tokens_per_term: 1 << 31,
@@ -79,8 +79,12 @@ pub enum FailureDomain {
 pub struct UnknownFailureDomain(String);
 
 impl FailureDomain {
-    /// Returns the name of the node's domain, or None if the node lacks the label.
-    pub fn of(self, node: &NodeProfile) -> Option<&str> {
+    /// Returns the name of the node's domain. A node that lacks the label is a domain by itself.
+    pub fn of(self, node: &NodeProfile) -> &str {
+        self.label_of(node).unwrap_or(&node.name)
+    }
+
+    pub fn label_of(self, node: &NodeProfile) -> Option<&str> {
         match self {
             FailureDomain::Node => Some(&node.name),
             FailureDomain::Machine => node.labels.machine.as_deref(),

@@ -15,7 +15,7 @@ use crate::background::JobId;
 use crate::membership::SaveTicket;
 use crate::records::{Change, Key};
 use crate::space::SealDeleteBatch;
-use crate::{Config, records};
+use crate::{Config, FailureDomain, records};
 
 /// How often the server calls the state machine's `tick`.
 pub const TICK: Duration = Duration::from_millis(100);
@@ -43,6 +43,8 @@ pub enum NodeCommand {
 /// The public fields are inputs. Effects can only be added, and the server takes them after each step.
 pub struct Context {
     pub config: Config,
+    /// The level that is in force in this term.
+    pub failure_domain: FailureDomain,
     pub term: Term,
     pub now: Instant,
     /// How far the store is known to have come.
@@ -67,12 +69,22 @@ pub struct Effects {
 impl Context {
     pub fn new(
         config: Config,
+        failure_domain: FailureDomain,
         term: Term,
         now: Instant,
         metadata_version: MetadataVersion,
         rng: SmallRng,
     ) -> Self {
-        Self { config, term, now, metadata_version, rng, secrets: None, effects: Effects::default() }
+        Self {
+            config,
+            failure_domain,
+            term,
+            now,
+            metadata_version,
+            rng,
+            secrets: None,
+            effects: Effects::default(),
+        }
     }
 
     pub fn new_extent_key(&mut self) -> Option<ExtentKey> {

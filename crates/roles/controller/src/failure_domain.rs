@@ -2,6 +2,8 @@
 //!
 //! It is recorded, so a controller whose flag has been forgotten cannot lower it. A flag that asks for a wider one raises
 //! it, if the cell can keep its pieces apart at that level.
+//!
+//! A cell that is begun with no flag goes by machine, and takes a node without that label for a machine of its own.
 
 use std::collections::BTreeSet;
 use weir_wire::{Warning, warning};
@@ -16,7 +18,8 @@ pub fn recorded(records: &Records) -> Option<FailureDomain> {
 /// Returns the level for a term of this controller, and a warning if that is less than it has asked for. The widest extent
 /// has `most_pieces`.
 pub fn choose(config: &Config, records: &Records, most_pieces: usize) -> (FailureDomain, Option<Warning>) {
-    let wanted = config.failure_domain;
+    let usual = if records.cell.is_none() { FailureDomain::Machine } else { FailureDomain::Node };
+    let wanted = config.failure_domain.or(recorded(records)).unwrap_or(usual);
     match recorded(records) {
         Some(level) if level > wanted && !config.may_lower_failure_domain => (level, None),
         Some(level) if level < wanted => match check_can_raise(records, wanted, most_pieces) {
@@ -46,7 +49,7 @@ fn check_can_raise(records: &Records, level: FailureDomain, most_pieces: usize) 
     let mut domains = BTreeSet::new();
     for node in records.nodes.values().filter(|node| !node.forgotten) {
         let unlabelled = || format!("{} has no {} label", node.profile.name, level.name());
-        domains.insert(level.of(&node.profile).ok_or_else(unlabelled)?);
+        domains.insert(level.label_of(&node.profile).ok_or_else(unlabelled)?);
     }
     let copies = records.volumes.values().map(|volume| usize::from(volume.info.policy.copies())).max();
     match copies.map(|copies| copies.max(most_pieces)) {

@@ -113,7 +113,8 @@ fn a_standby_with_a_wider_failure_domain_takes_over_once_to_record_it() {
     };
     let _forgetful = start(&world, &store, "c0");
     assert_eq!(active_after_a_while(), "c0");
-    let by_rack = || Config { failure_domain: FailureDomain::Rack, ..Config::new("c1", &address("c1")) };
+    let by_rack =
+        || Config { failure_domain: Some(FailureDomain::Rack), ..Config::new("c1", &address("c1")) };
     let right = start_with(&world, &store, by_rack());
     assert_eq!(active_after_a_while(), "c1");
 

@@ -64,7 +64,7 @@ impl Service {
 pub struct Bundle {
     format: u32,
     pub machine: String,
-    pub rack: String,
+    pub rack: Option<String>,
     /// The text of `cluster.env`.
     pub settings: String,
     pub services: BTreeMap<Service, Packed>,
@@ -88,12 +88,12 @@ impl Bundle {
         let bundle = serde_json::from_slice(&text).ok().filter(|bundle: &Self| bundle.format == FORMAT);
         let bundle =
             bundle.with_context(|| format!("{} is not a bundle from `weir ca bundle`", path.display()))?;
-        check_labels(&bundle.machine, &bundle.rack).map(|()| bundle)
+        check_labels(&bundle.machine, bundle.rack.as_deref()).map(|()| bundle)
     }
 }
 
-fn check_labels(machine: &str, rack: &str) -> Result<()> {
-    for label in [machine, rack] {
+fn check_labels(machine: &str, rack: Option<&str>) -> Result<()> {
+    for label in [machine].into_iter().chain(rack) {
         ensure!(
             is_plain_name(label, MAX_LABEL_BYTES),
             "{label:?} is not a name: use letters, digits, '-', '_' and '.'"
@@ -115,9 +115,9 @@ pub struct MakeBundle {
     /// The settings that all machines of the cell share
     #[arg(long, default_value = "cluster.env", value_name = "FILE")]
     settings: PathBuf,
-    /// Where it stands
-    #[arg(long, default_value = "r1")]
-    rack: String,
+    /// Where it stands [default: none, or the rack that the machine has joined with]
+    #[arg(long)]
+    rack: Option<String>,
     /// Another name or address by which NBD clients reach its gateway, or peers its etcd member. May be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
@@ -132,7 +132,7 @@ pub struct MakeBundle {
 impl MakeBundle {
     pub fn run(self, output: Output) -> Result<()> {
         let Self { machine, services, ca, settings: path, rack, hosts, valid_for, out } = self;
-        check_labels(&machine, &rack)?;
+        check_labels(&machine, rack.as_deref())?;
         let settings =
             fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
         let known = Settings::parse(&settings);

@@ -93,14 +93,17 @@ impl Join {
             Err(error) if error.kind() == ErrorKind::NotFound => Settings::default(),
             read => Settings::parse(&read.with_context(|| format!("cannot read {}", file.display()))?),
         };
-        for (name, value) in [("MACHINE", &bundle.machine), ("RACK", &bundle.rack)] {
-            if let Some(before) = settings.get(name).filter(|before| before != value) {
-                bail!(
-                    "the bundle has {name}={value}, and this machine has joined with {before}: see {}",
-                    file.display()
-                );
-            }
-            settings.set(name, value);
+        if let Some(before) = settings.get("MACHINE").filter(|&before| before != bundle.machine) {
+            bail!(
+                "the bundle has MACHINE={}, and this machine has joined with {before}: see {}",
+                bundle.machine,
+                file.display()
+            );
+        }
+        settings.set("MACHINE", &bundle.machine);
+        // The controller knows whether the node may change its rack.
+        if bundle.rack.is_some() || settings.get("RACK").is_none() {
+            settings.set("RACK", bundle.rack.as_deref().unwrap_or_default());
         }
         let is_node = bundle.services.contains_key(&Service::Node);
         if self.slow_disk.is_empty() {

@@ -83,7 +83,7 @@ impl Line {
         self.flags("rebuild-after", spec.rebuild_after.map(text));
         self.flags("encode-after", spec.encode_after.map(text));
         self.flags("keep-deleted", spec.keep_deleted.map(text));
-        self.flag("failure-domain", spec.failure_domain.name());
+        self.flags("failure-domain", spec.failure_domain.map(|level| level.name()));
     }
 
     fn directory(&mut self, member: Member, manifest: &Manifest) {

@@ -78,8 +78,10 @@ impl Manifest {
             .allocate_and_save()
     }
 
-    /// Applies a new spec. Every process keeps its addresses and its cell.
-    pub(super) fn revise(self, spec: Spec) -> Result<Self> {
+    /// Applies a new spec. Every process keeps its addresses and its cell, and the cluster its failure domain unless one is given.
+    pub(super) fn revise(self, mut spec: Spec) -> Result<Self> {
+        spec.failure_domain = spec.failure_domain.or(self.spec.failure_domain);
+        spec.check()?;
         spec.check_succeeds(&self.spec)?;
         Self { spec, ..self }.allocate_and_save()
     }
@@ -90,6 +92,7 @@ impl Manifest {
     }
 
     fn allocate_and_save(mut self) -> Result<Self> {
+        self.spec.check_spelling_of_labels(self.cells.len())?;
         self.cells = self.spec.assign_cells(&self.cells)?;
         let taken = self.addresses.values().flat_map(|old| old.all());
         let mut allocator = Allocator::new(self.ip, taken);

@@ -33,7 +33,9 @@ pub struct Spec {
     pub gateway_threads: Option<String>,
     pub metadata: Metadata,
     pub cells: NonZeroU16,
-    pub failure_domain: FailureDomain,
+    /// By default, nodes with one `machine` are one failure domain, and any other node is its own.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub failure_domain: Option<FailureDomain>,
     #[serde(with = "humantime_serde")]
     pub rebuild_after: Option<Duration>,
     #[serde(with = "humantime_serde")]
@@ -55,7 +57,7 @@ impl Default for Spec {
             gateway_threads: None,
             metadata: Metadata::Embedded,
             cells: NonZeroU16::MIN,
-            failure_domain: FailureDomain::Node,
+            failure_domain: None,
             rebuild_after: None,
             encode_after: None,
             keep_deleted: None,
@@ -136,7 +138,7 @@ impl Spec {
         Ok(spec)
     }
 
-    fn check(&self) -> Result<()> {
+    pub fn check(&self) -> Result<()> {
         ensure!(self.cells.get() <= MAX_CELLS, "there must be 1 to {MAX_CELLS} cells");
         let (nodes, gateways) = (self.count(Role::Node), self.count(Role::Gateway));
         if let Some(threads) = &self.gateway_threads {
@@ -147,9 +149,9 @@ impl Spec {
         ensure!((1..=MAX_GATEWAYS).contains(&gateways), "there must be 1 to {MAX_GATEWAYS} gateways");
         for (index, node) in self.nodes().enumerate() {
             let (kind, labelled) = match self.failure_domain {
-                FailureDomain::Node => break,
-                FailureDomain::Machine => ("machine", node.machine.is_some()),
-                FailureDomain::Rack => ("rack", node.rack.is_some()),
+                None | Some(FailureDomain::Node) => break,
+                Some(FailureDomain::Machine) => ("machine", node.machine.is_some()),
+                Some(FailureDomain::Rack) => ("rack", node.rack.is_some()),
             };
             ensure!(labelled, "failure_domain is \"{kind}\", but n{index} has no {kind}");
         }
@@ -161,11 +163,25 @@ impl Spec {
         Ok(())
     }
 
+    fn level(&self) -> FailureDomain {
+        self.failure_domain.unwrap_or(FailureDomain::Machine)
+    }
+
+    /// The controller would turn such a node away. The first few are `settled`, and may have joined under an earlier release.
+    pub fn check_spelling_of_labels(&self, settled: usize) -> Result<()> {
+        let all = Vec::from_iter(self.nodes().map(NodeGroup::labels));
+        let known = Vec::from_iter(&all);
+        let mut new = all.iter().enumerate().skip(settled);
+        new.try_for_each(|(index, labels)| {
+            labels.check_spelling(&known).with_context(|| format!("n{index} cannot join"))
+        })
+    }
+
     /// Returns the cell of each node, given those of the first few.
     pub fn assign_cells(&self, settled: &[CellId]) -> Result<Vec<CellId>> {
         let names: Vec<_> = self.members_of(Role::Node).map(|member| member.to_string()).collect();
         let candidates = self.nodes().enumerate().map(|(index, node)| {
-            let label = match self.failure_domain {
+            let label = match self.level() {
                 FailureDomain::Node => &None,
                 FailureDomain::Machine => &node.machine,
                 FailureDomain::Rack => &node.rack,
@@ -176,15 +192,12 @@ impl Spec {
         Ok(assign_cells(&candidates.collect::<Vec<_>>(), self.cells)?)
     }
 
-    /// A cluster that holds data may gain nodes and gateways, and change its timings. The rest is fixed.
+    /// A cluster that holds data may gain nodes and gateways, change its timings and widen its failure domain. The rest is fixed.
     pub fn check_succeeds(&self, old: &Spec) -> Result<()> {
         ensure!(self.tls == old.tls, "an existing cluster cannot change tls");
         ensure!(self.metadata == old.metadata, "an existing cluster cannot change its metadata store");
         ensure!(self.cells == old.cells, "an existing local cluster cannot change its number of cells");
-        ensure!(
-            self.failure_domain == old.failure_domain,
-            "an existing cluster cannot change failure_domain"
-        );
+        ensure!(self.level() >= old.level(), "an existing cluster cannot get a narrower failure_domain");
         ensure!(
             Role::ALL.into_iter().all(|role| self.count(role) >= old.count(role)),
             "the spec leaves out nodes or gateways that the cluster has"
@@ -319,6 +332,7 @@ mod tests {
         let old = Spec::parse(NODES).unwrap();
         let succeeds = |text: &str| Spec::parse(text).unwrap().check_succeeds(&old).is_ok();
         assert!(succeeds(&format!("gateways = 2\n{NODES}{}", NODES.replace("64MiB", "1GiB"))));
+        assert!(!succeeds(&format!("failure_domain = \"node\"\n{NODES}")));
         assert!(!succeeds(&NODES.replace("count = 3", "count = 2")));
         assert!(!succeeds(&NODES.replace("64MiB", "1GiB")));
     }

@@ -36,8 +36,9 @@ pub struct Controller {
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, overrides_with = "keep_deleted")]
     keep_deleted: Option<Duration>,
     /// What no two pieces of an extent may share. The cell records it, and keeps a wider one that it has
-    #[arg(long, default_value = "node", value_name = "node|machine|rack")]
-    failure_domain: FailureDomain,
+    /// [default: what the cell has. In a new cell it is machine, and a node with no --machine is one by itself]
+    #[arg(long, value_name = "node|machine|rack")]
+    failure_domain: Option<FailureDomain>,
     // It lets pieces share a rack or a machine again, a gain in usable nodes that has not been measured. It is off
     // because a controller with a forgotten flag once lowered the level in silence. Turn it on only for the start
     // that is meant to lower it. See journal/bug-forgotten-failure-domain.md.

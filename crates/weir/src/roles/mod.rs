@@ -82,14 +82,14 @@ struct LabelFlags {
     /// The machine that this runs on, for failure domains and for reading from the nearest copy
     #[arg(long)]
     machine: Option<String>,
-    /// The rack that the machine is in
+    /// The rack that the machine is in. An empty one is none
     #[arg(long)]
     rack: Option<String>,
 }
 
 impl LabelFlags {
     fn labels(&self) -> Labels {
-        Labels { machine: self.machine.clone(), rack: self.rack.clone() }
+        Labels { machine: self.machine.clone(), rack: self.rack.clone().filter(|rack| !rack.is_empty()) }
     }
 }
 

@@ -144,7 +144,7 @@ impl Site {
         };
         let mut settings: BTreeMap<_, _> =
             assignments.map(|(name, value)| (name.to_owned(), on_loopback(value))).collect();
-        settings.extend([("MACHINE".into(), self.address(machine)), ("RACK".into(), "r1".into())]);
+        settings.extend([("MACHINE".into(), self.address(machine)), ("RACK".into(), String::new())]);
         if let Some([first, second, flash]) = self.disks.get(machine) {
             settings.insert("SLOW_DISKS".into(), format!("{},{}", first.path, second.path));
             settings.insert("FLASH_DISKS".into(), flash.path.clone());
@@ -161,6 +161,8 @@ impl Site {
             .replace(" /etc/", &format!(" {root}/etc/"))
             .replace(" /var/", &format!(" {root}/var/"))
             .replace("/usr/bin/weir", env!("CARGO_BIN_EXE_weir"))
+            // systemd makes one argument of this even if it is empty.
+            .replace("${RACK}", "\"${RACK}\"")
             .replace("0.0.0.0", &address)
             .replace("127.0.0.1", &address);
         fs::create_dir_all(self.cluster.path("cluster/logs")).unwrap();

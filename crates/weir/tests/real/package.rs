@@ -101,6 +101,7 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     root.run("grep -q 'SYMLINK==\"disk/by-id/wwn-1\", OWNER=\"weir-node\"' /etc/udev/rules.d/90-weir.rules");
     root.run("systemd-analyze verify --man=no /lib/systemd/system/weir-*.service");
     assert!(refuse(&mut root.command("weir join s2.bundle")).contains("has joined with s1"));
+    assert_eq!(root.run("grep RACK /etc/weir/machine.env"), "RACK=\n");
 
     // Joining again renews the credentials, and keeps the disks and what an operator has added.
     let (machine, key) = ("sort /etc/weir/machine.env", "cat /etc/weir/node/client-key.pem");

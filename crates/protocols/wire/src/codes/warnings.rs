@@ -62,6 +62,10 @@ codes! {
         JobFailedCheck = "job_failed_check",
         /// Some extents have two pieces in one failure domain.
         PiecesCrowded = "pieces_crowded",
+        /// Some extents have two pieces on one machine, since the cell keeps pieces apart only by node.
+        PiecesShareMachine = "pieces_share_machine",
+        /// A node's label differs from another's only in case or spaces.
+        LabelMisspelled = "label_misspelled",
         /// Pieces are kept apart at a lower level than the controller was started with.
         FailureDomainNotRaised = "failure_domain_not_raised",
         /// Too few failure domains are left for some stripes, so they are being rewritten with fewer pieces.

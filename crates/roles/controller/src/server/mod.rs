@@ -83,7 +83,7 @@ pub async fn run_monitored(
         let mut standby = Standby {
             dispatcher: &dispatcher,
             config: &config,
-            standby_state: StandbyState::new(config.failure_domain),
+            standby_state: StandbyState::new(config.failure_domain.unwrap_or_default()),
             trouble: None,
         };
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;

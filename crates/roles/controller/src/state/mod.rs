@@ -109,7 +109,7 @@ impl ControllerState {
         let TermStart { term, metadata_version, history, leaderless_interval, secrets } = start;
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
-        let mut cx = Context::new(Config { failure_domain, ..config }, term, now, metadata_version, rng);
+        let mut cx = Context::new(config, failure_domain, term, now, metadata_version, rng);
         cx.secrets = secrets;
         let piece_floor = records.cell.as_ref().map(|cell| cell.piece_floor).unwrap_or_default();
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);

@@ -5,7 +5,6 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use weir_controller::FailureDomain;
 use weir_core::{CellId, Labels};
 use weir_node::{DiskError, StartError};
 use weir_wire::control::{RunId, Succession};
@@ -75,11 +74,6 @@ impl Cluster {
             rebuild_after: shape.rebuild_after,
             heat_half_life: shape.heat_half_life,
             encode_after: shape.encode_after,
-            failure_domain: if shape.nodes_per_machine > 1 {
-                FailureDomain::Machine
-            } else {
-                FailureDomain::Node
-            },
             checks_jobs: shape.checks_jobs,
             fencing_tokens_per_term: shape.fencing_tokens_per_term,
             max_extent_slots: Some(shape.max_extent_slots),

@@ -111,10 +111,12 @@ impl ControllerState {
             warnings.push(warning!(PiecesCrowded, "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",
                 repairs.crowded().len(),
                 self.volumes_of(repairs.crowded()),
-                self.cx.config.failure_domain.name(),
+                self.cx.failure_domain.name(),
             ).volumes(self.volumes_of(repairs.crowded()).iter()));
         }
         warnings.extend(self.failure_domain_warning.clone());
+        warnings.extend(self.shared_machine_warning());
+        warnings.extend(self.misspelled_label_warning());
         warnings.extend(self.narrowing_warning());
         if repairs.stranded(&self.space).next().is_some() {
             warnings.push(warning!(

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 
 use weir_core::Policy;
+use weir_wire::admin::ChangePolicy;
 
 use super::rig::*;
 use crate::FailureDomain::{self, Node, Rack};
@@ -10,7 +11,9 @@ use crate::FailureDomain::{self, Node, Rack};
 /// Returns a cell of `racks` racks with two nodes each, and a volume with 60 extents.
 fn cell(level: FailureDomain, racks: usize, policy: Policy) -> (Rig, Owned) {
     let mut rig = Rig::new(&[]);
+    rig.cell.cx.config.may_lower_failure_domain = true;
     fail_over_to(&mut rig, level);
+    rig.cell.cx.config.may_lower_failure_domain = false;
     for node in 0..2 * racks {
         rig.add_node(128);
         rig.nodes[node].beat.profile.labels.rack = Some(format!("r{}", node / 2));
@@ -23,7 +26,7 @@ fn cell(level: FailureDomain, racks: usize, policy: Policy) -> (Rig, Owned) {
 }
 
 fn fail_over_to(rig: &mut Rig, flag: FailureDomain) {
-    rig.cell.cx.config.failure_domain = flag;
+    rig.cell.cx.config.failure_domain = Some(flag);
     rig.fail_over();
     rig.flush();
 }
@@ -103,4 +106,84 @@ fn a_node_that_returns_in_another_rack_counts_for_nothing_until_its_pieces_have_
     assert!(rig.warns("it holds pieces as part of rack 'r0'") && rig.cell.status().degraded_bytes > 0);
     rig.run(30.0);
     assert_eq!((crowded(&rig), rig.cell.status().degraded_bytes), (0, 0));
+}
+
+/// Restarts each node with the label of a machine that it shares with the other node of its rack.
+fn label_machines(rig: &mut Rig) {
+    for node in 0..rig.nodes.len() {
+        rig.nodes[node].beat.profile.labels.machine = Some(format!("m{}", node / 2));
+        rig.restart(node);
+    }
+    rig.run(1.0);
+}
+
+/// Returns a cell that was begun with no flag, whose eight nodes have no machine labels.
+fn default_cell() -> Rig {
+    let mut rig = Rig::new(&[]);
+    for node in 0..8 {
+        rig.add_node(128);
+        rig.nodes[node].beat.profile.labels.rack = Some(format!("r{}", node / 2));
+    }
+    rig.run(0.2);
+    rig
+}
+
+#[test]
+fn in_a_new_cell_the_nodes_of_one_machine_are_one_domain_and_an_unlabelled_node_is_its_own() {
+    let mut rig = default_cell();
+    label_machines(&mut rig);
+    rig.fail_over();
+    rig.add_node(128);
+    rig.run(5.0);
+    let (_, owned) = rig.attach(copies(3));
+    rig.write(owned, 60);
+    assert_eq!((crowded(&rig), rig.cell.space.domains()), (0, 5));
+}
+
+#[test]
+fn pieces_are_moved_apart_when_the_nodes_of_a_new_cell_get_their_machine_labels_late() {
+    let mut rig = default_cell();
+    let (_, owned) = rig.attach(striped(3));
+    rig.write(owned, 60);
+    rig.run(20.0);
+    assert!(crowded(&rig) > 0);
+    label_machines(&mut rig);
+    rig.run(90.0);
+    assert_eq!((crowded(&rig), rig.cell.status().degraded_bytes), (0, 0));
+}
+
+#[test]
+fn a_cell_that_goes_by_node_stays_so_and_says_how_to_part_the_pieces_that_share_a_machine() {
+    for policy in [copies(3), striped(3)] {
+        let (mut rig, _) = cell(Node, 4, policy);
+        assert!(!rig.warns("two pieces on one machine"));
+        label_machines(&mut rig);
+        rig.cell.cx.config.failure_domain = None;
+        rig.fail_over();
+        rig.run(30.0);
+        assert!(crowded(&rig) > 0 && rig.warns("two pieces on one machine"));
+
+        assert_eq!(rig.warns("--stripe none"), policy.stripe().is_some());
+        rig.cell
+            .change_policy(ChangePolicy { name: "v".into(), policy: copies(3), seen: Default::default() })
+            .unwrap();
+        rig.run(30.0);
+        assert!(!rig.warns("--stripe none"));
+        fail_over_to(&mut rig, FailureDomain::Machine);
+        rig.run(90.0);
+        assert!(crowded(&rig) == 0 && !rig.warns("two pieces"));
+    }
+}
+
+#[test]
+fn a_node_whose_label_differs_from_another_only_in_case_or_spaces_is_turned_away() {
+    let (mut rig, _) = cell(Rack, 4, copies(2));
+    for (node, rack) in (8..).zip(["R0", "r0 ", "r0"]) {
+        rig.add_node(128);
+        rig.nodes[node].beat.profile.labels.rack = Some(rack.into());
+        let beat = rig.nodes[node].beat.clone();
+        assert_eq!(rig.cell.heartbeat(beat).is_ok(), rack == "r0");
+    }
+    assert_eq!(rig.cell.space.domains(), 4);
+    assert!(rig.warns("its rack \"R0\" differs from \"r0\" only in case or spaces"));
 }

@@ -339,7 +339,7 @@ fn two_processes_under_one_name_do_not_flap() {
 #[test]
 fn pieces_never_share_a_rack_before_or_after_a_repair() {
     let mut rig = Rig::new(&[]);
-    rig.cell.cx.config.failure_domain = FailureDomain::Rack;
+    rig.cell.cx.failure_domain = FailureDomain::Rack;
     for node in 0..8 {
         rig.add_node(64);
         rig.nodes[node].beat.profile.labels.rack = Some(format!("r{}", node / 2));

@@ -93,7 +93,8 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
     let history = Box::new(move |seen: MetadataVersion| {
         seen.term_nonce == metadata_version.term_nonce || before.follows(seen)
     });
-    let standby_state = crate::standby_state::StandbyState::of(records, config.failure_domain);
+    let standby_state =
+        crate::standby_state::StandbyState::of(records, config.failure_domain.unwrap_or_default());
     let secrets = config.checks_jobs.then(|| rand::rngs::StdRng::seed_from_u64(term.0));
     ControllerState::new(
         config,
