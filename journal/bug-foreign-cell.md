@@ -28,8 +28,24 @@ or with none, takes none of them. `weir up` draws a name, and the deployment gui
 **Rejected.** A store's identity as the setting: it is not known when the configuration is written, and a directory may start on an empty store. A name that `weir join` makes up: a machine that joins
 again for new credentials would be refused by controllers that have not been restarted, and its authority names the cluster already. Refusing callers without a name: every existing script would stop.
 
-## What is left
+## A caller without a name
 
-A caller that has only an address and no credentials sends the same bytes whichever cluster its operator has in mind, so nothing can tell that it is in the wrong one.
-`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there` is expected to fail. A stranger that runs release 0.1.0 ignores the name, and cannot be told from one's own controller
-during an upgrade. The addresses of etcd [were covered later](bug-foreign-etcd.md).
+We first wrote that no fix was possible, since a caller with only an address sends the same bytes whichever cluster is meant. That was wrong: the server can refuse to guess. An independent review
+deleted a named cluster's volume in that way, and for good, since `--keep-deleted` was zero.
+
+A controller or directory with a name now takes no call on a connection that has given neither the name nor a store. A role without TLS needs a name to listen beyond loopback, and deleted volumes are kept for a day.
+
+| Option | Why not |
+|---|---|
+| Refuse only changes | Every call would need sorting. Another cluster's "Healthy" is a wrong answer too, and some reads give out the stores, which stand in for the name |
+| Ask for the name on connections that give a store too | Release 0.2.0 sends only one of the two, and naming a running cluster would cut off its gateways |
+| Spare callers with a certificate | Two clusters may share an authority |
+
+Our first version refused every such call. Nodes send no store ahead of their heartbeats, so naming a running cluster would have cut them all off. A heartbeat that names a store itself now passes, and so does a node's
+greeting. A process without a name also neither leads, copies nor restores a named store in etcd.
+
+Two clusters without names can still meet on one machine's loopback. The addresses of etcd [are covered separately](bug-foreign-etcd.md).
+
+## Tests that were replaced
+
+`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there` is no longer expected to fail, and also checks the message. Tests that reach a local cluster by its address now give its name.

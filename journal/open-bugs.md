@@ -5,7 +5,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
-| L8 | What is left of it: an address without a name does not say which cluster is meant, so no fix is possible. See [why](bug-foreign-cell.md#what-is-left). | [`a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there`](../crates/weir/tests/real/identities.rs) |
 | L3 | What is left of it: version 8 keeps no record of a node's disks. See [the rest](bug-late-disks.md#former-stand-ins-before-an-upgrade-is-finished). | [`nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/stand_ins.rs) |
 | L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |

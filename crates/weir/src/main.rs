@@ -43,11 +43,8 @@ struct Cli {
     #[arg(long, global = true, env = "WEIR_CLUSTER", value_name = "DIR|ADDRESSES", display_order = 100)]
     cluster: Option<String>,
 
-    // It keeps a process from acting on another cluster that has taken its address, a gain that is not one to
-    // measure. It is off because only the operator knows which cluster is meant. Give it wherever there is no TLS and
-    // an address may be used again. See journal/bug-foreign-cell.md.
-    /// A name that all of one cluster's processes are given, and no other's. With it, another cluster at the same
-    /// addresses is left alone. A local cluster has one already
+    /// A name that all of one cluster's processes and commands are given, and no other's. A cluster that has one serves
+    /// nobody without it. A local cluster's folder holds its name
     #[arg(long, global = true, env = "WEIR_CLUSTER_NAME", value_name = "NAME", value_parser = parse_cluster_name, display_order = 100)]
     cluster_name: Option<String>,
 

@@ -10,14 +10,17 @@ use crate::store::{RetryingStore, Transaction};
 
 pub const KEY: &str = "which-cluster";
 
-/// Fails if both this process and the store have a name, and the two differ. Returns whether only the process has one.
+/// Fails if the store has a name, and this process has another or none. Returns whether only the process has one.
 pub async fn check(store: &RetryingStore) -> Result<bool, ReadError> {
-    let Some(own) = store.host.cluster_name().filter(|_| store.is_shared()) else { return Ok(false) };
+    if !store.is_shared() {
+        return Ok(false);
+    }
+    let own = store.host.cluster_name();
     match store.get(KEY).await? {
-        Some(found) if found != own.as_bytes() => {
-            Err(ReadError::OtherCluster { own: own.into(), found: String::from_utf8_lossy(&found).into() })
+        Some(found) if Some(&*found) != own.map(str::as_bytes) => {
+            Err(ReadError::OtherCluster { found: String::from_utf8_lossy(&found).into() })
         }
-        found => Ok(found.is_none()),
+        found => Ok(found.is_none() && own.is_some()),
     }
 }
 

@@ -82,8 +82,9 @@ impl Line {
         );
         self.flags("rebuild-after", spec.rebuild_after.map(text));
         self.flags("encode-after", spec.encode_after.map(text));
-        self.flags("keep-deleted", spec.keep_deleted.map(text));
         self.flags("failure-domain", spec.failure_domain.map(|level| level.name()));
+        // A local cluster is small and for trials, so it gives the room of a deleted volume back at once.
+        self.flags("keep-deleted", Some(text(spec.keep_deleted.unwrap_or_default())));
     }
 
     fn directory(&mut self, member: Member, manifest: &Manifest) {

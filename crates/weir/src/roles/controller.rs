@@ -29,10 +29,7 @@ pub struct Controller {
     /// How long data stays replicated after its last write [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     encode_after: Option<Duration>,
-    // It lets a deletion be taken back, a gain that has not been measured. It is off because a deleted volume then
-    // keeps its room, even in a full cell. Give it wherever data matters, as the systemd unit does. See
-    // journal/deleted-volumes.md.
-    /// How long a deleted volume can be brought back, and takes its space. The last one given counts [default: 0s]
+    /// How long a deleted volume can be brought back, and takes its space. The last one given counts [default: 1d]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration, overrides_with = "keep_deleted")]
     keep_deleted: Option<Duration>,
     /// What no two pieces of an extent may share. The cell records it, and keeps a wider one that it has

@@ -24,11 +24,15 @@ impl CommonFlags {
             ensure!(are_ours, "the credentials are those of {holder}, not of {role} '{}'", self.name);
             return Ok(());
         }
-        for address in others.iter().chain([&self.listen]) {
+        if let Some(address) = others.iter().chain([&self.listen]).find(|it| reaches_beyond_loopback(it)) {
             ensure!(
-                self.insecure || !reaches_beyond_loopback(address),
+                self.insecure,
                 "anybody who can reach {address} could read and destroy every volume: give --credentials, or \
-                 --insecure"
+                 --insecure and --cluster-name"
+            );
+            ensure!(
+                host.cluster_name().is_some(),
+                "without credentials, only a name tells this cluster from another at {address}: give --cluster-name"
             );
         }
         Ok(())

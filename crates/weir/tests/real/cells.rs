@@ -4,7 +4,7 @@ use std::fs;
 use std::net::TcpStream;
 use std::process::Stdio;
 
-use crate::support::{Cluster, eventually, items, refuse, spec, succeed, weir};
+use crate::support::{Cluster, eventually, items, refuse, spec, succeed};
 
 /// Two cells, with a full volume in each: `v0` in cell 0, and `v1` in cell 1.
 ///
@@ -53,7 +53,7 @@ fn every_command_works_across_cells() {
     cluster.verify("g1", "v1");
 
     let at = |name: &str, line: &str| {
-        let mut command = weir();
+        let mut command = cluster.named();
         command.args(line.split(' ')).args(["--cluster", cluster.process(name)["address"].as_str().unwrap()]);
         command
     };
@@ -121,7 +121,7 @@ fn status_warns_of_a_directory_that_was_given_its_cells_in_the_wrong_order() {
     let mut directory =
         cluster.command(&line).arg(cluster.path("store")).stderr(Stdio::null()).spawn().unwrap();
     eventually("it listens", || TcpStream::connect(&own).is_ok());
-    let status = weir().args(["status", "--cluster", &own]).output().unwrap();
+    let status = cluster.named().args(["status", "--cluster", &own]).output().unwrap();
     directory.kill().unwrap();
     directory.wait().unwrap();
     let status = String::from_utf8(status.stdout).unwrap();

@@ -99,7 +99,10 @@ fn thousands_of_volumes_are_made_in_one_call_to_a_controllers_address() {
     let address = cluster.process("c0")["address"].as_str().unwrap().to_owned();
     let names = (0..4000).map(|index| format!("vm-{index}"));
     succeed(
-        weir().args(["volume", "create", "--size=1TiB", "--copies=2", "--cluster", &address]).args(names),
+        cluster
+            .named()
+            .args(["volume", "create", "--size=1TiB", "--copies=2", "--cluster", &address])
+            .args(names),
     );
     assert_eq!(items(&cluster.json("volume list")).len(), 4000);
     assert!(cluster.run("status").contains("4000 volumes"));

@@ -8,7 +8,7 @@ use std::{fs, io, thread};
 use weir_host::Host;
 use weir_nbd::Client;
 
-use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec, succeed};
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, pattern, refuse, spec, succeed, weir};
 
 struct KilledOnDrop(Child);
 
@@ -113,16 +113,71 @@ fn a_command_deletes_nothing_at_an_address_unless_the_cluster_there_has_the_name
     succeed(&mut delete(&fs::read_to_string(theirs.path("cluster/cluster.name")).unwrap()));
 }
 
-// L8: an address alone does not say which cluster is meant.
 #[test]
-#[should_panic(expected = "their volumes")]
 fn a_command_that_is_given_only_an_address_deletes_nothing_in_another_cluster_there() {
     let [ours, theirs] = [(); 2].map(|()| Cluster::start(&spec("", &[64; 4])));
     theirs.run("volume create db --size 1MiB --copies 2");
     give_address_away("c0", &ours, &theirs);
     let address = ours.process("c0")["address"].as_str().unwrap().to_owned();
-    ours.command(&format!("volume delete db --yes --cluster {address}")).output().unwrap();
+    let mut delete = ours.command(&format!("volume delete db --yes --cluster {address}"));
+    assert!(refuse(delete.env_remove("WEIR_CLUSTER_NAME")).contains("give --cluster-name"));
     assert_eq!(items(&theirs.json("volume list")).len(), 1, "their volumes");
+}
+
+#[test]
+fn a_named_cluster_turns_away_a_gateway_a_blank_node_and_a_directory_that_have_no_name() {
+    let cluster = Cluster::start(&spec("cells = 2", &[64; 8]));
+    let [cell, directory] =
+        ["c0", "d0"].map(|name| cluster.process(name)["address"].as_str().unwrap().to_owned());
+    let folder = cluster.path("stranger").display().to_string();
+    for role in [
+        format!("gateway --controllers {cell} --nbd 127.0.0.1:0 --lock-file {folder}.lock"),
+        format!("gateway --directory {directory} --nbd 127.0.0.1:0 --lock-file {folder}.lock"),
+        format!("node --controllers {cell} --dir {folder}-node --capacity 64MiB --flash 16MiB"),
+        format!("directory --controllers {cell} --dir {folder}-directory"),
+    ] {
+        let log = fs::File::create(cluster.path("stranger.log")).unwrap();
+        let mut command =
+            cluster.command(&format!("{role} --name stranger --listen 127.0.0.1:0 --advertise 127.0.0.1:1"));
+        command.env_remove("WEIR_CLUSTER_NAME").stdout(log.try_clone().unwrap()).stderr(log);
+        let _stranger = KilledOnDrop(command.spawn().unwrap());
+        eventually(&format!("{role} has been turned away"), || {
+            assert!(!cluster.run("status").contains("stranger"), "{role} has joined");
+            fs::read_to_string(cluster.path("stranger.log")).unwrap().contains("give --cluster-name")
+        });
+    }
+}
+
+#[test]
+fn nodes_and_gateways_without_a_name_go_on_working_once_their_controller_has_been_given_one() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let processes = ["c0", "n0", "n1", "n2", "n3", "g0"];
+    let lines =
+        processes.map(|name| fs::read_to_string(format!("/proc/{}/cmdline", cluster.process(name)["pid"])));
+    let lines = lines.map(Result::unwrap);
+    let start = |line: &String, is_named: bool| {
+        let name = cluster.name().unwrap();
+        let words = line.split_terminator('\0').skip(1);
+        let words = words.filter(|word| is_named || !word.contains("--cluster-name") && *word != name);
+        KilledOnDrop(
+            weir().args(words).current_dir(cluster.path("cluster")).stderr(Stdio::null()).spawn().unwrap(),
+        )
+    };
+    cluster.run("down");
+    let [controller, _others @ ..] = lines.each_ref().map(|line| start(line, false));
+    let mut status = weir();
+    status.args(["status", "--json", "--cluster", cluster.process("c0")["address"].as_str().unwrap()]);
+    let mut create = weir();
+    create.args("volume create db --size 1MiB --cluster".split(' ')).arg(status.get_args().last().unwrap());
+    eventually("the cluster without a name takes a volume", || create.output().unwrap().status.success());
+    let write = || cluster.attach("g0", "db", async |client| client.write(0, vec![7; 4096].into()).await);
+    eventually("the gateway serves", || write().is_ok());
+
+    drop(controller);
+    let _controller = start(&lines[0], true);
+    write().unwrap();
+    cluster.store("new", 1, "--copies 3");
+    assert!(refuse(&mut status).contains("give --cluster-name"));
 }
 
 fn has_met_another_cluster(cluster: &Cluster, process: &str) -> bool {
@@ -163,4 +218,17 @@ fn a_directory_on_an_empty_store_takes_no_cell_of_another_cluster() {
     });
     theirs.run("up --detach");
     assert_eq!(items(&theirs.json("volume list")).len(), 1, "their volumes");
+}
+
+#[test]
+fn a_controller_that_is_told_nothing_keeps_a_deleted_volume_for_a_day() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    cluster.run("volume create db --size 1MiB");
+    cluster.kill(&["c0"]);
+    let line =
+        format!("controller --name c0 --listen {} --dir", cluster.process("c0")["address"].as_str().unwrap());
+    let mut command = cluster.command(&line);
+    let _controller =
+        KilledOnDrop(command.arg(cluster.directory("c0")).stderr(Stdio::null()).spawn().unwrap());
+    assert!(cluster.json("volume delete db --yes")["kept_for_seconds"].as_u64().unwrap() > 86_000);
 }

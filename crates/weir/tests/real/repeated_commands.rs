@@ -8,7 +8,7 @@ use std::process::Stdio;
 use std::ptr::{null, null_mut};
 use std::thread;
 
-use crate::support::{Cluster, items, spec, succeed, weir};
+use crate::support::{Cluster, items, spec, succeed};
 
 fn names(cluster: &Cluster) -> Vec<String> {
     items(&cluster.json("volume list")).iter().map(|volume| volume["name"].as_str().unwrap().into()).collect()
@@ -35,7 +35,8 @@ fn a_deletion_whose_answer_is_lost_spares_the_volume_that_is_given_the_name_next
     let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let line = format!("volume delete db --yes --tcp-only --cluster {}", listener.local_addr().unwrap());
-    let deleting = thread::spawn(move || succeed(weir().args(line.split(' '))));
+    let mut weir = cluster.named();
+    let deleting = thread::spawn(move || succeed(weir.args(line.split(' '))));
 
     relay(&listener, &controller, || names(&cluster) == ["restored"]);
     cluster.run("volume rename restored db");
@@ -57,7 +58,8 @@ fn a_migration_that_writes_just_before_it_is_aborted_is_not_reported_as_detached
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let line =
         format!("volume detach db --abort-migration --tcp-only --cluster {}", listener.local_addr().unwrap());
-    let aborting = thread::spawn(move || weir().args(line.split(' ')).output().unwrap());
+    let mut weir = cluster.named();
+    let aborting = thread::spawn(move || weir.args(line.split(' ')).output().unwrap());
 
     // The target writes while the first answer that lists its attachment is on its way.
     let (near, far) = (listener.accept().unwrap().0, TcpStream::connect(controller).unwrap());
@@ -117,7 +119,8 @@ fn a_volume_that_is_rolled_back_and_renamed_while_the_call_is_on_its_way_is_not_
     let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
     let listener = TcpListener::bind("127.0.0.1:0").unwrap();
     let line = format!("volume delete db --yes --tcp-only --cluster {}", listener.local_addr().unwrap());
-    let deleting = thread::spawn(move || weir().args(line.split(' ')).output().unwrap());
+    let mut weir = cluster.named();
+    let deleting = thread::spawn(move || weir.args(line.split(' ')).output().unwrap());
 
     // Only the call that deletes has a list of names and then `force`.
     let call = &weir_core::compat::encode(&(vec!["db"], false))[1..];

@@ -24,7 +24,10 @@ fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
     fs::write(etc.join("hosts"), format!("{ip} controller.test\n")).unwrap();
     let mut status = Command::new("unshare");
     status.args(["--mount", "sh", "-ec", r#"mount --bind "$0" /etc; exec "$@""#]).arg(&etc);
-    status.arg(weir().get_program()).env_remove("WEIR_CREDENTIALS");
+    status
+        .arg(weir().get_program())
+        .env_remove("WEIR_CREDENTIALS")
+        .env("WEIR_CLUSTER_NAME", cluster.name().unwrap());
     status.args(["status", "--cluster", &format!("controller.test:{}", controller.port())]);
     // While nobody listens, a query is refused at once.
     succeed(&mut status);
@@ -48,7 +51,7 @@ fn a_gateway_serves_while_nobody_reads_its_log() {
     while log.write(b"\n").is_ok() {}
     log.set_nonblocking(false).unwrap();
     let line = format!("gateway --name g1 --listen {listen} --nbd {nbd} --controllers {controller}");
-    let mut gateway = weir().args(line.split(' ')).stderr(OwnedFd::from(log)).spawn().unwrap();
+    let mut gateway = cluster.named().args(line.split(' ')).stderr(OwnedFd::from(log)).spawn().unwrap();
     let serves_within = |limit| {
         let outcome = weir_linux::run(async |host| {
             let connect = async {

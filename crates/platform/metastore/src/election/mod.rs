@@ -83,7 +83,10 @@ impl Replica {
         self.rests_until.set(self.store.host.now() + rests_for);
         loop {
             let caught_up = async {
-                cluster_name::check(&self.store).await?;
+                // A process without a name is stopped when it takes over, which spares it a read in every poll.
+                if self.store.host.cluster_name().is_some() {
+                    cluster_name::check(&self.store).await?;
+                }
                 reader.catch_up(follower).await
             };
             let round = match caught_up.await {

@@ -86,11 +86,11 @@ pub enum ReadError {
     #[error("the metadata cannot be used: {0}")]
     Damaged(#[from] Damage),
     #[error(
-        "the metadata store belongs to cluster '{found}', and '{own}' is meant. If the cluster has been renamed, delete \
-         the key `{}` below the store's prefix",
+        "the metadata store belongs to cluster '{found}'. If that is the one that you mean, give it as --cluster-name. \
+         If the cluster has been renamed, delete the key `{}` below the store's prefix",
         crate::cluster_name::KEY
     )]
-    OtherCluster { own: String, found: String },
+    OtherCluster { found: String },
 }
 
 pub async fn read<T: DeserializeOwned>(store: &RetryingStore, key: &str) -> Result<Option<T>, ReadError> {

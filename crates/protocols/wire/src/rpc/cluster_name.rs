@@ -3,10 +3,15 @@
 //!
 //! The name goes ahead of the calls, as the message of a ping. A release that knows no names ignores that message, so
 //! this needs no version to be switched on.
+//!
+//! A controller or a directory with a name takes no call from a caller that has given neither that nor a store. Only a
+//! cell's own members know its store, since a caller that is refused cannot learn it.
 
 use weir_host::Host;
 
+use super::Call;
 use super::frame::{self, FrameError, Head, Kind};
+use crate::control::{Heartbeat, Hello};
 
 /// The head of a ping whose message is the name of the caller's cluster.
 pub(super) const HEAD: Head = Head { kind: Kind::Ping, method: 2, call: 0 };
@@ -20,4 +25,19 @@ pub(super) fn check(host: &Host, message: &[u8]) -> Result<(), FrameError> {
         None => "was started without --cluster-name".into(),
     };
     Err(FrameError::OtherCluster(format!("cluster '{meant}' is meant, and this process {found}")))
+}
+
+/// Checks a call from somebody who has not said which cluster is meant.
+///
+/// A running cluster is named from its controllers outwards, and its nodes must be heard meanwhile. They send no
+/// addressee, but a member's heartbeat names its store, and any other store refuses it.
+pub(super) fn check_nameless(host: &Host, method: u16, message: &[u8]) -> Result<(), FrameError> {
+    let Some(own) = host.cluster_name() else { return Ok(()) };
+    match method {
+        Hello::METHOD => Ok(()),
+        Heartbeat::METHOD if frame::decode::<Heartbeat>(message)?.seen.is_some() => Ok(()),
+        _ => Err(FrameError::OtherCluster(format!(
+            "this process belongs to cluster '{own}'. If that is the one that you mean, give --cluster-name"
+        ))),
+    }
 }

@@ -14,10 +14,10 @@ use weir_wire::rpc::{Link, LinkError};
 use weir_wire::writers::ConnectionId;
 
 use super::{holding, on_host, secured};
-use crate::support::{Cluster, eventually, refuse, spec, succeed, weir};
+use crate::support::{Cluster, eventually, refuse, spec, succeed};
 
 pub fn status(cluster: &Cluster, process: &str, credentials: Option<&Path>) -> Command {
-    let mut command = weir();
+    let mut command = cluster.named();
     command.args(["status", "--cluster", &cluster.at(process, "address")]);
     command.envs(credentials.map(|directory| ("WEIR_CREDENTIALS", directory)));
     command
@@ -136,6 +136,10 @@ fn a_role_starts_only_with_its_own_credentials_and_beyond_loopback_only_with_som
     // No machine has this address, so a role that is let through fails to listen.
     for flags in ["--listen 192.0.2.1:1", "--listen 127.0.0.1:0 --advertise g7:1 --nbd 192.0.2.1:1"] {
         assert_says(refuse(&mut gateway(flags)), "--insecure");
+        assert_says(
+            refuse(gateway(flags).arg("--insecure").env_remove("WEIR_CLUSTER_NAME")),
+            "give --cluster-name",
+        );
         let allowed = gateway(flags).arg("--insecure").output().unwrap();
         assert_says(String::from_utf8_lossy(&allowed.stderr), "cannot listen on 192.0.2.1:1");
     }

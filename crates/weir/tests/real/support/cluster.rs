@@ -59,9 +59,20 @@ impl Cluster {
         *self.binary.lock().unwrap() = binary.map(Into::into);
     }
 
+    pub fn name(&self) -> Option<String> {
+        Some(std::fs::read_to_string(self.path("cluster/cluster.name")).ok()?.trim().into())
+    }
+
+    /// Returns `weir` with the cluster's name and nothing else, for a line that gives addresses.
+    pub fn named(&self) -> Command {
+        let mut command = self.binary.lock().unwrap().as_deref().map_or_else(weir, weir_at);
+        command.envs(self.name().map(|name| ("WEIR_CLUSTER_NAME", name)));
+        command
+    }
+
     /// Returns `weir` with the words of `line`, aimed at this cluster.
     pub fn command(&self, line: &str) -> Command {
-        let mut command = self.binary.lock().unwrap().as_deref().map_or_else(weir, weir_at);
+        let mut command = self.named();
         command.env("WEIR_CLUSTER", self.path("cluster")).args(line.split_whitespace());
         if let Some(controllers) = &self.remote {
             command

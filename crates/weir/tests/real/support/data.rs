@@ -62,7 +62,9 @@ impl Cluster {
 
 /// Returns the host, with the credentials in `directory`.
 pub fn holding(host: &Host, directory: &Path) -> Host {
-    weir_tls::secure(host, credentials_in(directory)).unwrap()
+    let name =
+        directory.ancestors().find_map(|root| fs::read_to_string(root.join("cluster/cluster.name")).ok());
+    weir_tls::secure(host, credentials_in(directory)).unwrap().in_cluster(name.map(|name| name.trim().into()))
 }
 
 pub fn credentials_in(directory: &Path) -> Credentials {

@@ -835,8 +835,12 @@ fn a_process_with_a_name_neither_leads_nor_copies_nor_overwrites_the_store_of_an
     assert!(!leads(&ours), "the other cluster's store is led");
     assert!(ours.not_ready_reason().unwrap().contains("belongs to cluster 'theirs'"));
 
+    let nameless = cluster.world.start("nameless").host();
+    let replica = Replica::new(&nameless, store.connect(&nameless, "nameless"), Directory(3).address());
+    assert!(!leads(&replica), "a process without a name leads the store");
+
     let back_up = |host| cluster.wait("a backup", weir_metastore::backup(host, store.connect(host, "test")));
-    assert!(back_up(&our_host).is_err());
+    assert!(back_up(&our_host).is_err() && back_up(&nameless).is_err());
     let backup = back_up(&their_host).unwrap().unwrap();
     let restore = |host| {
         let (store, backup) = (store.connect(host, "test"), backup.clone());
