@@ -115,6 +115,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-two-copies-on-one-machine](bug-two-copies-on-one-machine.md): by default, two nodes of one machine held both copies, and three spellings of a rack were three racks
 - [bug-forgotten-failure-domain](bug-forgotten-failure-domain.md) (L6): a controller without `--failure-domain` put both copies in one rack
 - [bug-guessed-log-end](bug-guessed-log-end.md) (L7): a takeover guessed where the log ended
+- [one-rule-for-the-end](one-rule-for-the-end.md): one function decides where a log ends
 - [bug-migration](bug-migration.md) (W2): a migration could undo a write, or take a running guest's disk away
 - [bug-foreign-owner](bug-foreign-owner.md) (L8): a gateway of another cluster was taken for a volume's owner
 - [bug-foreign-cell](bug-foreign-cell.md) (L8): a cell of another cluster was taken for one's own

@@ -63,4 +63,4 @@ Leases are not modelled. They are the simulator's to check.
 
 A takeover also cuts the log at a slot that it cannot read while it evens out the copies, but only if an intact copy ends before
 that slot. An acknowledged slot was synced on every copy, so this one was never acknowledged. Never
-cutting would let one rotten, unacknowledged slot keep a volume down. This is argued, not modelled.
+cutting would let one rotten, unacknowledged slot keep a volume down. [The model checks this too](one-rule-for-the-end.md).

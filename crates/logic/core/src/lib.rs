@@ -9,6 +9,7 @@ mod ids;
 mod labels;
 mod layout;
 mod lineage;
+pub mod log_end;
 mod policy;
 pub mod size;
 pub mod slot;

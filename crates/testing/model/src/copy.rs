@@ -1,7 +1,8 @@
 //! One copy: what its node holds and remembers, and what the successor has heard of it.
 
-use weir_wire::log_end::Answer;
-use weir_wire::node::Fenced;
+use std::time::Duration;
+
+use weir_core::log_end::{AfterRestore, Answer, FencedCopy, Trust};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Copy {
@@ -9,9 +10,7 @@ pub struct Copy {
     /// The appends that it has said were durable. The owner may hear of them at any later time.
     pub confirmed: u8,
     pub takes_appends: bool,
-    pub is_authoritative: bool,
-    /// The copy knows of no loss.
-    pub intact: bool,
+    pub trust: Trust,
     /// The copy has lost slots, and does not know it.
     pub rolled_back: bool,
     pub written_off: bool,
@@ -24,7 +23,7 @@ pub struct Copy {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub enum Response {
     Nothing,
-    Fenced { slots: u8, is_authoritative: bool, intact: bool },
+    Fenced { slots: u8, trust: Trust },
     CaughtUp,
 }
 
@@ -33,8 +32,7 @@ impl Copy {
         slots: 0,
         confirmed: 0,
         takes_appends: true,
-        is_authoritative: true,
-        intact: true,
+        trust: Trust::Authoritative,
         rolled_back: false,
         written_off: false,
         failed: false,
@@ -48,14 +46,12 @@ impl Copy {
 
     pub fn answer(&self) -> Answer {
         match self.heard {
-            Response::Fenced { slots, is_authoritative, intact } => Answer::Fenced(Fenced {
+            Response::Fenced { slots, trust } => Answer::Fenced(FencedCopy {
                 slots: slots.into(),
                 acknowledged_slots: 0,
-                is_authoritative,
-                intact,
-                recalls_deletion: Default::default(),
-                asked_for: Default::default(),
-                is_sealed: Default::default(),
+                trust,
+                after_restore: AfterRestore::Never,
+                asked_for: Duration::ZERO,
             }),
             _ if self.written_off => Answer::MarkedLost,
             _ => Answer::Silent,

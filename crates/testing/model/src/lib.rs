@@ -1,7 +1,7 @@
 //! Every interleaving of one open extent's owner, its successors and the faults of its nodes.
 //!
-//! The successor's decision is the production [`find_end`](weir_wire::log_end::find_end), or
-//! [`presume_end`](weir_wire::log_end::presume_end) at any moment at which that has no answer. The rest follows
+//! The successor's decision is the production [`decide`](weir_core::log_end::decide), whose wait for a silent copy may
+//! end at any moment. The rest follows
 //! the contracts of `Append`, `Fence`, `CatchUp` and `Seal` in `weir-wire`, with these simplifications:
 //!
 //! - One owner writes each slot once, so a copy is described by its length.

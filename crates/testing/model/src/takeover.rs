@@ -1,7 +1,7 @@
 //! The states of the extent, and the steps between them.
 
 use stateright::{Model, Property};
-use weir_wire::log_end::{Answer, find_end, longest_left, presume_end};
+use weir_core::log_end::{Answer, Decision, OpenIn, Trust, decide};
 
 use crate::copy::{Copy, Response};
 use crate::promise;
@@ -30,6 +30,8 @@ pub enum Bug {
     EveryCopyMayFailNoticeably,
     /// The same again, and the successor ends the log at the longest copy even if none is intact.
     EndWithoutAnIntactCopy,
+    /// The same again, and the successor cuts the log at any slot that no copy supplies.
+    CutAnywhere,
     /// A silent copy is passed over before its node is lost, so that its silence is not one of the tolerated faults.
     PassOverASlowNode,
     /// A copy that knows that it has lost slots is taken to be intact.
@@ -65,6 +67,10 @@ pub enum Step {
     FindEnd,
     /// The node of a silent copy has been lost, though it may yet answer.
     PresumeEnd,
+    /// The slots beyond the shortest authoritative copy are signed, and so are kept.
+    FindSignedEnd,
+    /// No copy supplies a slot before the end.
+    Cut,
     SuccessorSeals,
     AtCopy(usize, Event),
 }
@@ -103,6 +109,8 @@ impl Model for Takeover {
             Step::TakeOver,
             Step::FindEnd,
             Step::PresumeEnd,
+            Step::FindSignedEnd,
+            Step::Cut,
             Step::SuccessorSeals,
         ]);
         for (index, copy) in state.copies.iter().enumerate() {
@@ -126,12 +134,12 @@ impl Model for Takeover {
                 next.deposed_end = next.end.take();
                 next.forget_answers();
             }
-            Step::FindEnd if state.is_taken_over() && state.end.is_none() => {
-                next.end = Some(self.find_end(state)?)
+            Step::FindEnd | Step::FindSignedEnd | Step::PresumeEnd
+                if state.is_taken_over() && state.end.is_none() =>
+            {
+                next.end = Some(self.find_end(state, step)?)
             }
-            Step::PresumeEnd if state.is_taken_over() && state.end.is_none() => {
-                next.end = Some(self.presume_end(state)?)
-            }
+            Step::Cut => next.end = Some(self.cut(state)?),
             Step::SuccessorSeals if is_open && self.has_caught_up_enough(state) => next.seal_at(state.end?),
             Step::AtCopy(index, event) => {
                 next.copies[index] = self.next_copy(state, state.copies[index], event)?
@@ -140,7 +148,7 @@ impl Model for Takeover {
         }
         if next.seal.is_some() {
             // Nobody asks any more, so these would only multiply the states.
-            next.copies.iter_mut().for_each(|copy| (copy.intact, copy.rolled_back) = (true, false));
+            next.copies.iter_mut().for_each(|copy| (copy.trust, copy.rolled_back) = (Trust::Intact, false));
         }
         next.copies.sort();
         Some(next)
@@ -160,57 +168,62 @@ impl Takeover {
             Event::Append if copy.can_append() && copy.slots < self.slots => {
                 Copy { slots: copy.slots + 1, confirmed: copy.slots + 1, ..copy }
             }
-            Event::Fence if state.is_taken_over() && copy.heard == Response::Nothing => Copy {
-                heard: Response::Fenced {
-                    slots: copy.slots,
-                    is_authoritative: copy.is_authoritative,
-                    intact: copy.intact,
-                },
-                ..closed
-            },
+            Event::Fence if state.is_taken_over() && copy.heard == Response::Nothing => {
+                Copy { heard: Response::Fenced { slots: copy.slots, trust: copy.trust }, ..closed }
+            }
             Event::FenceUnanswered if state.epoch > 0 => closed,
             Event::CatchUp if matches!(copy.heard, Response::Fenced { .. }) => {
                 Copy { heard: Response::CaughtUp, ..state.caught_up(copy, state.end?)? }
             }
             Event::DeposedCatchUp if !copy.takes_appends => state.caught_up(copy, state.deposed_end?)?,
             // Fences are kept in memory, so a restart forgets them.
-            Event::Restart => {
-                Copy { is_authoritative: false, takes_appends: self.has(Bug::AppendAfterRestart), ..copy }
-            }
+            Event::Restart => Copy {
+                trust: copy.trust.min(Trust::Intact),
+                takes_appends: self.has(Bug::AppendAfterRestart),
+                ..copy
+            },
             Event::ShrinkTo(slots) if may_fail && !copy.rolled_back => {
-                let intact = self.has(Bug::TrustEmptiedCopies);
-                Copy { slots, is_authoritative: false, intact, failed: true, ..copy }
+                let trust = if self.has(Bug::TrustEmptiedCopies) { Trust::Intact } else { Trust::Harmed };
+                Copy { slots, trust, failed: true, ..copy }
             }
             Event::RollBackTo(_) if self.notices_every_loss() => return None,
-            Event::RollBackTo(slots) if may_fail && copy.intact && state.seal.is_none() => {
-                Copy { slots, is_authoritative: false, rolled_back: true, failed: true, ..copy }
+            Event::RollBackTo(slots) if may_fail && copy.trust >= Trust::Intact && state.seal.is_none() => {
+                Copy { slots, trust: Trust::Intact, rolled_back: true, failed: true, ..copy }
             }
             Event::MarkLost if may_fail => Copy { written_off: true, failed: true, ..copy },
             _ => return None,
         })
     }
 
-    fn find_end(&self, state: &State) -> Option<u8> {
-        let answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
-        let guess = || longest_left(&answers).filter(|_| self.has(Bug::EndWithoutAnIntactCopy));
-        let mut end = find_end(&answers).or_else(guess)?;
-        if self.has(Bug::SealAtShortestCopy) {
-            end = answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?;
-        }
-        Some(u8::try_from(end).expect("the end is the length of some copy"))
-    }
-
-    fn presume_end(&self, state: &State) -> Option<u8> {
-        // With two rollbacks that nobody has noticed, a node that is lost would be a third fault.
-        let rollbacks = state.copies.iter().filter(|copy| copy.rolled_back).count();
-        let mut answers: Vec<Answer> = state.copies.iter().map(Copy::answer).collect();
-        if find_end(&answers).is_some() || (rollbacks >= 2 && !self.has(Bug::PassOverASlowNode)) {
-            return None;
-        }
+    fn find_end(&self, state: &State, step: Step) -> Option<u8> {
+        let mut answers = state.answers();
         if self.has(Bug::TrustOneCopy) {
             answers.extend_from_within(..);
         }
-        Some(u8::try_from(presume_end(&answers)?).expect("the end is the length of some copy"))
+        // With two rollbacks that nobody has noticed, a node that is lost would be a third fault.
+        let may_lose_a_node = state.copies.iter().filter(|copy| copy.rolled_back).count() < 2
+            || self.has(Bug::PassOverASlowNode);
+        let end = match (step, decide(&answers, OpenIn::LiveStore)) {
+            (Step::FindEnd, Decision::End(_)) if self.has(Bug::SealAtShortestCopy) => {
+                answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?
+            }
+            (Step::FindEnd, Decision::End(end)) => end.slots,
+            (Step::FindEnd, Decision::NeedsOperator(end)) if self.has(Bug::EndWithoutAnIntactCopy) => {
+                end.slots
+            }
+            (Step::FindSignedEnd, Decision::End(end)) => end.longest_slots,
+            (Step::PresumeEnd, Decision::Wait(end)) if may_lose_a_node => end?.slots,
+            _ => return None,
+        };
+        Some(u8::try_from(end).expect("the end is the length of some copy"))
+    }
+
+    /// Returns the first slot that no copy supplies, if the log may be cut there.
+    fn cut(&self, state: &State) -> Option<u8> {
+        let at = (0..state.end?).find(|&slot| !state.some_copy_has(slot + 1))?;
+        let Decision::End(end) = state.decision() else { return None };
+        let may_cut = u32::from(at) >= end.may_cut_from? || self.has(Bug::CutAnywhere);
+        (may_cut && !state.answers().contains(&Answer::Silent)).then_some(at)
     }
 
     fn has_caught_up_enough(&self, state: &State) -> bool {
@@ -229,7 +242,9 @@ impl Takeover {
     }
 
     fn notices_every_loss(&self) -> bool {
-        self.has(Bug::EveryCopyMayFailNoticeably) || self.has(Bug::EndWithoutAnIntactCopy)
+        self.has(Bug::EveryCopyMayFailNoticeably)
+            || self.has(Bug::EndWithoutAnIntactCopy)
+            || self.has(Bug::CutAnywhere)
     }
 
     fn has(&self, bug: Bug) -> bool {
@@ -245,16 +260,20 @@ impl State {
     /// Whether the successor has found the end without an authoritative copy, and without an answer from every copy.
     pub(crate) fn has_presumed_end(&self) -> bool {
         self.end.is_some()
-            && find_end(&self.copies.iter().map(Copy::answer).collect::<Vec<_>>()).is_none()
+            && matches!(self.decision(), Decision::Wait(_))
             && self.copies.iter().all(|copy| copy.heard != Response::CaughtUp)
     }
 
     pub(crate) fn needs_an_operator(&self) -> bool {
-        let answers: Vec<Answer> = self.copies.iter().map(Copy::answer).collect();
-        self.is_taken_over()
-            && self.end.is_none()
-            && longest_left(&answers).is_some()
-            && find_end(&answers).is_none()
+        self.is_taken_over() && self.end.is_none() && matches!(self.decision(), Decision::NeedsOperator(_))
+    }
+
+    fn answers(&self) -> Vec<Answer> {
+        self.copies.iter().map(Copy::answer).collect()
+    }
+
+    fn decision(&self) -> Decision {
+        decide(&self.answers(), OpenIn::LiveStore)
     }
 
     fn is_taken_over(&self) -> bool {

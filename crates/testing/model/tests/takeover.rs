@@ -49,6 +49,7 @@ fn one_failure_more_than_the_policy_tolerates_loses_acknowledged_writes() {
 fn failures_that_the_nodes_know_of_never_shorten_the_log_however_many_they_are() {
     search_all(2, 3, Some(Bug::EveryCopyMayFailNoticeably)).assert_no_discovery(KEEPS_ACKNOWLEDGED);
     assert_breaks(Bug::EndWithoutAnIntactCopy, KEEPS_ACKNOWLEDGED);
+    assert_breaks(Bug::CutAnywhere, KEEPS_ACKNOWLEDGED);
 }
 
 #[test]

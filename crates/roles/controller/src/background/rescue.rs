@@ -1,6 +1,6 @@
 //! Restores the redundancy of an open extent that no gateway has sealed in good time.
 //!
-//! The controller fences the copies, and applies the [rule](weir_wire::log_end) that a new owner would. A fence harms no
+//! The controller fences the copies, and applies the [rule](decide) that a new owner would. A fence harms no
 //! owner, which moves on to another extent. If the rule finds the end and the volume has no owner, the copies that fall
 //! short are rebuilt, and the extent is sealed in the same step that switches to them. If the end cannot be told, nothing
 //! is decided and no piece is given up. The longest copy is only copied to [spares](weir_wire::log_end::SPARE), and the extent stays open.
@@ -10,13 +10,12 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
+use weir_core::log_end::{Answer, Decision, End, OpenIn, decide};
 use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
 use weir_wire::control::{ExtentState, Origin};
-use weir_wire::log_end::{
-    Answer, after_restore, asked_for, find_end, find_signed_end, has_waited_out, presume_end,
-};
+use weir_wire::log_end::{asked_for, has_waited_out};
 use weir_wire::node::{Fence, Fenced, NodeError};
 
 use super::bound::SEALING;
@@ -152,7 +151,7 @@ impl Repairs {
         let (now, extent, record) = (env.cx.now, &env.extents[&id], &volume.record);
         let pieces = extent.layout.pieces();
         let answer = match outcome {
-            Some(Ok(fenced)) if fenced.slots <= slots(extent) => Answer::Fenced(fenced),
+            Some(Ok(fenced)) if fenced.slots <= slots(extent) => Answer::Fenced(fenced.into()),
             _ => Answer::Silent,
         };
         let index = pieces.iter().position(|other| other.id == piece).expect("a new layout ends the round");
@@ -167,10 +166,11 @@ impl Repairs {
             return if may_seal { Verdict::Seal(0) } else { Verdict::Nothing };
         }
 
-        let mut answers: Vec<Answer> = replies.iter().map(|reply| reply.answer).collect();
-        if id.number.precedes_restore(record.next_extent) {
-            answers = after_restore(&answers, spares(extent));
-        }
+        let answers: Vec<Answer> = replies.iter().map(|reply| reply.answer).collect();
+        let open_in = match id.number.precedes_restore(record.next_extent) {
+            true => OpenIn::Backup { spares: spares(extent) },
+            false => OpenIn::LiveStore,
+        };
         let are_silent: Vec<bool> = answers.iter().map(|&answer| answer == Answer::Silent).collect();
         let silent = || (0..pieces.len()).filter(|&index| are_silent[index]);
         let earlier = rescue.doubt.take().filter(|(were_silent, _)| *were_silent == are_silent);
@@ -185,16 +185,24 @@ impl Repairs {
             let mut faults = holders.map(|(piece, _)| env.nodes[piece.node].faults.get(&piece.id));
             faults.all(|fault| fault == Some(&PieceFault::Damaged))
         };
-        let found = find_end(&answers).map(|shortest| {
-            let longest =
-                find_signed_end(&answers).filter(|_| extent.key.get().is_some()).unwrap_or(shortest);
-            let rotten = rescue.unreadable_at.filter(|at| (shortest..longest).contains(at)).filter(is_rotten);
-            rotten.unwrap_or(longest)
-        });
-        let end = found.or(presume_end(&answers).filter(|_| has_waited));
+        let kept_slots = |End { slots, longest_slots, .. }| {
+            let longest = if extent.key.get().is_some() { longest_slots } else { slots };
+            rescue
+                .unreadable_at
+                .filter(|at| (slots..longest).contains(at))
+                .filter(is_rotten)
+                .unwrap_or(longest)
+        };
+        let decision = decide(&answers, open_in);
+        let end = match decision {
+            Decision::End(end) => Some(end),
+            Decision::Wait(once_lost) => once_lost.filter(|_| has_waited),
+            Decision::NeedsOperator(_) => None,
+        };
+        let end = end.map(|end| (end.slots, kept_slots(end)));
         let awaited = silent().filter(|_| end.is_none()).map(|index| env.nodes[pieces[index].node].name());
         rescue.awaited = awaited.collect::<Vec<_>>().join(", ");
-        rescue.doubt = found.is_none().then(|| (are_silent.clone(), doubted_since));
+        rescue.doubt = (!matches!(decision, Decision::End(_))).then(|| (are_silent.clone(), doubted_since));
         let is_given_up =
             |index: usize| replies[index].has_failed || env.nodes.must_move(extent, pieces[index]);
         let may_copy = silent().all(is_given_up) && now >= self.pending[&id].not_before;
@@ -216,7 +224,7 @@ impl Repairs {
         env: &mut Resources,
         id: ExtentId,
         answers: &[Answer],
-        end: u32,
+        (needed_slots, end): (u32, u32),
     ) -> Verdict {
         let extent = &env.extents[&id];
         let mut short = short_copies(&extent.layout, answers, end);
@@ -227,7 +235,7 @@ impl Repairs {
         let mut targets = self.find_targets(env, id, staying.map(|piece| piece.node).collect(), short.len());
         if targets.is_empty() {
             // Slots that are kept only in case a node has lied must not become the reason why a failure loses the log.
-            let is_only_in_case = find_end(answers).is_some_and(|shortest| shortest < end);
+            let is_only_in_case = needed_slots < end;
             return if is_only_in_case { Verdict::Nothing } else { Verdict::Seal(end) };
         }
         // A node that has a short copy may only get the piece that replaces it.
