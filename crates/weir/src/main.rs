@@ -1,11 +1,11 @@
 //! The one binary. It reads configuration and connects parts.
 //!
 //! [`roles`] runs a node, gateway, controller or directory. [`local`] launches a whole cluster of those on one machine.
-//! [`install`] puts a real machine into a cluster. [`commands`] are what an operator asks of a running cluster.
+//! [`install`] puts a real machine into a cluster. [`commands`] parse what an operator asks of a running cluster,
+//! have [`weir_admin`] do it, and print the result.
 
 mod allocator;
 mod authority;
-mod client;
 mod commands;
 mod credentials;
 mod files;
@@ -15,6 +15,7 @@ mod log;
 mod roles;
 mod signals;
 mod store;
+mod target;
 mod terminal;
 
 use std::path::PathBuf;
@@ -27,9 +28,10 @@ use clap::{CommandFactory, Parser, Subcommand};
 use weir_core::compat::VERSION;
 use weir_core::is_plain_name;
 use weir_host::Host;
+use weir_wire::{AdminError, refusal};
 
-use crate::client::{Client, Target};
 use crate::credentials::KeptLists;
+use crate::target::Target;
 use crate::terminal::Output;
 
 const MAX_CLUSTER_NAME_BYTES: usize = 128;
@@ -184,7 +186,8 @@ fn main() -> ExitCode {
         Err(misuse) => {
             let text = misuse.to_string();
             let message = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
-            terminal::print_error(&format!("{message} (see --help)"));
+            let json = std::env::args_os().any(|argument| argument == "--json");
+            Output { json }.fail(&refusal!(InvalidRequest, "{message} (see --help)"));
             return ExitCode::from(2);
         }
     };
@@ -204,7 +207,8 @@ fn main() -> ExitCode {
             ExitCode::FAILURE
         }
         Err(error) => {
-            terminal::print_error(&format!("{error:#}"));
+            let coded = error.downcast_ref::<AdminError>().cloned().unwrap_or_else(|| refusal!(Failed, ""));
+            Output { json }.fail(&coded.reworded(|_| format!("{error:#}")));
             ExitCode::FAILURE
         }
     }
@@ -222,7 +226,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
     };
     let host = host.in_cluster(cli.cluster_name);
     let target = || Target::parse(cli.cluster.as_deref());
-    let client = || Client::reaching(&host, target()?);
+    let client = || target()?.client(&host);
     match cli.command {
         Command::Up(up) => up.run(&host, &target()?.directory()?, output).await,
         Command::Down => local::down(&host, &target()?.directory()?, output).await,

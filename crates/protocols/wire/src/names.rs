@@ -7,6 +7,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::VolumeId;
+use weir_core::compat::Added;
 
 use crate::admin::check_names;
 use crate::control::VolumeInfo;
@@ -41,6 +42,15 @@ pub struct DeletedVolume {
     pub raw_bytes: u64,
     /// The volume is kept for at least this long from now.
     pub kept_for: Duration,
+    /// The identifier that it had at first, if it has been rolled back since.
+    pub first_id: Added<10, VolumeId>,
+}
+
+impl DeletedVolume {
+    /// Until version 10 is switched on, this is the identifier that it had when it was deleted.
+    pub fn lasting_id(&self) -> VolumeId {
+        self.first_id.get().copied().unwrap_or(self.info.id)
+    }
 }
 
 /// Brings a deleted volume back, under a name that is free.

@@ -66,6 +66,10 @@ impl ProcessReport {
 }
 
 impl UpgradeReport {
+    pub fn newest_version(&self) -> u8 {
+        self.processes.iter().map(|process| process.software.version).max().unwrap_or_default()
+    }
+
     /// A gateway that is in both cells is listed once, and is away only if both say so.
     pub fn plus(mut self, other: Self) -> Self {
         let highest = self.cluster_version.max(other.cluster_version);

@@ -1,11 +1,10 @@
 //! `weir bench` measures volumes under load.
 
 use anyhow::{Result, ensure};
+use weir_admin::Client;
 use weir_bench::Args;
 use weir_host::Host;
 
-use super::volume::describe;
-use crate::client::Client;
 use crate::terminal::Output;
 
 /// Volumes that are given by URI need no cluster, and need not be Weir's.
@@ -19,7 +18,7 @@ pub async fn run(
     if let Some(client) = client.as_ref().filter(|_| args.connections.get() > 1) {
         for name in args.volumes.iter().filter(|volume| !volume.contains("://")) {
             ensure!(
-                describe(client, name).await?.1.info.shared,
+                client.volume(&name.into()).await?.shared,
                 "{name} takes writes on one connection only: use --depth instead of --connections, or a shared volume"
             );
         }

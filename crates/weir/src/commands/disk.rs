@@ -2,6 +2,7 @@
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use weir_admin::Client;
 use weir_core::size::Size;
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
@@ -9,7 +10,6 @@ use weir_wire::status::Status;
 use weir_wire::{Subject, Warning, WarningCode};
 
 use super::node::find;
-use crate::client::Client;
 use crate::terminal::phrase::{percent, share};
 use crate::terminal::{BAD, GOOD, Output, Progress, ProgressUpdate, Table, Unit, WARNING, paint};
 
@@ -140,7 +140,7 @@ impl<'a> NodeDisk<'a> {
 
     pub async fn order(&self, action: DiskAction) -> Result<()> {
         let command = DiskCommand { path: self.path.clone(), action };
-        self.cell.order(&CommandDisk { node: self.node.into(), command }).await
+        Ok(self.cell.order(&CommandDisk { node: self.node.into(), command }).await?)
     }
 
     /// Adds the disk, and returns once the controller counts its space.

@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde_json::json;
+use weir_admin::Client;
 use weir_core::compat::Added;
 use weir_core::size::Size;
 use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
@@ -12,7 +13,6 @@ use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::{ErrorCode, Subject, WarningCode};
 
 use super::disk::NodeDisk;
-use crate::client::Client;
 use crate::terminal::{Consent, Output, Progress, ProgressUpdate, Unit};
 
 #[derive(clap::Subcommand)]

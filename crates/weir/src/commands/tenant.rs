@@ -1,13 +1,11 @@
 //! `weir tenant` lists tenants and sets their quotas.
 
-use std::collections::BTreeMap;
-
 use anyhow::Result;
-use serde::Serialize;
+use weir_admin::Client;
+use weir_admin::tenants::Tenant;
 use weir_core::size::Size;
-use weir_wire::tenants::{Allocation, ListAllocations, ListQuotas, SetQuota, TenantQuota};
+use weir_wire::tenants::TenantQuota;
 
-use crate::client::Client;
 use crate::terminal::{Output, Table};
 
 #[derive(clap::Subcommand)]
@@ -35,28 +33,20 @@ pub struct Quota {
     none: bool,
 }
 
-#[derive(Default, Serialize)]
-struct Tenant {
-    name: String,
-    #[serde(flatten)]
-    held: Allocation,
-    quota: TenantQuota,
-}
-
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         match self {
             Self::List => list(client, output).await,
             Self::Quota(Quota { tenant, size, volumes, .. }) => {
-                let call =
-                    SetQuota { tenant, quota: TenantQuota { volumes, size_bytes: size.map(|size| size.0) } };
-                client.order(&call).await?;
+                let set = client
+                    .set_quota(&tenant, TenantQuota { volumes, size_bytes: size.map(|size| size.0) })
+                    .await?;
                 let limits =
                     [size.map(|size| size.to_string()), volumes.map(|most| format!("{most} volumes"))];
                 let limits =
                     limits.into_iter().flatten().reduce(|size, volumes| format!("{size}, {volumes}"));
-                output.show(&call, || {
-                    format!("Quota of {}: {}.", call.tenant, limits.as_deref().unwrap_or("none"))
+                output.show(&set, || {
+                    format!("Quota of {}: {}.", set.tenant, limits.as_deref().unwrap_or("none"))
                 })
             }
         }
@@ -64,27 +54,12 @@ impl Command {
 }
 
 async fn list(client: &Client, output: Output) -> Result<()> {
-    let mut by_name = BTreeMap::<String, Tenant>::new();
-    for (name, quota) in client.ask(&ListQuotas).await? {
-        by_name.entry(name).or_default().quota = quota;
-    }
-    let (allocations, silence) = client.ask_those_up(&ListAllocations).await?;
-    for (name, in_one_cell) in allocations.into_iter().flatten() {
-        let held = &mut by_name.entry(name).or_default().held;
-        *held = held.plus(in_one_cell);
-    }
-    let tenants = Vec::from_iter(by_name.into_iter().map(|(name, tenant)| Tenant { name, ..tenant }));
-    if tenants.is_empty()
-        && let Some(silence) = silence
-    {
-        return Err(silence);
-    }
-    output.show(&tenants, || {
+    output.list(client.list_tenants().await?, |tenants| {
         if tenants.is_empty() {
             return "No tenant has a volume or a quota.".into();
         }
         let mut table = Table::new(["tenant", ">volumes", ">quota", ">size", ">quota"]);
-        for Tenant { name, held, quota } in &tenants {
+        for Tenant { name, held, quota } in tenants {
             table.row([
                 name.clone(),
                 held.volumes.to_string(),
@@ -94,8 +69,5 @@ async fn list(client: &Client, output: Output) -> Result<()> {
             ]);
         }
         table.to_string()
-    })?;
-    silence.map_or(Ok(()), |silence| {
-        Err(silence.context("the volumes of a cell that does not answer are not counted"))
     })
 }

@@ -5,12 +5,12 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use serde::Serialize;
+use weir_admin::Client;
 use weir_core::size::Size;
 use weir_wire::admin::{ListVolumes, VolumeReport};
 use weir_wire::usage::{Caps, Traffic, Usage};
 
 use super::volume::limits;
-use crate::client::Client;
 use crate::terminal::phrase::{count, percent};
 use crate::terminal::{self, BOLD, DIM, Output, Table, WARNING, paint};
 

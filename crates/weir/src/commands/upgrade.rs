@@ -1,24 +1,16 @@
 //! `weir upgrade` shows which release each process runs, and switches a new version on once all have it.
 
 use std::collections::BTreeMap;
-use std::time::Duration;
 
-use anyhow::{Context, Error, Result, bail, ensure};
-use serde::Serialize;
-use weir_core::CellId;
+use anyhow::Result;
+use weir_admin::Client;
+use weir_admin::phrase::in_counting_order;
+use weir_admin::upgrade::UpgradeStatus;
 use weir_core::compat::{Software, VERSION};
-use weir_wire::control::LEASE;
-use weir_wire::upgrade::{ProcessReport, ProcessRole, SwitchOn, UpgradeReport};
+use weir_wire::upgrade::{ProcessReport, ProcessRole, UpgradeReport};
 
-use super::status::in_counting_order;
-use crate::client::{Client, Unanswered};
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, Table};
-
-const ANSWER_WITHIN: Duration = Duration::from_secs(3);
-/// A gateway that has been stopped counts until its lease has run out, which a failover may put off.
-const LEASES_END_WITHIN: Duration = LEASE.saturating_mul(2);
-const POLL: Duration = Duration::from_millis(200);
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -32,74 +24,25 @@ pub enum Command {
     },
 }
 
-#[derive(Serialize)]
-struct UpgradeStatus {
-    #[serde(flatten)]
-    report: UpgradeReport,
-    unheard: Vec<Unanswered>,
-}
-
 impl Command {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         match self {
             Self::Status => {
-                let survey = UpgradeStatus::take(client).await?;
-                output.show(&survey, || survey.render())
+                let survey = client.upgrade_status().await?;
+                output.show(&survey, || render(&survey))
             }
-            Self::Finish { without } => finish(client, &without, output).await,
+            Self::Finish { without } => {
+                let finished = client.finish_upgrade(&without).await?;
+                output.show(&finished, || match finished.previous_version.get() {
+                    VERSION => format!("Version {VERSION} is switched on already."),
+                    before => format!(
+                        "Version {VERSION} is switched on. Releases that have version {before} can no \
+                         longer be used."
+                    ),
+                })
+            }
         }
     }
-}
-
-async fn finish(client: &Client, without: &[String], output: Output) -> Result<()> {
-    let deadline = client.host().now() + LEASES_END_WITHIN;
-    let mut survey = UpgradeStatus::take(client).await?;
-    while waits_only_for_leases(&survey.report) && client.host().now() < deadline {
-        client.host().sleep(POLL).await;
-        survey = UpgradeStatus::take(client).await?;
-    }
-    let UpgradeStatus { report, unheard } = survey;
-    let newest = newest_version(&report);
-    ensure!(newest <= VERSION, "this command has version {VERSION}: run the one that has version {newest}");
-    let before = report.cluster_version;
-    if before.get() < VERSION {
-        report.check_all_have(VERSION).map_err(Error::msg)?;
-        if let Some(Unanswered { address, why }) = unheard.iter().find(|it| !without.contains(&it.address)) {
-            bail!("cannot tell what {address} runs ({why}): start it, or give --without {address}");
-        }
-    }
-    switch_on(client).await?;
-    let json = serde_json::json!({ "cluster_version": VERSION, "previous_version": before });
-    output.show(&json, || match before.get() {
-        VERSION => format!("Version {VERSION} is switched on already."),
-        _ => format!(
-            "Version {VERSION} is switched on. Releases that have version {before} can no longer be used."
-        ),
-    })
-}
-
-/// Cells share nothing that has a version, so it does no harm if this stops between two of them.
-async fn switch_on(client: &Client) -> Result<()> {
-    let cells = client.cells().await?.into_iter().filter(|&cell| !std::ptr::eq(cell, client));
-    for (cell, id) in cells.zip(0..) {
-        let switched = cell.order(&SwitchOn { version: VERSION, cell: Some(CellId(id)) }).await;
-        switched.with_context(|| format!("cell {id} has not switched it on, so run this again"))?;
-    }
-    client.order(&SwitchOn { version: VERSION, cell: None }).await
-}
-
-/// Whether all that are behind are gateways which have been stopped or replaced.
-fn waits_only_for_leases(report: &UpgradeReport) -> bool {
-    let has_successor = |old: &ProcessReport| {
-        report.processes.iter().any(|new| (new.role, &new.name) == (old.role, &old.name) && new != old)
-    };
-    let is_ending =
-        |old: &ProcessReport| old.role == ProcessRole::Gateway && (old.is_away || has_successor(old));
-    report.behind(VERSION).next().is_some() && report.behind(VERSION).all(is_ending)
-}
-
-fn newest_version(report: &UpgradeReport) -> u8 {
-    report.processes.iter().map(|process| process.software.version).max().unwrap_or_default()
 }
 
 /// Returns a line for each release and one for the version, unless all run one release and its version is switched on.
@@ -108,7 +51,7 @@ pub fn under_way(report: &UpgradeReport) -> Option<Vec<String>> {
     for process in &report.processes {
         by_release.entry(&process.software).or_default().push(&process.name);
     }
-    if by_release.len() <= 1 && newest_version(report) <= report.cluster_version.get() {
+    if by_release.len() <= 1 && report.newest_version() <= report.cluster_version.get() {
         return None;
     }
     let line = |(software, mut names): (&Software, Vec<&str>)| {
@@ -119,7 +62,7 @@ pub fn under_way(report: &UpgradeReport) -> Option<Vec<String>> {
 }
 
 fn what_is_next(report: &UpgradeReport) -> String {
-    let (cluster, newest) = (report.cluster_version, newest_version(report));
+    let (cluster, newest) = (report.cluster_version, report.newest_version());
     let nodes = || report.processes.iter().filter(|process| process.role == ProcessRole::Node);
     if let Some(highest) = report.partly_switched_to.get() {
         format!(
@@ -141,25 +84,16 @@ fn what_is_next(report: &UpgradeReport) -> String {
     }
 }
 
-impl UpgradeStatus {
-    async fn take(client: &Client) -> Result<Self> {
-        let mut report = client.status().await?.upgrade;
-        let unheard = client.add_standbys(&mut report, ANSWER_WITHIN).await?;
-        report.processes.sort_by_cached_key(|process| (process.role, in_counting_order(&process.name)));
-        Ok(Self { report, unheard })
+fn render(survey: &UpgradeStatus) -> String {
+    let mut table = Table::new(["NAME", "ROLE", "RELEASE", ">VERSION", ""]);
+    for ProcessReport { role, name, software, is_away } in &survey.report.processes {
+        let away = if *is_away { "away" } else { "" };
+        let version = software.version.to_string();
+        table.row([name, role.name(), &software.release, &version, away].map(String::from));
     }
-
-    fn render(&self) -> String {
-        let mut table = Table::new(["NAME", "ROLE", "RELEASE", ">VERSION", ""]);
-        for ProcessReport { role, name, software, is_away } in &self.report.processes {
-            let away = if *is_away { "away" } else { "" };
-            let version = software.version.to_string();
-            table.row([name, role.name(), &software.release, &version, away].map(String::from));
-        }
-        let unheard =
-            self.unheard.iter().map(|it| format!("Cannot tell what {} runs: {}.\n", it.address, it.why));
-        format!("{table}\n{}{}", unheard.collect::<String>(), what_is_next(&self.report))
-    }
+    let unheard =
+        survey.unheard.iter().map(|it| format!("Cannot tell what {} runs: {}.\n", it.address, it.why));
+    format!("{table}\n{}{}", unheard.collect::<String>(), what_is_next(&survey.report))
 }
 
 #[cfg(test)]

@@ -6,6 +6,7 @@ use std::path::Path;
 
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
+use weir_admin::Client;
 use weir_core::size::{MIB, Size};
 use weir_host::Host;
 use weir_wire::admin::{CommandDisk, DrainNode};
@@ -17,10 +18,10 @@ use super::member::{Member, Role};
 use super::process_table::ProcessTable;
 use super::spec::{Bytes, NodeGroup};
 use super::{down, launch};
-use crate::client::{Client, Target};
 use crate::commands::disk::NodeDisk;
 use crate::commands::node::until_empty;
 use crate::signals;
+use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Consent, Output};
 
@@ -79,7 +80,7 @@ pub struct Replace {
 
 impl Command {
     pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
-        let client = Client::reaching(host, Target::Directory(root.into()))?;
+        let client = Target::Directory(root.into()).client(host)?;
         match self {
             Self::Add(add) => add.run(&client, root, output).await,
             Self::Replace(replace) => replace.run(&client, root, output).await,

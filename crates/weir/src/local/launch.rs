@@ -7,6 +7,7 @@ use std::process::Child;
 use std::time::Duration;
 
 use anyhow::{Context, Result, anyhow, bail};
+use weir_admin::Client;
 use weir_host::Host;
 use weir_wire::status::{NodeReport, NodeState, Status};
 
@@ -17,7 +18,7 @@ use super::member::{Member, Role};
 use super::process::Process;
 use super::process_table::ProcessTable;
 use super::start_barrier::{self, StartBarrier};
-use crate::client::{Client, Target};
+use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::{files, terminal};
 
@@ -119,7 +120,7 @@ impl<'a> Launch<'a> {
     }
 
     pub async fn until_joined(&mut self, members: &[Member]) -> Result<()> {
-        let client = Client::reaching(self.host, Target::Directory(self.manifest.root().into()))?;
+        let client = Target::Directory(self.manifest.root().into()).client(self.host)?;
         self.until_none_is_missing(&client, |status| not_joined(members, status)).await
     }
 
@@ -145,7 +146,7 @@ impl<'a> Launch<'a> {
             let message = match client.status().await.map(|status| missing(&status)) {
                 Ok(missing) if missing.is_empty() => return Ok(()),
                 Ok(missing) => anyhow!("{} did not join the cluster", some_of(&missing)),
-                Err(error) => error,
+                Err(error) => error.into(),
             };
             self.check_alive()?;
             if self.host.now() > deadline {

@@ -180,14 +180,10 @@ impl Manifest {
         members.find_map(|member| Some(format!("http://{}/", self.addresses(member).http?)))
     }
 
-    pub fn nbd_addresses(&self) -> Vec<String> {
+    /// Each comes after the name of its gateway.
+    pub fn nbd_addresses(&self) -> Vec<(String, String)> {
         let gateways = self.spec.members_of(Role::Gateway);
-        gateways.filter_map(|member| Some(self.nbd(member)?.to_string())).collect()
-    }
-
-    pub fn nbd_address_of(&self, gateway: &str) -> Option<String> {
-        let member = self.spec.members_of(Role::Gateway).find(|member| member.to_string() == gateway)?;
-        Some(self.nbd(member)?.to_string())
+        gateways.filter_map(|member| Some((member.to_string(), self.nbd(member)?.to_string()))).collect()
     }
 
     pub(super) fn nbd(&self, member: Member) -> Option<SocketAddr> {

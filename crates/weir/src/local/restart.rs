@@ -9,6 +9,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{Either, select};
 use serde_json::json;
+use weir_admin::Client;
 use weir_core::size::Size;
 use weir_host::Host;
 use weir_wire::admin::{GetStatus, MaintainNode, ResumeNode};
@@ -21,9 +22,9 @@ use super::member::{Member, Role};
 use super::process::Liveness;
 use super::process_table::ProcessTable;
 use super::{down, launch};
-use crate::client::{Client, Target};
 use crate::signals;
 use crate::store::Location;
+use crate::target::Target;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{Output, ProgressUpdate, Unit};
 
@@ -79,8 +80,7 @@ impl Restart {
     async fn work(&self, host: &Host, root: &Path) -> Result<Summary> {
         // A cancellation takes effect between steps, so it leaves no process down.
         let mut cancelled = pin!(signals::stop_request()?);
-        let (manifest, client) =
-            (Manifest::load(root)?, Client::reaching(host, Target::Directory(root.into()))?);
+        let (manifest, client) = (Manifest::load(root)?, Target::Directory(root.into()).client(host)?);
         let processes = ProcessTable::lock(root)?;
         let running =
             manifest.spec.members().filter(|&member| processes.life(member) == Liveness::Alive).collect();

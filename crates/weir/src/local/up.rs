@@ -116,7 +116,8 @@ impl Up {
             }
             _ => format!("Started {}.", some_of(&names)),
         };
-        let (nbd, logs) = (some_of(&manifest.nbd_addresses()), manifest.root().join("logs"));
+        let addresses = Vec::from_iter(manifest.nbd_addresses().into_iter().map(|(_, address)| address));
+        let (nbd, logs) = (some_of(&addresses), manifest.root().join("logs"));
         let how_to_stop = if self.detach { "" } else { "\nCtrl-C stops it." };
         let dashboard =
             manifest.dashboard().map(|url| format!("\nThe dashboard is at {url}")).unwrap_or_default();

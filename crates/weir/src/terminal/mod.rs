@@ -9,9 +9,11 @@ use std::io::{self, IsTerminal, Write};
 
 use anstyle::{AnsiColor, Style};
 use anyhow::{Context, Result, bail, ensure};
-pub use progress::{Progress, ProgressUpdate, Unit};
+pub use progress::{Progress, ProgressUpdate, Unit, progress_bar};
 use serde::Serialize;
 pub use table::Table;
+use weir_admin::Listing;
+use weir_wire::{AdminError, refusal};
 
 pub const PLAIN: Style = Style::new();
 pub const BOLD: Style = Style::new().bold();
@@ -37,6 +39,20 @@ impl Output {
     pub fn show(self, value: &impl Serialize, text: impl FnOnce() -> String) -> Result<()> {
         let text = if self.json { serde_json::to_string(value)? } else { text() };
         print(&format!("{}\n", text.trim_end()))
+    }
+
+    /// Prints what the cells that answer have listed, and then fails if another has not.
+    pub fn list<T: Serialize>(self, listing: Listing<T>, text: impl FnOnce(&[T]) -> String) -> Result<()> {
+        self.show(&listing.items, || text(&listing.items))?;
+        listing.left_out.map_or(Ok(()), |silence| Err(silence.into()))
+    }
+
+    /// Prints why a command has failed, in one line on standard error.
+    pub fn fail(self, error: &AdminError) {
+        match self.json {
+            true => drop(writeln!(io::stderr(), "{}", serde_json::json!({ "error": error }))),
+            false => print_error(&error.message),
+        }
     }
 }
 
@@ -74,12 +90,15 @@ impl Consent {
             return Ok(());
         }
         if !io::stdin().is_terminal() {
-            bail!("this will {consequence}: add --yes to go ahead");
+            bail!(refusal!(NotConfirmed, "this will {consequence}: add --yes to go ahead"));
         }
         write!(io::stderr(), "This will {consequence}. Go ahead? [y/N] ")?;
         let mut answer = String::new();
         io::stdin().read_line(&mut answer)?;
-        ensure!(matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"), "nothing was changed");
+        ensure!(
+            matches!(answer.trim().to_lowercase().as_str(), "y" | "yes"),
+            refusal!(NotConfirmed, "nothing was changed")
+        );
         Ok(())
     }
 }

@@ -3,20 +3,12 @@
 use std::fmt::Display;
 use std::time::Duration;
 
+pub use weir_admin::phrase::some_of;
+
 /// Returns text such as `1 node` or `8 nodes`.
 pub fn count<N: Display>(number: N, noun: &str) -> String {
     let number = number.to_string();
     format!("{number} {noun}{}", if number == "1" { "" } else { "s" })
-}
-
-/// Returns text such as `a, b, c and 997 more`.
-pub fn some_of(names: &[impl AsRef<str>]) -> String {
-    const SHOWN: usize = 5;
-    let shown = names.iter().take(SHOWN).map(AsRef::as_ref).collect::<Vec<_>>().join(", ");
-    match names.len().saturating_sub(SHOWN) {
-        0 => shown,
-        more => format!("{shown} and {more} more"),
-    }
 }
 
 pub fn share(part: u64, whole: u64) -> f64 {

@@ -41,3 +41,15 @@ impl Progress {
         self.0.set_message(update.doing);
     }
 }
+
+impl ProgressUpdate {
+    pub fn in_bytes(doing: String, progress: weir_admin::Progress) -> Self {
+        Self { doing, done: progress.done_bytes, total: progress.total_bytes, unit: Unit::Bytes }
+    }
+}
+
+/// Returns what a command tells of its progress while it waits.
+pub fn progress_bar(doing: String) -> impl Fn(weir_admin::Progress) {
+    let bar = Progress::default();
+    move |progress| bar.show(ProgressUpdate::in_bytes(doing.clone(), progress))
+}

@@ -81,6 +81,12 @@ codes! {
         InvalidSize = "invalid_size",
         /// The request has been sent to a cell that must not take it. Ask the directory, or the right cell.
         WrongCell = "wrong_cell",
+        /// A volume cannot have those copies or that stripe.
+        InvalidPolicy = "invalid_policy",
+        /// Several deleted volumes, nodes or disks fit the request, so it must say which is meant.
+        Ambiguous = "ambiguous",
+        /// The command destroys something, and has not been given `--yes` or a yes at its prompt.
+        NotConfirmed = "not_confirmed",
     }
     ErrorClass::NotFound => {
         /// No volume has that name.
@@ -95,6 +101,12 @@ codes! {
         NoSuchDisk = "no_such_disk",
         /// No cell has that number.
         NoSuchCell = "no_such_cell",
+        /// No gateway of that name is running.
+        NoSuchGateway = "no_such_gateway",
+        /// The volume or snapshot has no client with that identifier.
+        NoSuchClient = "no_such_client",
+        /// The volume has no migration.
+        NoSuchMigration = "no_such_migration",
     }
     ErrorClass::Conflict => {
         /// Another volume or snapshot has that name.
@@ -137,6 +149,12 @@ codes! {
         NeedsUpgrade = "needs_upgrade",
         /// Not every process has the version that is to be switched on.
         UpgradeBlocked = "upgrade_blocked",
+        /// It is too late to abort the migration, since its target has the volume.
+        MigrationOver = "migration_over",
+        /// The guest may be running at the end of the migration that would be detached.
+        MigrationUnclear = "migration_unclear",
+        /// The cluster does not take the caller's credentials, cluster name or release, or the reverse.
+        Rejected = "rejected",
     }
     ErrorClass::NoRoom => {
         /// There is too little free space for the change.
@@ -159,6 +177,8 @@ codes! {
         SnapshotTimedOut = "snapshot_timed_out",
         /// The directory needs a cell that does not answer.
         CellUnavailable = "cell_unavailable",
+        /// No active controller or directory answers, and none has been sent a change.
+        NoController = "no_controller",
     }
     ErrorClass::Uncertain => {
         /// The change has been made, but too few nodes have saved it for it to outlast a rollback of the metadata store.
@@ -171,6 +191,10 @@ codes! {
     ErrorClass::Other => {
         /// The refusal comes from a process of release 0.2.0, which gives no codes.
         Unknown = "unknown",
+        /// The change was made, but something else has ended it while the command waited.
+        Overtaken = "overtaken",
+        /// The command has failed for a reason outside the cluster, such as a file that cannot be read.
+        Failed = "failed",
     }
 }
 

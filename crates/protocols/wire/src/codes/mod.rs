@@ -103,6 +103,11 @@ impl<C: Code> Coded<C> {
         self.later_code.as_deref().unwrap_or(self.code.name())
     }
 
+    /// Puts what was being done before the message.
+    pub fn context(self, doing: impl fmt::Display) -> Self {
+        self.reworded(|why| format!("{doing}: {why}"))
+    }
+
     /// Changes the message, and keeps all else.
     pub fn reworded(self, reword: impl FnOnce(&str) -> String) -> Self {
         Self { message: reword(&self.message), ..self }

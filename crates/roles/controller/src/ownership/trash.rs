@@ -12,6 +12,7 @@ use std::slice;
 use std::time::Duration;
 
 use weir_core::VolumeId;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_host::Instant;
 use weir_wire::AdminError;
 use weir_wire::control::Notification;
@@ -158,10 +159,16 @@ impl Trash {
         cx.put(Key::TrashClock, &self.clock);
     }
 
-    pub fn list_deleted(&self, volumes: &Volumes) -> Vec<DeletedVolume> {
+    pub fn list_deleted(&self, volumes: &Volumes, version: ClusterVersion) -> Vec<DeletedVolume> {
         let describe = |&(purged_at, id): &(Duration, VolumeId)| {
             let volume = &volumes[id];
             DeletedVolume {
+                first_id: volume
+                    .record
+                    .first_id
+                    .get()
+                    .map(|&id| Added::if_switched_on(version, id))
+                    .unwrap_or_default(),
                 info: volume.record.info.clone(),
                 stored_bytes: volume.record.stored_bytes,
                 raw_bytes: volume.kept.raw_bytes,

@@ -250,7 +250,7 @@ impl ControllerState {
     }
 
     pub fn list_deleted(&self) -> Vec<DeletedVolume> {
-        self.trash.list_deleted(&self.volumes)
+        self.trash.list_deleted(&self.volumes, self.cell.cluster_version())
     }
 
     pub fn create_snapshots(&mut self, call: &CreateSnapshots) -> Result<Creation, AdminError> {

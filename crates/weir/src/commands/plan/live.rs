@@ -3,14 +3,13 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Context, Result};
+use weir_admin::Client;
 use weir_core::spindle::usable_on_equal_spindles;
 use weir_core::{NodeId, Policy, Scheme};
 use weir_placement::{Availability, NodeSpec, Nodes, SpaceMap};
 use weir_wire::status::{NodeReport, NodeState};
 
 use super::Node;
-use crate::client::Client;
-use crate::commands::extents;
 
 /// Each extent's nodes, by position, and the size of its pieces.
 pub struct Contents(Vec<(Nodes, u64)>);
@@ -20,7 +19,7 @@ pub(super) async fn read(client: &Client, cell: Option<usize>) -> Result<(Vec<No
     let chosen = cell.or((cells.len() == 1).then_some(0)).and_then(|cell| cells.get(cell));
     let cell = chosen.with_context(|| format!("which cell? Give --cell, from 0 to {}", cells.len() - 1))?;
     // The extents are listed first, so that the nodes include any that has joined meanwhile.
-    let (extents, reports) = (extents::list(cell).await?, cell.status().await?.nodes);
+    let (extents, reports) = (cell.list_extents().await?, cell.status().await?.nodes);
 
     let positions: BTreeMap<&String, NodeId> =
         reports.iter().map(|node| &node.name).zip((0..).map(NodeId)).collect();

@@ -7,10 +7,10 @@ use std::collections::BTreeMap;
 
 use anyhow::{Context, Result, bail, ensure};
 use serde::Serialize;
+use weir_admin::Client;
 use weir_core::size::{Size, usual_spindles};
 use weir_placement::{Availability, NodeSpec, Plan, RepairModel};
 
-use crate::client::Client;
 use crate::terminal::Output;
 
 const MAX_NODES: usize = 10_000;

@@ -5,16 +5,12 @@ mod list;
 
 use std::time::SystemTime;
 
-use anyhow::{Error, Result};
+use anyhow::Result;
 use create::Create;
-use futures::future::try_join_all;
-use serde_json::json;
-use weir_wire::snapshots::{
-    DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport, parse_snapshot_name,
-};
+use weir_admin::Client;
+use weir_wire::snapshots::parse_snapshot_name;
 
 use super::volume::volume_name;
-use crate::client::Client;
 use crate::terminal::phrase::{count, some_of};
 use crate::terminal::{Consent, Output};
 
@@ -54,7 +50,7 @@ pub enum Command {
 }
 
 pub fn snapshot_name(text: &str) -> Result<String> {
-    parse_snapshot_name(text).map(|_| text.into()).map_err(Error::msg)
+    Ok(parse_snapshot_name(text).map(|_| text.into())?)
 }
 
 impl Command {
@@ -63,67 +59,23 @@ impl Command {
             Self::Create(create) => create.run(client, output).await,
             Self::List { volumes } => list::run(client, &volumes, output).await,
             Self::Delete { names, force, consent } => {
-                let found = find(client, &names).await?;
+                let found = client.find_snapshots(&names).await?;
                 consent.obtain(&format!(
                     "delete {} ({})",
                     count(names.len(), "snapshot"),
                     some_of(&names)
                 ))?;
-                delete(&found, force).await?;
-                output.show(&json!({ "deleted": names }), || format!("Deleted {}.", some_of(&names)))
+                let deleted = client.delete_snapshots(&found, force).await?;
+                output.show(&deleted, || format!("Deleted {}.", some_of(&names)))
             }
             Self::Rollback { names, consent } => {
-                let found = find(client, &names).await?;
+                let found = client.find_snapshots(&names).await?;
                 consent.obtain(&format!("discard all that was written after {}", some_of(&names)))?;
-                roll_back(&found).await?;
-                output
-                    .show(&json!({ "rolled_back": names }), || format!("Rolled back to {}.", some_of(&names)))
+                let done = client.roll_back(&client.new_request(), &found).await?;
+                output.show(&done, || format!("Rolled back to {}.", some_of(&names)))
             }
         }
     }
-}
-
-/// Snapshots that exist, by cell.
-type Found<'a> = Vec<(&'a Client, Vec<SnapshotReport>)>;
-
-async fn find<'a>(client: &'a Client, names: &[String]) -> Result<Found<'a>> {
-    let cells = client.by_cell(names).await?.into_iter();
-    try_join_all(cells.map(async |(cell, names)| Ok((cell, cell.order(&FindSnapshots { names }).await?))))
-        .await
-}
-
-async fn delete(found: &Found<'_>, force: bool) -> Result<()> {
-    in_each_cell(found, async |cell, snapshots| {
-        let snapshots = snapshots.iter().map(|snapshot| snapshot.info.id).collect();
-        cell.order(&DeleteSnapshots { snapshots, force }).await
-    })
-    .await
-}
-
-async fn roll_back(found: &Found<'_>) -> Result<()> {
-    let target =
-        |snapshot: &SnapshotReport| RollbackTarget { volume: snapshot.volume, snapshot: snapshot.info.id };
-    in_each_cell(found, async |cell, snapshots| {
-        let targets = snapshots.iter().map(target).collect();
-        cell.order(&RollBack { request: cell.host().random(), targets }).await
-    })
-    .await
-}
-
-/// Each cell does all of its part or none. If one refuses, the error says what the others have done.
-async fn in_each_cell(
-    found: &Found<'_>,
-    act: impl AsyncFn(&Client, &[SnapshotReport]) -> Result<()>,
-) -> Result<()> {
-    let mut done = Vec::new();
-    for (cell, snapshots) in found {
-        match act(cell, snapshots).await {
-            Ok(()) => done.extend(snapshots.iter().map(|snapshot| &snapshot.info.name)),
-            Err(error) if done.is_empty() => return Err(error),
-            Err(error) => return Err(error.context(format!("this was done only for {}", some_of(&done)))),
-        }
-    }
-    Ok(())
 }
 
 fn unix_seconds() -> u64 {

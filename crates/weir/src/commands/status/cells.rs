@@ -1,27 +1,10 @@
 //! The status of a cluster of several cells, with one row for each.
 
-use anyhow::Result;
-use serde::Serialize;
+use weir_admin::status::CellStatus;
 use weir_core::size::Size;
-use weir_wire::status::{NodeState, Status};
+use weir_wire::status::NodeState;
 
 use crate::terminal::{BAD, BOLD, GOOD, Table, WARNING, paint};
-
-#[derive(Serialize)]
-pub struct CellStatus {
-    cell: usize,
-    /// The reason why the cell's status is missing, if it is.
-    #[serde(skip_serializing_if = "Option::is_none")]
-    pub error: Option<String>,
-    #[serde(flatten)]
-    pub status: Option<Status>,
-}
-
-impl CellStatus {
-    pub fn new((cell, answer): (usize, Result<Status>)) -> Self {
-        Self { cell, error: answer.as_ref().err().map(|error| format!("{error:#}")), status: answer.ok() }
-    }
-}
 
 pub fn render(cells: &[CellStatus]) -> String {
     if cells.is_empty() {

@@ -4,23 +4,14 @@ mod cells;
 mod nodes;
 mod space;
 
-use std::time::Duration;
-
-use anyhow::{Result, bail};
-use futures::future::join_all;
-use serde::Serialize;
+use anyhow::Result;
+use weir_admin::Client;
+use weir_admin::status::CellStatus;
 use weir_core::size::Size;
-use weir_wire::admin::GetStatus;
 use weir_wire::status::{NodeState, Status};
-use weir_wire::{Warning, WarningCode};
 
-use self::cells::CellStatus;
-use crate::client::Client;
 use crate::terminal::phrase::{count, percent, share, within};
 use crate::terminal::{BAD, BOLD, DIM, GOOD, Output, WARNING, paint};
-
-/// A controller that is frozen must not hold status up. `weir upgrade status` waits for longer.
-const STANDBYS_ANSWER_WITHIN: Duration = Duration::from_millis(100);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -29,67 +20,14 @@ pub struct Args {
     all_nodes: bool,
 }
 
-#[derive(Serialize)]
-struct Report {
-    #[serde(flatten)]
-    status: Status,
-    /// The same warnings as in the status, with their codes.
-    warning_details: Vec<Warning>,
-    /// This is empty if there is only one cell.
-    #[serde(skip_serializing_if = "Vec::is_empty")]
-    cells: Vec<CellStatus>,
-}
-
-impl Report {
-    /// Collects the status of every cell. It fails only if no cell answers.
-    async fn gather(client: &Client) -> Result<Self> {
-        let mut answers = client.ask_each(&GetStatus).await?;
-        if answers.len() == 1 || answers.iter().all(Result::is_err) {
-            return Ok(Self { status: answers.remove(0)?, warning_details: Vec::new(), cells: Vec::new() });
-        }
-        let cells: Vec<_> = answers.into_iter().enumerate().map(CellStatus::new).collect();
-        let answered = cells.iter().enumerate().filter_map(|(id, cell)| Some((id, cell.status.as_ref()?)));
-        let mut status = Status::of_cells(answered);
-        status.warnings.splice(
-            ..0,
-            cells.iter().enumerate().filter_map(|(id, cell)| {
-                Some(Warning::new(WarningCode::CellUnreachable, cell.error.as_ref()?).cell(id))
-            }),
-        );
-        Ok(Self { status, warning_details: Vec::new(), cells })
-    }
-}
-
 impl Args {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let mut report = Report::gather(client).await?;
-        let status = &mut report.status;
-        let cells = client.cells().await?.into_iter().enumerate();
-        let answering = cells.filter(|&(id, _)| report.cells.get(id).is_none_or(|cell| cell.error.is_none()));
-        let objections = join_all(answering.map(|(_, cell)| cell.objection_to_directory())).await;
-        status.warnings.splice(..0, objections.into_iter().flatten());
-        client.add_standbys(&mut status.upgrade, STANDBYS_ANSWER_WITHIN).await?;
-        // No process reports an operator's certificate.
-        let own = client.host().tls().and_then(|tls| tls.expiries().into_iter().next());
-        status.warnings.extend(
-            own.filter(|own| own.is_due)
-                .map(|own| Warning::new(WarningCode::CertificateDue, own.warning(""))),
-        );
-        report.warning_details = status.warnings.clone();
-        status.nodes.sort_by_cached_key(|node| in_counting_order(&node.name));
-        status.gateways.sort_by_cached_key(|name| in_counting_order(name));
+        let report = client.cluster_status().await?;
         output.show(&report, || render(&report.status, &report.cells, self.all_nodes))?;
         // A script must not take the sums of some cells for those of all.
-        match report.cells.iter().find_map(|cell| cell.error.as_ref()) {
-            Some(error) => bail!("this leaves out a cell: {error}"),
-            None => Ok(()),
-        }
+        let silence = report.cells.into_iter().find_map(|cell| cell.error);
+        silence.map_or(Ok(()), |why| Err(why.context("this leaves out a cell").into()))
     }
-}
-
-/// Returns a sort key that puts n9 before n10.
-pub(super) fn in_counting_order(name: &str) -> (String, usize, String) {
-    (name.trim_end_matches(|c: char| c.is_ascii_digit()).into(), name.len(), name.into())
 }
 
 fn render(status: &Status, cells: &[CellStatus], all_nodes: bool) -> String {

@@ -1,22 +1,13 @@
 //! `weir volume attach` and `weir volume detach` give a volume to a VM, and take it back.
 
-use std::time::Duration;
+use anyhow::Result;
+use weir_admin::Client;
+use weir_admin::volumes::{self, Ending};
+use weir_wire::admin::AttachMode;
+use weir_wire::writers::AttachmentId;
 
-use anyhow::{Context, Result, ensure};
-use serde_json::json;
-use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{
-    AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, GetStatus, VolumeReport,
-};
-use weir_wire::writers::{Attachment, AttachmentId};
-
-use super::{describe, describe_again, migration, volume_name};
-use crate::client::Client;
+use super::volume_name;
 use crate::terminal::{Output, print_error};
-
-/// This is far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
-const FENCED_WITHIN: Duration = Duration::from_secs(60);
-const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 
 #[derive(clap::Args)]
 pub struct Attach {
@@ -75,93 +66,40 @@ fn attachment_id(uri: &str) -> Result<AttachmentId, &'static str> {
 
 impl Attach {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let (cell, mut volume) = describe(client, &self.name).await?;
-        let address = match self.address {
-            Some(address) => address,
-            None => address_of(client, cell, &self.gateway).await?,
-        };
-        if self.migrate
-            && let Some(old) = migration::in_the_way(cell, &volume).await?
-        {
-            change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
-            volume = describe_again(cell, &volume.info).await?;
-        }
-        let accepts_late_writes = Added::always(self.accept_late_writes);
-        let id = AttachmentId(client.host().random());
-        let attachment = Attachment { id, gateway: self.gateway, address, accepts_late_writes };
         let mode = match (self.migrate, self.force) {
             (true, _) => AttachMode::Migrate,
             (_, true) => AttachMode::Force,
             _ => AttachMode::Exclusive,
         };
-        change(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode)).await?;
-        let export = attachment.export_name(&self.name);
-        let uri = client.nbd_uri(&attachment.address, &export);
+        let attach = volumes::Attach {
+            volume: self.name.into(),
+            gateway: self.gateway,
+            address: self.address,
+            mode,
+            accepts_late_writes: self.accept_late_writes,
+            revision: None,
+        };
+        let attached = client.attach(&client.new_request(), attach).await?;
         if self.migrate && !self.accept_late_writes && !output.json {
             print_error("the target connects again at its first write, so give QEMU a `reconnect-delay`");
         }
-        output.show(&json!({ "uri": uri, "export": export, "gateway": attachment.gateway }), || uri.clone())
+        output.show(&attached, || attached.uri.clone())
     }
 }
 
 impl Detach {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let (cell, volume) = describe(client, &self.name).await?;
-        let all = || volume.attachments.all();
-        let one = match self.abort_migration {
-            true => migration::to_abort(cell, &volume, self.attachment).await?,
-            false => self.attachment,
+        let ending = match self.attachment {
+            named if self.abort_migration => Ending::AbortMigration(named),
+            named if self.complete_migration => Ending::CompleteMigration(named),
+            named => named.map_or(Ending::All, Ending::One),
         };
-        // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
-        let ending: Vec<_> = if self.complete_migration {
-            let id = migration::to_complete(cell, &volume, self.attachment).await?;
-            let gate = Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?;
-            change(cell, &volume, AttachmentChange::CompleteMigration(gate, id)).await?;
-            all().take_while(|older| older.id != id).collect()
-        } else if let Some(id) = one {
-            change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, id)).await?;
-            all().filter(|one| one.id == id).collect()
-        } else if self.abort_migration {
-            Vec::new()
-        } else {
-            change(cell, &volume, AttachmentChange::Detach).await?;
-            all().collect()
-        };
-        let gateways: Vec<&str> = ending.iter().map(|attachment| attachment.gateway.as_str()).collect();
-        output.show(&json!({ "name": self.name, "detached_from": gateways }), || match gateways[..] {
-            [] if self.complete_migration => format!("The migration of {} is complete.", self.name),
-            [] => format!("{} had no such attachment.", self.name),
-            _ => format!("Detached {} from {}.", self.name, gateways.join(", ")),
+        let name = &self.name;
+        let detached = client.detach(volumes::Detach { volume: name.into(), ending, revision: None }).await?;
+        output.show(&detached, || match &detached.detached_from[..] {
+            [] if self.complete_migration => format!("The migration of {name} is complete."),
+            [] => format!("{name} had no such attachment."),
+            gateways => format!("Detached {name} from {}.", gateways.join(", ")),
         })
     }
-}
-
-/// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
-async fn address_of(client: &Client, cell: &Client, gateway: &str) -> Result<String> {
-    let find = FindGateway { name: gateway.into() };
-    let mut address = client.nbd_address_of(gateway);
-    if address.is_none() {
-        address = cell.ask(&find).await?;
-    }
-    if address.is_none() {
-        address = client.ask_each(&find).await?.into_iter().flatten().flatten().next();
-    }
-    address.with_context(|| {
-        format!("no gateway '{gateway}' is running. If it is yet to start, give its --address")
-    })
-}
-
-/// Returns once no attachment that has ended can write any more.
-async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
-    let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
-    let deadline = cell.host().now() + FENCED_WITHIN;
-    while cell.order(&call).await? == Fence::Pending {
-        ensure!(
-            cell.host().now() < deadline,
-            "the change is recorded, but the last writer of '{}' may not have stopped yet: see `weir status`",
-            volume.info.name
-        );
-        cell.host().sleep(BETWEEN_TRIES).await;
-    }
-    Ok(())
 }

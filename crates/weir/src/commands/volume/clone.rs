@@ -1,20 +1,13 @@
 //! `weir volume clone` makes volumes from a snapshot, and `weir volume flatten` ends their sharing.
 
-use std::slice;
-use std::time::Duration;
-
-use anyhow::{Result, ensure};
-use serde_json::json;
+use anyhow::Result;
+use weir_admin::{Client, volumes};
 use weir_core::size::Size;
-use weir_wire::snapshots::{CloneSnapshot, FlattenVolume};
 
-use super::{describe, volume_name};
-use crate::client::{Client, Sighting};
+use super::{volume_name, with_uri};
 use crate::commands::snapshot::snapshot_name;
 use crate::terminal::phrase::some_of;
-use crate::terminal::{Output, Progress, ProgressUpdate, Unit};
-
-const POLL_INTERVAL: Duration = Duration::from_millis(200);
+use crate::terminal::{Output, progress_bar};
 
 #[derive(clap::Args)]
 pub struct MakeClones {
@@ -36,18 +29,10 @@ pub struct MakeClones {
 impl MakeClones {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { snapshot, names, shared, tenant } = self;
-        let cell = client.cell_of_volume(&snapshot).await?;
-        let sighting = Sighting::in_cell(cell, slice::from_ref(&snapshot)).await?;
-        let (request, seen) = (client.host().random(), sighting.seen());
-        let call = CloneSnapshot { request, snapshot, names, shared, tenant, seen };
-        client.order(&call).await?;
-        output.show(&json!({ "created": call.names, "origin": call.snapshot }), || {
-            let created = format!("Cloned {} as {}.", call.snapshot, some_of(&call.names));
-            match (&call.names[..], client.nbd_uris(&call.names[0]).first()) {
-                ([_], Some(uri)) => format!("{created}\n{uri}"),
-                _ => created,
-            }
-        })
+        let clones = volumes::MakeClones { snapshot: snapshot.into(), names, shared, tenant };
+        let cloned = client.clone_snapshot(&client.new_request(), clones).await?;
+        let said = format!("Cloned {} as {}.", cloned.origin, some_of(&cloned.created));
+        output.show(&cloned, || with_uri(client, &cloned.created, said))
     }
 }
 
@@ -65,39 +50,19 @@ pub struct Flatten {
 
 impl Flatten {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { name, wait, cancel } = self;
-        let (cell, before) = describe(client, &name).await?;
-        let sighting = Sighting::of(cell, &before.info);
-        cell.order(&FlattenVolume { name: name.clone(), cancel, seen: sighting.seen() }).await?;
-        if cancel {
-            let state = json!({ "name": name, "flattening": false, "left_bytes": before.inherited_bytes });
+        let name = &self.name;
+        if self.cancel {
+            let state = client.stop_flattening(&name.into()).await?;
             return output.show(&state, || format!("{name} is not being flattened any more."));
         }
-        let (progress, mut total) = (Progress::default(), before.inherited_bytes);
-        let left = loop {
-            let (_, volume) = describe(cell, &name).await?;
-            ensure!(
-                volume.info.is_flattening
-                    || volume.inherited_bytes == 0
-                    || volume.snapshots > before.snapshots,
-                "flattening '{name}' has been cancelled"
-            );
-            ensure!(volume.info.id == before.info.id, "'{name}' has been rolled back or replaced meanwhile");
-            let left = volume.info.is_flattening.then_some(volume.inherited_bytes);
-            let Some(left) = left.filter(|_| wait) else { break left };
-            // A snapshot that is taken meanwhile adds to what is shared.
-            total = total.max(left);
-            let doing = format!("Flattening {name}");
-            progress.show(ProgressUpdate { doing, done: total - left, total, unit: Unit::Bytes });
-            client.host().sleep(POLL_INTERVAL).await;
-        };
-        drop(progress);
-        let state = json!({ "name": name, "flattening": left.is_some(), "left_bytes": left.unwrap_or(0) });
-        output.show(&state, || match left {
-            Some(left) => {
-                format!("Flattening {name}: {} to copy. `weir volume show {name}` shows how far.", Size(left))
+        let state = client
+            .flatten_volume(&name.into(), self.wait.then_some(&progress_bar(format!("Flattening {name}"))))
+            .await?;
+        output.show(&state, || match (state.flattening, Size(state.left_bytes)) {
+            (true, left) => {
+                format!("Flattening {name}: {left} to copy. `weir volume show {name}` shows how far.")
             }
-            None => format!("{name} shares nothing with any snapshot now."),
+            (false, _) => format!("{name} shares nothing with any snapshot now."),
         })
     }
 }

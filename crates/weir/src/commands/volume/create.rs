@@ -1,14 +1,13 @@
 //! `weir volume create` makes empty volumes.
 
 use anyhow::Result;
-use serde_json::json;
+use weir_admin::Client;
+use weir_admin::volumes::{self, policy_of};
 use weir_core::CellId;
 use weir_core::size::Size;
-use weir_wire::admin::CreateVolumes;
 
-use super::policy::policy_of;
 use super::size::volume_size;
-use crate::client::Client;
+use super::with_uri;
 use crate::terminal::Output;
 use crate::terminal::phrase::some_of;
 
@@ -41,22 +40,12 @@ pub struct Create {
 
 impl Create {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let call = CreateVolumes {
-            request: client.host().random(),
-            policy: policy_of(self.copies, self.stripe.as_deref())?,
-            names: self.names,
-            size_bytes: self.size.0,
-            shared: self.shared,
-            tenant: self.tenant,
-            cell: self.cell.map(CellId),
-        };
-        client.order(&call).await?;
-        output.show(&json!({ "created": call.names }), || {
-            let created = format!("Created {}: {}, {}.", some_of(&call.names), self.size, call.policy);
-            match (&call.names[..], client.nbd_uris(&call.names[0]).first()) {
-                ([_], Some(uri)) => format!("{created}\n{uri}"),
-                _ => created,
-            }
-        })
+        let Self { names, size, copies, stripe, shared, tenant, cell } = self;
+        let policy = policy_of(copies, stripe.as_deref())?;
+        let create =
+            volumes::Create { names, size_bytes: size.0, policy, shared, tenant, cell: cell.map(CellId) };
+        let made = client.create_volumes(&client.new_request(), create).await?;
+        let said = format!("Created {}: {size}, {policy}.", some_of(&made.created));
+        output.show(&made, || with_uri(client, &made.created, said))
     }
 }

@@ -1,12 +1,9 @@
 //! `weir volume accept-loss`.
 
 use anyhow::Result;
-use serde_json::json;
-use weir_core::compat::Gate;
-use weir_wire::loss::AcceptLoss;
+use weir_admin::Client;
 
-use super::{describe, volume_name};
-use crate::client::Client;
+use super::volume_name;
 use crate::terminal::{Consent, Output};
 
 #[derive(clap::Args)]
@@ -20,17 +17,11 @@ pub struct Accept {
 impl Accept {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
         let Self { name, consent } = self;
-        let (cell, volume) = describe(client, &name).await?;
+        let volume = client.volume(&(&name).into()).await?;
         consent.obtain(&format!(
             "give up the writes to {name} that no node can supply, so that their blocks read as they were before"
         ))?;
-        cell.order(&AcceptLoss {
-            gate: Gate::ALWAYS,
-            request: client.host().random(),
-            volume: volume.info.id,
-        })
-        .await?;
-        output.show(&json!({ "name": name, "loss_accepted": true }), || {
+        output.show(&client.accept_loss(&client.new_request(), &volume).await?, || {
             format!("{name} goes on in a moment, without those writes. Restart its guest, and check its file systems.")
         })
     }

@@ -7,14 +7,12 @@ mod create;
 mod delete;
 mod deleted;
 mod loss;
-mod migration;
 mod policy;
 mod report;
 mod size;
 mod tenant;
 
 use std::num::NonZeroU64;
-use std::slice;
 
 use anyhow::{Context, Result, ensure};
 use attach::{Attach, Detach};
@@ -23,17 +21,12 @@ use clone::{Flatten, MakeClones};
 use create::Create;
 use delete::Delete;
 use deleted::{Purge, Undelete};
-use serde_json::json;
 use size::Growth;
 use tenant::ChangeTenant;
+use weir_admin::Client;
 use weir_core::size::Size;
-use weir_wire::admin::{CapVolume, DescribeVolume, GrowVolume, VolumeReport};
-use weir_wire::control::VolumeInfo;
-use weir_wire::names::RenameVolume;
-use weir_wire::seen::no_longer_the_same;
 use weir_wire::usage::Caps;
 
-use crate::client::{Client, Sighting};
 use crate::terminal::Output;
 
 #[derive(clap::Subcommand)]
@@ -144,33 +137,21 @@ impl Command {
             Self::Attach(attach) => attach.run(client, output).await,
             Self::Detach(detach) => detach.run(client, output).await,
             Self::Grow { name, size } => {
-                let (cell, volume) = describe(client, &name).await?;
-                let size = size.applied_to(volume.info.size_bytes);
-                let sighting = Sighting::of(cell, &volume.info);
-                let call = GrowVolume { name: name.clone(), size_bytes: size.0, seen: sighting.seen() };
-                // Only the directory knows the quotas, and the volume may be getting a tenant.
-                client.order(&call).await?;
-                output.show(&json!({ "name": name, "size_bytes": size.0 }), || {
+                let volume = client.volume(&(&name).into()).await?;
+                let size = size.applied_to(volume.size_bytes);
+                let grown = client.grow_volume(&volume.named(), size.0).await?;
+                output.show(&grown, || {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })
             }
             Self::Cap(Cap { name, ops, bandwidth, .. }) => {
-                let (cell, volume) = describe(client, &name).await?;
-                let sighting = Sighting::of(cell, &volume.info);
                 let caps = Caps { ops_per_second: ops, bytes_per_second: bandwidth };
-                cell.order(&CapVolume { name: name.clone(), caps, seen: sighting.seen() }).await?;
-                output.show(&json!({ "name": name, "caps": caps }), || {
-                    format!("Caps of {name}: {}.", limits(caps))
-                })
+                let capped = client.cap_volume(&name.into(), caps).await?;
+                output.show(&capped, || format!("Caps of {}: {}.", capped.name, limits(caps)))
             }
             Self::Rename { name, new_name } => {
-                let sighting = Sighting::in_cluster(client, slice::from_ref(&name)).await?;
-                let (request, seen) = (client.host().random(), sighting.seen());
-                let call = RenameVolume { request, from: name, to: new_name, seen };
-                client.order(&call).await?;
-                output.show(&json!({ "name": call.to, "old_name": call.from }), || {
-                    format!("{} is {} now.", call.from, call.to)
-                })
+                let renamed = client.rename_volume(&client.new_request(), &name.into(), &new_name).await?;
+                output.show(&renamed, || format!("{} is {new_name} now.", renamed.old_name))
             }
             Self::SetTenant(change) => change.run(client, output).await,
             Self::Undelete(undelete) => undelete.run(client, output).await,
@@ -181,19 +162,6 @@ impl Command {
     }
 }
 
-/// Returns the client of the volume's cell, and the volume's report.
-pub async fn describe<'a>(client: &'a Client, name: &str) -> Result<(&'a Client, VolumeReport)> {
-    let cell = client.cell_of_volume(name).await?;
-    let volume = cell.ask(&DescribeVolume { name: name.into() }).await?;
-    Ok((cell, volume.with_context(|| format!("there is no volume '{name}'"))?))
-}
-
-/// Returns a new report on a volume that the command has seen before.
-async fn describe_again(cell: &Client, before: &VolumeInfo) -> Result<VolumeReport> {
-    let volume = cell.ask(&DescribeVolume { name: before.name.clone() }).await?;
-    volume.filter(|volume| volume.info.id == before.id).with_context(|| no_longer_the_same(&before.name))
-}
-
 pub fn limits(caps: Caps) -> String {
     let ops = caps.ops_per_second.map(|ops| format!("{ops} op/s"));
     let bandwidth = caps.bytes_per_second.map(|bytes| format!("{}/s", Size(bytes.get())));
@@ -201,4 +169,12 @@ pub fn limits(caps: Caps) -> String {
         .chain(bandwidth)
         .reduce(|ops, bandwidth| format!("{ops}, {bandwidth}"))
         .unwrap_or("none".into())
+}
+
+/// Adds the URI to what is said of a single new volume or snapshot, if it is known.
+pub fn with_uri(client: &Client, names: &[String], said: String) -> String {
+    match (names, client.nbd_uris(&names[0]).first()) {
+        ([_], Some(uri)) => format!("{said}\n{uri}"),
+        _ => said,
+    }
 }

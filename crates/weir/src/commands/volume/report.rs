@@ -1,128 +1,23 @@
 //! `weir volume list` and `weir volume show`.
 
-use anyhow::{Error, Result};
-use serde::Serialize;
+use anyhow::Result;
+use weir_admin::Client;
+use weir_admin::volumes::{Attachment, Volume};
 use weir_core::size::Size;
-use weir_core::{CellId, Policy};
-use weir_wire::admin::{ListClients, ListVolumes, VolumeReport};
-use weir_wire::usage::Caps;
-use weir_wire::writers::{self, ClientList};
 
-use super::{describe, limits};
-use crate::client::Client;
+use super::limits;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{BOLD, DIM, Output, Table, paint};
 
 pub async fn list(client: &Client, output: Output) -> Result<()> {
-    let (volumes, silence) = list_all(client).await?;
+    let volumes = client.list_volumes().await?;
     let has_cells = client.cells().await?.len() > 1;
-    output.show(&volumes, || table(&volumes, has_cells))?;
-    silence.map_or(Ok(()), Err)
+    output.list(volumes, |volumes| table(volumes, has_cells))
 }
 
 pub async fn show(client: &Client, name: &str, output: Output) -> Result<()> {
-    #[derive(Serialize)]
-    struct Shown {
-        #[serde(flatten)]
-        volume: Volume,
-        clients: Vec<String>,
-    }
-    let (cell, report) = describe(client, name).await?;
-    let clients = clients_in_words(&cell.ask(&ListClients { volumes: vec![report.info.id] }).await?);
-    let shown = Shown { volume: Volume::new(client, report), clients };
+    let shown = client.volume_in_use(&name.into()).await?;
     output.show(&shown, || details(&shown.volume, &shown.clients, client.nbd_uris(name)))
-}
-
-fn clients_in_words(list: &ClientList) -> Vec<String> {
-    list.in_words().map(|(_, words)| words).collect()
-}
-
-#[derive(Serialize)]
-struct Attachment {
-    gateway: String,
-    uri: String,
-    accepts_late_writes: bool,
-}
-
-#[derive(Serialize)]
-struct Volume {
-    name: String,
-    id: String,
-    cell: CellId,
-    size_bytes: u64,
-    #[serde(skip)]
-    policy: Policy,
-    copies: u8,
-    stripe: Option<String>,
-    shared: bool,
-    caps: Caps,
-    tenant: Option<String>,
-    owner: Option<String>,
-    attachment: Option<Attachment>,
-    /// The attachments that will take over at their first write.
-    migrations: Vec<Attachment>,
-    /// The attachments of a shared volume, which all write.
-    sharers: Vec<Attachment>,
-    stored_bytes: u64,
-    raw_bytes: u64,
-    garbage_bytes: u64,
-    extents: u64,
-    striped_extents: u64,
-    /// The snapshot that it was cloned from, until it is flattened.
-    origin: Option<String>,
-    inherited_bytes: u64,
-    flattening: bool,
-    converting_bytes: u64,
-    snapshots: u64,
-    snapshot_raw_bytes: u64,
-}
-
-impl Volume {
-    fn new(client: &Client, report: VolumeReport) -> Self {
-        let with_uri = |attachment: &writers::Attachment| Attachment {
-            gateway: attachment.gateway.clone(),
-            accepts_late_writes: attachment.accepts_late_writes(),
-            uri: client.nbd_uri(&attachment.address, &attachment.export_name(&report.info.name)),
-        };
-        Self {
-            attachment: report.attachments.holder.as_ref().map(with_uri),
-            migrations: report.attachments.successors.iter().map(with_uri).collect(),
-            sharers: report.attachments.sharers().iter().map(with_uri).collect(),
-            name: report.info.name,
-            id: report.info.id.to_string(),
-            cell: report.info.id.cell,
-            size_bytes: report.info.size_bytes,
-            policy: report.info.policy,
-            copies: report.info.policy.copies(),
-            stripe: report.info.policy.stripe().map(|stripe| stripe.to_string()),
-            shared: report.info.shared,
-            caps: report.info.caps,
-            tenant: report.info.tenant,
-            owner: report.owner,
-            stored_bytes: report.stored_bytes,
-            raw_bytes: report.raw_bytes,
-            garbage_bytes: report.garbage_bytes,
-            extents: report.extents,
-            striped_extents: report.striped_extents,
-            origin: report.origin,
-            inherited_bytes: report.inherited_bytes,
-            flattening: report.info.is_flattening,
-            converting_bytes: report.converting_bytes,
-            snapshots: report.snapshots,
-            snapshot_raw_bytes: report.snapshot_raw_bytes,
-        }
-    }
-}
-
-/// Returns the volumes of the cells that answer, and the error of a cell that did not.
-async fn list_all(client: &Client) -> Result<(Vec<Volume>, Option<Error>)> {
-    let (listed, silence) = client.ask_those_up(&ListVolumes).await?;
-    let mut volumes = Vec::from_iter(listed.into_iter().flatten().map(|report| Volume::new(client, report)));
-    volumes.sort_by(|a, b| a.name.cmp(&b.name));
-    match silence {
-        Some(error) if volumes.is_empty() => Err(error),
-        _ => Ok((volumes, silence)),
-    }
 }
 
 fn table(volumes: &[Volume], has_cells: bool) -> String {

@@ -1,11 +1,8 @@
 //! `weir volume set-tenant`.
 
 use anyhow::Result;
-use serde_json::json;
-use weir_wire::tenants::SetTenant;
+use weir_admin::Client;
 
-use super::describe;
-use crate::client::{Client, Sighting};
 use crate::terminal::Output;
 
 #[derive(clap::Args)]
@@ -20,12 +17,9 @@ pub struct ChangeTenant {
 
 impl ChangeTenant {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let (cell, volume) = describe(client, &self.name).await?;
-        let sighting = Sighting::of(cell, &volume.info);
-        let call = SetTenant { name: self.name, tenant: self.tenant, seen: sighting.seen() };
-        client.order(&call).await?;
-        output.show(&json!({ "name": call.name, "tenant": call.tenant }), || {
-            format!("{} belongs to {} now.", call.name, call.tenant.as_deref().unwrap_or("no tenant"))
+        let given = client.set_tenant(&self.name.into(), self.tenant).await?;
+        output.show(&given, || {
+            format!("{} belongs to {} now.", given.name, given.tenant.as_deref().unwrap_or("no tenant"))
         })
     }
 }

@@ -1,15 +1,15 @@
 //! How an operator's command reaches the active controller.
 
 mod cells;
-mod sighting;
+
 mod software;
 
+pub use software::Unanswered;
+
 use std::cell::{Cell, RefCell};
-use std::path::PathBuf;
 use std::rc::Rc;
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, bail};
 use futures::future::{select_all, select_ok};
 use tokio::sync::OnceCell;
 use weir_core::CellId;
@@ -18,10 +18,9 @@ use weir_wire::admin::{GetStatus, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::status::Status;
+use weir_wire::{ErrorCode, refusal};
 
-pub use self::sighting::Sighting;
-pub use self::software::Unanswered;
-use crate::local::Manifest;
+use crate::Result;
 
 /// This outlasts a failover, even one that needs an election in etcd first.
 const CALL_TIMEOUT: Duration = Duration::from_secs(15);
@@ -32,30 +31,14 @@ const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
 
-/// What `--cluster` names.
-pub enum Target {
-    Directory(PathBuf),
-    Controllers(Vec<String>),
-}
-
-impl Target {
-    pub fn parse(text: Option<&str>) -> Result<Self> {
-        let text = text
-            .filter(|text| !text.is_empty())
-            .context("which cluster? Give --cluster, or set WEIR_CLUSTER")?;
-        if text.contains(':') && !text.contains('/') {
-            Ok(Self::Controllers(text.split(',').map(|address| address.trim().into()).collect()))
-        } else {
-            Ok(Self::Directory(std::path::absolute(text)?))
-        }
-    }
-
-    pub fn directory(self) -> Result<PathBuf> {
-        match self {
-            Self::Directory(directory) => Ok(directory),
-            Self::Controllers(_) => bail!("this command is for a local cluster: give its directory"),
-        }
-    }
+/// What the launcher of a local cluster knows of it, even while its processes are down.
+pub struct LocalCluster {
+    /// The addresses of each cell's controllers.
+    pub cells: Vec<Vec<String>>,
+    /// A cluster of one cell has no directory.
+    pub directory: Option<Vec<String>>,
+    /// The name of each gateway, and the address at which it serves NBD.
+    pub gateways: Vec<(String, String)>,
 }
 
 /// Whom a client asks.
@@ -73,7 +56,7 @@ pub struct Client {
     host: Host,
     peer: Peer,
     controllers: Vec<Link>,
-    local: Option<Rc<Manifest>>,
+    local: Option<Rc<LocalCluster>>,
     /// This is empty unless the peer is a directory.
     cells: OnceCell<Vec<Client>>,
     /// This is set once those keep to the stores that the directory knows for them.
@@ -81,20 +64,20 @@ pub struct Client {
 }
 
 impl Client {
-    pub fn reaching(host: &Host, target: Target) -> Result<Self> {
-        let manifest = match target {
-            Target::Controllers(addresses) => return Ok(Self::new(host, &addresses, Peer::Unknown, None)),
-            Target::Directory(directory) => Manifest::load(&directory)?,
-        };
-        let (addresses, peer) = match manifest.directory_addresses() {
-            Some(addresses) => (addresses, Peer::Directory),
-            None => (manifest.controller_addresses(CellId(0)), Peer::OnlyCell),
-        };
-        let host = manifest.as_operator(host)?.in_cluster(manifest.name()?);
-        Ok(Self::new(&host, &addresses, peer, Some(Rc::new(manifest))))
+    /// The addresses are those of a cell's controllers or of a directory's processes. There must be one at least.
+    pub fn at(host: &Host, addresses: &[String]) -> Self {
+        Self::new(host, addresses, Peer::Unknown, None)
     }
 
-    fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<Manifest>>) -> Self {
+    pub fn of_local(host: &Host, cluster: LocalCluster) -> Self {
+        let (addresses, peer) = match &cluster.directory {
+            Some(addresses) => (addresses.clone(), Peer::Directory),
+            None => (cluster.cells[0].clone(), Peer::OnlyCell),
+        };
+        Self::new(host, &addresses, peer, Some(Rc::new(cluster)))
+    }
+
+    fn new(host: &Host, addresses: &[String], peer: Peer, local: Option<Rc<LocalCluster>>) -> Self {
         let controllers = addresses.iter().map(|address| Link::new(host, address)).collect();
         Self {
             host: host.clone(),
@@ -112,12 +95,17 @@ impl Client {
 
     /// Returns the gateways' NBD addresses, which only a local cluster's directory can tell.
     pub fn nbd_addresses(&self) -> Vec<String> {
-        self.local.as_deref().map(Manifest::nbd_addresses).unwrap_or_default()
+        self.local.iter().flat_map(|local| &local.gateways).map(|(_, address)| address.clone()).collect()
     }
 
     /// Returns the NBD address of the gateway with that name, in a local cluster.
-    pub fn nbd_address_of(&self, gateway: &str) -> Option<String> {
-        self.local.as_deref()?.nbd_address_of(gateway)
+    pub(crate) fn nbd_address_of(&self, gateway: &str) -> Option<String> {
+        self.local
+            .as_ref()?
+            .gateways
+            .iter()
+            .find(|(name, _)| name == gateway)
+            .map(|(_, address)| address.clone())
     }
 
     /// Returns the URI to give QEMU, for each gateway of a local cluster.
@@ -140,19 +128,53 @@ impl Client {
         self.status().await
     }
 
-    /// Makes a call that the controller may refuse, with a reason.
+    /// Makes a call that changes something, unless the controller refuses it.
     pub async fn order<C: Call<Reply = Outcome<T>>, T>(&self, call: &C) -> Result<T> {
-        self.ask(call).await?.map_err(Error::new)
+        self.change(call).await?
     }
 
-    /// Asks all controllers at once, again and again, so that a frozen one costs no time.
+    /// Makes a call that changes nothing.
     pub async fn ask<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
+        self.call(call, false).await
+    }
+
+    /// Makes a call that changes something, and has any kind of reply.
+    pub(crate) async fn change<C: Call<Reply = Answer<T>>, T>(&self, call: &C) -> Result<T> {
+        self.call(call, true).await
+    }
+
+    async fn call<C: Call<Reply = Answer<T>>, T>(&self, call: &C, is_change: bool) -> Result<T> {
+        let sent = Cell::new(0);
+        let outcome = self.pester(call, is_change, &sent).await;
+        outcome.map_err(|mut why| {
+            if is_change && sent.get() > 0 {
+                why = match why.code {
+                    ErrorCode::NoController => refusal!(NoAnswer, "{why}"),
+                    _ => why.in_part(),
+                };
+            }
+            if let Peer::Cell(cell) = self.peer { why.cell(cell) } else { why }
+        })
+    }
+
+    /// Asks all controllers at once, again and again, so that a frozen one costs no time. It counts the tries that may
+    /// have been `sent`.
+    async fn pester<C: Call<Reply = Answer<T>>, T>(
+        &self,
+        call: &C,
+        is_change: bool,
+        sent: &Cell<u32>,
+    ) -> Result<T> {
         let errors = RefCell::new(vec!["no answer".to_owned(); self.controllers.len()]);
         let absent = vec![Cell::new(false); self.controllers.len()];
         let refusing = vec![Cell::new(false); self.controllers.len()];
         let started = self.host.now();
         let pester = async |index: usize| loop {
+            sent.set(sent.get() + 1);
             let outcome = self.controllers[index].call(call).await;
+            if outcome.as_ref().is_err_and(was_not_taken) {
+                sent.set(sent.get() - 1);
+            }
             absent[index].set(matches!(outcome, Err(LinkError::Unreachable(_))));
             refusing[index].set(matches!(
                 outcome,
@@ -174,11 +196,12 @@ impl Client {
         };
         let first = select_all((0..self.controllers.len()).map(|index| Box::pin(pester(index))));
         if let Ok((Some(reply), ..)) = self.host.timeout(CALL_TIMEOUT, first).await {
-            return reply.map_err(|misfit| Error::msg(misfit.to_string()));
+            return reply.map_err(|misfit| refusal!(Rejected, "{misfit}"));
         }
         if let Some(status) = self.status_of_active_controller().await {
             let why = status.warnings.first().map_or("See `weir status`.", |warning| &warning.message);
-            bail!("the controller gave no answer in time, so a change may or may not have been made. {why}");
+            let doubt = if is_change { ", so a change may or may not have been made" } else { "" };
+            return Err(refusal!(NoController, "the controller gave no answer in time{doubt}. {why}"));
         }
         let whom = match self.peer {
             Peer::OnlyCell | Peer::Unknown => "controller".into(),
@@ -186,18 +209,25 @@ impl Client {
             Peer::Directory => "directory".into(),
         };
         if self.local.is_some() && absent.iter().all(Cell::get) {
-            bail!("no {whom} is running: start the cluster with `weir up`");
+            return Err(refusal!(NoController, "no {whom} is running: start the cluster with `weir up`"));
         }
         let each = self.controllers.iter().zip(errors.take());
         let reasons: Vec<_> = each.map(|(link, why)| format!("{}: {why}", link.address())).collect();
-        let trouble = if refusing.iter().all(Cell::get) { "can be asked" } else { "is active" };
-        bail!("no {whom} {trouble} ({})", reasons.join("; "))
+        Err(match refusing.iter().all(Cell::get) {
+            true => refusal!(Rejected, "no {whom} can be asked ({})", reasons.join("; ")),
+            false => refusal!(NoController, "no {whom} is active ({})", reasons.join("; ")),
+        })
     }
 
     /// An active controller gives no answer to a command that it cannot confirm, but its status says why.
     async fn status_of_active_controller(&self) -> Option<Status> {
-        let ask = async |link: &Link| link.call(&GetStatus).await.ok().and_then(Result::ok).ok_or(());
+        let ask = async |link: &Link| link.call(&GetStatus).await.ok().and_then(Answer::ok).ok_or(());
         let first = select_ok(self.controllers.iter().map(|link| Box::pin(ask(link))));
         Some(self.host.timeout(EXPLAINED_WITHIN, first).await.ok()?.ok()?.0)
     }
+}
+
+fn was_not_taken(why: &LinkError) -> bool {
+    use LinkError::{Misfit, NoHandshake, Rejected, Unreachable, Untrusted};
+    matches!(why, Unreachable(_) | NoHandshake | Rejected(_) | Untrusted(_) | Misfit(_))
 }

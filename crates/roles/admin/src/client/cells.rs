@@ -2,7 +2,6 @@
 
 use std::time::Duration;
 
-use anyhow::{Context, Error, Result, bail};
 use futures::future::join_all;
 use futures::{StreamExt, TryStreamExt, stream};
 use weir_core::CellId;
@@ -13,9 +12,11 @@ use weir_wire::directory::{FindCell, GetRoom, ListCellStores};
 use weir_wire::rpc::Call;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::status::Status;
-use weir_wire::{Warning, warning};
+use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::{Client, Peer};
+use crate::Result;
+use crate::sighting::no_such_volume;
 
 const LOOKUPS_AT_ONCE: usize = 64;
 /// A command that needs no directory goes on without one after this long.
@@ -28,13 +29,13 @@ impl Client {
         let learn = async || {
             let listed = match (&self.local, self.peer) {
                 (_, Peer::OnlyCell | Peer::Cell(_)) => Vec::new(),
-                (Some(manifest), _) => manifest.controllers_by_cell(),
+                (Some(local), _) => local.cells.clone(),
                 (None, _) => self.ask(&ListCells).await?,
             };
             let reach = |(addresses, cell): (&Vec<String>, u16)| {
                 Client::new(&self.host, addresses, Peer::Cell(CellId(cell)), self.local.clone())
             };
-            anyhow::Ok(listed.iter().zip(0..=u16::MAX).map(reach).collect())
+            Result::Ok(listed.iter().zip(0..=u16::MAX).map(reach).collect())
         };
         let cells = self.cells.get_or_try_init(learn).await?;
         Ok(if cells.is_empty() { vec![self] } else { cells.iter().collect() })
@@ -51,10 +52,10 @@ impl Client {
     }
 
     /// Returns the answers of the cells that give one, and why the first of the others does not. It fails if none does.
-    pub async fn ask_those_up<C: Call<Reply = Answer<T>>, T>(
+    pub(crate) async fn ask_those_up<C: Call<Reply = Answer<T>>, T>(
         &self,
         call: &C,
-    ) -> Result<(Vec<T>, Option<Error>)> {
+    ) -> Result<(Vec<T>, Option<AdminError>)> {
         let (mut answers, mut silence) = (Vec::new(), None);
         for answer in self.ask_each(call).await? {
             match answer {
@@ -76,7 +77,7 @@ impl Client {
 
     /// Returns why this cell would refuse its directory's calls, such as for having been started under another number
     /// or none.
-    pub async fn objection_to_directory(&self) -> Option<Warning> {
+    pub(crate) async fn objection_to_directory(&self) -> Option<Warning> {
         let Peer::Cell(cell) = self.peer else { return None };
         let why = self.ask(&GetRoom { cell, copies: 2 }).await.ok()?.err()?;
         Some(warning!(CellRefusesDirectory, "The directory cannot use cell {cell}: {why}.").cell(cell))
@@ -99,9 +100,19 @@ impl Client {
                 let Some(&store) = stores.get(&CellId(id)) else { continue };
                 cell.controllers.iter().for_each(|link| link.keep_to_cell_of(store));
             }
-            anyhow::Ok(())
+            Result::Ok(())
         };
         self.keeps_to_stores.get_or_try_init(learn).await.copied()
+    }
+
+    /// A client of one cell has that cell alone, whatever its number.
+    pub async fn cell_numbered(&self, number: CellId) -> Result<&Client> {
+        let cells = self.own_cells().await?;
+        let place = if cells.len() == 1 { 0 } else { number.0.into() };
+        cells
+            .get(place)
+            .copied()
+            .ok_or_else(|| refusal!(NoSuchCell, "there is no cell {number}").cell(number))
     }
 
     pub async fn cell_of_node(&self, name: &str) -> Result<&Client> {
@@ -115,14 +126,14 @@ impl Client {
         };
         match (0..cells.len()).filter(|&cell| has_it(&answers[cell])).collect::<Vec<_>>()[..] {
             [cell] => Ok(cells[cell]),
-            [one, other, ..] => {
-                bail!(
-                    "cells {one} and {other} both have a node '{name}': give one's controllers as --cluster"
-                )
-            }
+            [one, other, ..] => Err(refusal!(
+                Ambiguous,
+                "cells {one} and {other} both have a node '{name}': give one's controllers as --cluster"
+            )
+            .node(name)),
             [] => {
                 answers.into_iter().try_for_each(|answer| answer.map(drop))?;
-                bail!("there is no node '{name}'")
+                Err(refusal!(NoSuchNode, "there is no node '{name}'").node(name))
             }
         }
     }
@@ -136,11 +147,11 @@ impl Client {
         let cell = self.ask(&FindCell { name: name.into() }).await?;
         self.keep_to_own_cells().await?;
         let found = cell.and_then(|cell| cells.get(usize::from(cell.0)).copied());
-        found.with_context(|| format!("there is no volume '{}'", volume_name_of(name)))
+        found.ok_or_else(|| no_such_volume(volume_name_of(name)))
     }
 
     /// Sorts the names of volumes or snapshots by their cells, and leaves out the cells that have none of them.
-    pub async fn by_cell<'a>(&'a self, names: &[String]) -> Result<Vec<(&'a Client, Vec<String>)>> {
+    pub(crate) async fn by_cell<'a>(&'a self, names: &[String]) -> Result<Vec<(&'a Client, Vec<String>)>> {
         let lookups = stream::iter(names).map(|name| self.cell_of_volume(name));
         let homes: Vec<&Client> = lookups.buffered(LOOKUPS_AT_ONCE).try_collect().await?;
         let group = |cell: &'a Client| {

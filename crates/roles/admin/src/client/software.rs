@@ -2,16 +2,15 @@
 
 use std::time::Duration;
 
-use anyhow::Result;
 use futures::future::join_all;
 use serde::Serialize;
 use weir_wire::rpc::Link;
 use weir_wire::upgrade::{GetSoftware, UpgradeReport};
 
-use super::Client;
+use crate::{Client, Result};
 
 /// A controller or a directory process that has not said what it runs.
-#[derive(Serialize)]
+#[derive(Debug, Serialize)]
 pub struct Unanswered {
     pub address: String,
     pub why: String,
@@ -19,7 +18,11 @@ pub struct Unanswered {
 
 impl Client {
     /// Adds to the report those that answer within the `limit`, and returns the others.
-    pub async fn add_standbys(&self, report: &mut UpgradeReport, limit: Duration) -> Result<Vec<Unanswered>> {
+    pub(crate) async fn add_standbys(
+        &self,
+        report: &mut UpgradeReport,
+        limit: Duration,
+    ) -> Result<Vec<Unanswered>> {
         let cells = self.cells().await?.into_iter().filter(|&cell| !std::ptr::eq(cell, self));
         let ask = async |link: &Link| {
             let answer = match self.host.timeout(limit, link.call(&GetSoftware)).await {

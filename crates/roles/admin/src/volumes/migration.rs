@@ -2,11 +2,11 @@
 //!
 //! The change that is then sent names its attachment, so that a repeat of it can end no other.
 
-use anyhow::{Context, Result, ensure};
 use weir_wire::admin::{ListClients, VolumeReport};
+use weir_wire::refusal;
 use weir_wire::writers::{Attachment, AttachmentId, Attachments, ClientList};
 
-use crate::client::Client;
+use crate::{Client, Result};
 
 async fn clients_of(cell: &Client, volume: &VolumeReport) -> Result<ClientList> {
     cell.ask(&ListClients { volumes: vec![volume.info.id] }).await
@@ -32,20 +32,22 @@ pub async fn to_abort(
 ) -> Result<Option<AttachmentId>> {
     let name = &volume.info.name;
     let Some(target) = pending(volume, named) else {
-        ensure!(
-            named.is_none_or(|id| !volume.attachments.has(id)),
-            "it is too late to abort that migration of '{name}': its target has the volume now"
-        );
+        if named.is_some_and(|id| volume.attachments.has(id)) {
+            return Err(refusal!(
+                MigrationOver,
+                "it is too late to abort that migration of '{name}': its target has the volume now"
+            )
+            .volume(name));
+        }
         return Ok(None);
     };
-    ensure!(
-        volume.attachments.is_source_connected(target, &clients_of(cell, volume).await?),
-        "the migration of '{name}' to {} is not aborted: its source is not seen to be connected, so the guest may be \
+    if !volume.attachments.is_source_connected(target, &clients_of(cell, volume).await?) {
+        return Err(refusal!(MigrationUnclear, "the migration of '{name}' to {} is not aborted: its source is not seen to be connected, so the guest may be \
          running at the target. Try again once the source has connected. If you are sure, run \
          `weir volume detach {name} --attachment {}`",
         target.gateway,
-        target.id
-    );
+        target.id).volume(name));
+    }
     Ok(Some(target.id))
 }
 
@@ -58,13 +60,14 @@ pub async fn to_complete(
     let Some(target) = pending(volume, named) else {
         // The target's first write has completed it, or a command whose fence may not be complete yet.
         let holder = volume.attachments.holder.as_ref().map(|holder| holder.id);
-        return named.or(holder).with_context(|| format!("'{name}' has no migration to complete"));
+        return named
+            .or(holder)
+            .ok_or_else(|| refusal!(NoSuchMigration, "'{name}' has no migration to complete").volume(name));
     };
-    ensure!(
-        clients_of(cell, volume).await?.is_any_on(target),
-        "the migration of '{name}' to {} is not completed: its target is not connected, so the guest may be running \
+    if !clients_of(cell, volume).await?.is_any_on(target) {
+        return Err(refusal!(MigrationUnclear, "the migration of '{name}' to {} is not completed: its target is not connected, so the guest may be running \
          at the source. Try again once the target has connected",
-        target.gateway
-    );
+        target.gateway).volume(name));
+    }
     Ok(target.id)
 }

@@ -1,0 +1,66 @@
+//! What makes a request safe to repeat.
+
+use aws_lc_rs::digest::{SHA256, digest};
+use serde::Serialize;
+use weir_core::{VolumeId, compat};
+
+use weir_wire::seen::no_longer_the_same;
+
+use crate::{Client, Result};
+
+/// Any text that a caller gives with one change and its repeats, and with no other change.
+///
+/// The cluster keeps it with what the change has made. So a repeat is known for as long as that lasts under its name,
+/// through any failover, and is carried out anew after that.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RequestId(pub String);
+
+impl Client {
+    /// Returns an identifier for a change that no other process will repeat.
+    pub fn new_request(&self) -> RequestId {
+        RequestId(format!("{:016x}", self.host().random()))
+    }
+}
+
+impl RequestId {
+    /// Returns the number that a call carries. It depends on what is asked for, so that another change with the same
+    /// identifier is not taken for a repeat, and reported as done.
+    pub(crate) fn number(&self, verb: &str, arguments: impl Serialize) -> u64 {
+        let hash = digest(&SHA256, &compat::encode(&(&self.0, verb, arguments)));
+        u64::from_le_bytes(*hash.as_ref().first_chunk().expect("the hash has 32 bytes"))
+    }
+}
+
+/// A volume, or a snapshot as `VOLUME@NAME`.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Named {
+    pub name: String,
+    /// The volume's `lasting_id` or the snapshot's `id`. Without it, whatever has the name now is meant.
+    pub id: Option<VolumeId>,
+}
+
+impl Named {
+    pub fn with_id(name: &str, id: VolumeId) -> Self {
+        Self { name: name.into(), id: Some(id) }
+    }
+
+    /// Fails if what has been `found` under the name is not what is meant.
+    pub(crate) fn check(&self, found: VolumeId) -> Result<()> {
+        if self.id.is_none_or(|id| id == found) { Ok(()) } else { Err(no_longer_the_same(&self.name)) }
+    }
+}
+
+impl<T: Into<String>> From<T> for Named {
+    fn from(name: T) -> Self {
+        Self { name: name.into(), id: None }
+    }
+}
+
+pub(crate) fn names_of(all: &[Named]) -> Vec<String> {
+    all.iter().map(|named| named.name.clone()).collect()
+}
+
+/// Serialises an identifier as the command line shows it.
+pub(crate) fn as_text<S: serde::Serializer>(id: &VolumeId, to: S) -> std::result::Result<S::Ok, S::Error> {
+    to.collect_str(id)
+}

@@ -1,0 +1,76 @@
+//! What callers are told about snapshots.
+
+use futures::future::join_all;
+use serde::Serialize;
+use weir_core::{CellId, VolumeId};
+use weir_wire::snapshots::{ListSnapshots, SnapshotReport, volume_name_of};
+
+use crate::request::as_text;
+use crate::{Client, Listing, Result};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Snapshot {
+    pub name: String,
+    #[serde(serialize_with = "as_text")]
+    pub id: VolumeId,
+    pub volume: String,
+    #[serde(serialize_with = "as_text")]
+    pub volume_id: VolumeId,
+    pub cell: CellId,
+    pub tenant: Option<String>,
+    /// When it was taken, in seconds since 1970.
+    pub created: u64,
+    pub age_seconds: u64,
+    pub size_bytes: u64,
+    pub stored_bytes: u64,
+    pub frees_bytes: u64,
+    pub frees_raw_bytes: u64,
+    pub is_being_measured: bool,
+    pub clones: u64,
+}
+
+impl Snapshot {
+    fn new(report: SnapshotReport, now: u64) -> Self {
+        Self {
+            volume: volume_name_of(&report.info.name).into(),
+            name: report.info.name,
+            id: report.info.id,
+            volume_id: report.volume,
+            cell: report.info.id.cell,
+            tenant: report.info.tenant,
+            created: report.unix_seconds,
+            // It may have been taken from a machine whose clock is ahead.
+            age_seconds: now.saturating_sub(report.unix_seconds),
+            size_bytes: report.info.size_bytes,
+            stored_bytes: report.stored_bytes,
+            frees_bytes: report.frees_bytes,
+            frees_raw_bytes: report.frees_raw_bytes,
+            is_being_measured: report.is_being_measured,
+            clones: report.clones,
+        }
+    }
+}
+
+impl Client {
+    /// Lists the snapshots of the `volumes`, or of all if none is given. Their age is counted up to `now`, which is in
+    /// seconds since 1970.
+    pub async fn list_snapshots(&self, volumes: &[String], now: u64) -> Result<Listing<Snapshot>> {
+        let cells = match volumes {
+            [] => self.cells().await?.into_iter().map(|cell| (cell, Vec::new())).collect(),
+            _ => self.by_cell(volumes).await?,
+        };
+        let answers = join_all(
+            cells.into_iter().map(async |(cell, volumes)| cell.ask(&ListSnapshots { volumes }).await?),
+        );
+        let (mut snapshots, mut failure) = (Vec::new(), None);
+        for answer in answers.await {
+            match answer {
+                Ok(listed) => snapshots.extend(listed.into_iter().map(|report| Snapshot::new(report, now))),
+                Err(error) => failure = failure.or(Some(error)),
+            }
+        }
+        // The sort is stable, so each volume's stay in order of age.
+        snapshots.sort_by(|a, b| a.volume.cmp(&b.volume));
+        Listing::new(snapshots, failure)
+    }
+}

@@ -1,0 +1,101 @@
+//! Takes, lists and deletes snapshots, and rolls volumes back to them.
+
+mod list;
+mod take;
+
+use std::collections::BTreeMap;
+
+pub use list::Snapshot;
+use serde::Serialize;
+pub use take::Take;
+use weir_core::{CellId, VolumeId};
+use weir_wire::refusal;
+use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots, RollBack, RollbackTarget, SnapshotReport};
+
+use crate::phrase::some_of;
+use crate::{Client, Named, RequestId, Result};
+
+/// A snapshot, and its volume as it was when the snapshot was looked up. A [`Snapshot`] has the same fields.
+#[derive(Clone, Debug)]
+pub struct Found {
+    pub name: String,
+    pub id: VolumeId,
+    pub volume_id: VolumeId,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Deleted {
+    pub deleted: Vec<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct RolledBack {
+    pub rolled_back: Vec<String>,
+}
+
+impl Client {
+    /// Finds each of the snapshots in turn, or fails.
+    pub async fn find_snapshots(&self, names: &[String]) -> Result<Vec<Found>> {
+        let mut found = BTreeMap::new();
+        for (cell, names) in self.by_cell(names).await? {
+            let reports = cell.ask(&FindSnapshots { names: names.clone() }).await??;
+            found.extend(names.into_iter().zip(reports));
+        }
+        let find = |name: &String| {
+            let report = found.get(name).ok_or_else(|| no_such_snapshot(name))?;
+            Ok(Found { name: name.clone(), id: report.info.id, volume_id: report.volume })
+        };
+        names.iter().map(find).collect()
+    }
+
+    /// Returns the client of the snapshot's cell, and the snapshot's report.
+    pub(crate) async fn describe_snapshot(&self, snapshot: &Named) -> Result<(&Client, SnapshotReport)> {
+        let cell = self.cell_of_volume(&snapshot.name).await?;
+        let report = cell.ask(&FindSnapshots { names: vec![snapshot.name.clone()] }).await??.pop();
+        let report = report.ok_or_else(|| no_such_snapshot(&snapshot.name))?;
+        snapshot.check(report.info.id).map(|()| (cell, report))
+    }
+
+    /// Skips those that have been deleted already. Without `force`, it is refused if one has a client.
+    pub async fn delete_snapshots(&self, snapshots: &[Found], force: bool) -> Result<Deleted> {
+        let delete = async |cell: &Client, snapshots: &[&Found]| {
+            cell.order(&DeleteSnapshots { snapshots: snapshots.iter().map(|it| it.id).collect(), force })
+                .await
+        };
+        Ok(Deleted { deleted: self.in_each_cell(snapshots, delete).await? })
+    }
+
+    /// Makes volumes as they were at these snapshots. It is refused if somebody else has rolled one back since it was found.
+    pub async fn roll_back(&self, request: &RequestId, snapshots: &[Found]) -> Result<RolledBack> {
+        let request = request.number("roll back", Vec::from_iter(snapshots.iter().map(|it| it.id)));
+        let roll_back = async |cell: &Client, snapshots: &[&Found]| {
+            let targets = snapshots.iter().map(|it| RollbackTarget { volume: it.volume_id, snapshot: it.id });
+            cell.order(&RollBack { request, targets: targets.collect() }).await
+        };
+        Ok(RolledBack { rolled_back: self.in_each_cell(snapshots, roll_back).await? })
+    }
+
+    /// Each cell does all of its part or none. If one refuses, the error says what the others have done.
+    async fn in_each_cell(
+        &self,
+        snapshots: &[Found],
+        act: impl AsyncFn(&Client, &[&Found]) -> Result<()>,
+    ) -> Result<Vec<String>> {
+        let (mut by_cell, mut done) = (BTreeMap::<CellId, Vec<_>>::new(), Vec::new());
+        snapshots.iter().for_each(|snapshot| by_cell.entry(snapshot.id.cell).or_default().push(snapshot));
+        for (cell, snapshots) in by_cell {
+            match act(self.cell_numbered(cell).await?, &snapshots).await {
+                Ok(()) => done.extend(snapshots.iter().map(|snapshot| &snapshot.name)),
+                Err(why) if done.is_empty() => return Err(why),
+                Err(why) => {
+                    return Err(why.context(format!("this was done only for {}", some_of(&done))).in_part());
+                }
+            }
+        }
+        Ok(snapshots.iter().map(|snapshot| snapshot.name.clone()).collect())
+    }
+}
+
+fn no_such_snapshot(name: &str) -> weir_wire::AdminError {
+    refusal!(NoSuchSnapshot, "there is no snapshot '{name}'").volume(name)
+}

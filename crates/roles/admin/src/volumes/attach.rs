@@ -1,0 +1,171 @@
+//! Gives a volume to a VM, and takes it back.
+
+use std::time::Duration;
+
+use serde::Serialize;
+use weir_core::compat::{Added, Gate};
+use weir_wire::admin::{
+    AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, GetStatus, VolumeReport,
+};
+use weir_wire::writers::{Attachment, AttachmentId};
+use weir_wire::{AdminError, refusal};
+
+use super::migration;
+use crate::{Client, Named, RequestId, Result};
+
+/// This is far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
+const FENCED_WITHIN: Duration = Duration::from_secs(60);
+const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+
+#[derive(Clone, Debug)]
+pub struct Attach {
+    pub volume: Named,
+    pub gateway: String,
+    /// Where clients reach the gateway. By default it is what the gateway says.
+    pub address: Option<String>,
+    pub mode: AttachMode,
+    pub accepts_late_writes: bool,
+    /// The volume's `attachments_revision`, as the caller has seen it. With it, a late repeat ends no attachment that has
+    /// been made since, and does not attach again after a detach.
+    pub revision: Option<u64>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Attached {
+    #[serde(skip)]
+    pub id: AttachmentId,
+    pub uri: String,
+    pub export: String,
+    pub gateway: String,
+}
+
+#[derive(Clone, Debug)]
+pub struct Detach {
+    pub volume: Named,
+    pub ending: Ending,
+    /// This is as in [`Attach`]. An ending that names its attachment needs none.
+    pub revision: Option<u64>,
+}
+
+/// A migration is named by the attachment of its target. By default the latest is meant.
+#[derive(Clone, Copy, Debug)]
+pub enum Ending {
+    All,
+    /// One attachment of a shared volume or of a migration, whoever uses it.
+    One(AttachmentId),
+    /// A migration's target, if its source is connected.
+    AbortMigration(Option<AttachmentId>),
+    /// A migration's source, if its target is connected.
+    CompleteMigration(Option<AttachmentId>),
+}
+
+#[derive(Debug, Serialize)]
+pub struct Detached {
+    pub name: String,
+    /// The gateways of the attachments that have ended. A repeat finds none.
+    pub detached_from: Vec<String>,
+}
+
+impl Client {
+    pub async fn attach(&self, request: &RequestId, attach: Attach) -> Result<Attached> {
+        let Attach { volume, gateway, address, mode, accepts_late_writes, revision } = attach;
+        let (cell, mut volume) = self.describe(&volume).await?;
+        // An attachment's identifier is this plus the revision at which it is made. So a repeat finds its own, and once
+        // that has ended, gets another: the URI of an attachment that has ended must never write again.
+        let base = request.number("attach", (volume.info.id, &gateway, &address, mode, accepts_late_writes));
+        let is_own = |it: &&Attachment| it.id.0.wrapping_sub(base) <= volume.attachments.revision;
+        let own = volume.attachments.all().find(is_own).cloned();
+        volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
+        let attachment = match own {
+            Some(own) => own,
+            None => {
+                let address = match address {
+                    Some(address) => address,
+                    None => self.address_of(cell, &gateway).await?,
+                };
+                if mode == AttachMode::Migrate
+                    && let Some(old) = migration::in_the_way(cell, &volume).await?
+                {
+                    change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
+                    volume = cell.describe_again(&volume.info).await.map_err(AdminError::in_part)?;
+                }
+                let id = AttachmentId(base.wrapping_add(volume.attachments.revision));
+                Attachment { id, gateway, address, accepts_late_writes: Added::always(accepts_late_writes) }
+            }
+        };
+        change(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode)).await?;
+        let export = attachment.export_name(&volume.info.name);
+        let uri = self.nbd_uri(&attachment.address, &export);
+        Ok(Attached { id: attachment.id, uri, export, gateway: attachment.gateway })
+    }
+
+    /// Returns once the attachments that have ended can write no more.
+    pub async fn detach(&self, Detach { volume, ending, revision }: Detach) -> Result<Detached> {
+        let (cell, mut volume) = self.describe(&volume).await?;
+        volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
+        let all = || volume.attachments.all();
+        let one = |id| {
+            (AttachmentChange::DetachOne(Gate::ALWAYS, id), Vec::from_iter(all().filter(|it| it.id == id)))
+        };
+        let plan = match ending {
+            Ending::All => Some((AttachmentChange::Detach, all().collect())),
+            Ending::One(id) => Some(one(id)),
+            Ending::AbortMigration(named) => {
+                migration::to_abort(cell, &volume, named).await?.or(named).map(one)
+            }
+            Ending::CompleteMigration(named) => {
+                let id = migration::to_complete(cell, &volume, named).await?;
+                let gate = Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?;
+                Some((
+                    AttachmentChange::CompleteMigration(gate, id),
+                    all().take_while(|it| it.id != id).collect(),
+                ))
+            }
+        };
+        let mut detached_from = Vec::new();
+        // Even with nothing to end, an earlier command may have been interrupted before its fence was complete.
+        if let Some((how, ended)) = plan {
+            change(cell, &volume, how).await?;
+            detached_from.extend(ended.iter().map(|attachment| attachment.gateway.clone()));
+        }
+        Ok(Detached { name: volume.info.name, detached_from })
+    }
+
+    /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
+    async fn address_of(&self, cell: &Client, gateway: &str) -> Result<String> {
+        let find = FindGateway { name: gateway.into() };
+        let mut address = self.nbd_address_of(gateway);
+        if address.is_none() {
+            address = cell.ask(&find).await?;
+        }
+        if address.is_none() {
+            address = self.ask_each(&find).await?.into_iter().flatten().flatten().next();
+        }
+        address.ok_or_else(|| {
+            refusal!(
+                NoSuchGateway,
+                "no gateway '{gateway}' is running. If it is yet to start, give its --address"
+            )
+            .gateway(gateway)
+        })
+    }
+}
+
+/// Returns once no attachment that has ended can write any more.
+async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
+    let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
+    let (name, deadline) = (&volume.info.name, cell.host().now() + FENCED_WITHIN);
+    let mut fence = cell.order(&call).await?;
+    while fence == Fence::Pending {
+        if cell.host().now() >= deadline {
+            return Err(refusal!(
+                ChangePending,
+                "the change is recorded, but the last writer of '{name}' may not have stopped yet: see `weir status`"
+            )
+            .volume(name));
+        }
+        cell.host().sleep(BETWEEN_TRIES).await;
+        fence = cell.order(&call).await.map_err(AdminError::in_part)?;
+    }
+    Ok(())
+}

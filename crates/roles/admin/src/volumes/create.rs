@@ -1,0 +1,69 @@
+//! Makes volumes, empty or from a snapshot.
+
+use serde::Serialize;
+use weir_core::{CellId, Policy};
+use weir_wire::admin::CreateVolumes;
+use weir_wire::snapshots::CloneSnapshot;
+
+use crate::sighting::{NOBODY, seen};
+use crate::{Client, Named, RequestId, Result};
+
+#[derive(Clone, Debug)]
+pub struct Create {
+    pub names: Vec<String>,
+    pub size_bytes: u64,
+    pub policy: Policy,
+    pub shared: bool,
+    pub tenant: Option<String>,
+    /// By default, each volume goes to the cell with the most room.
+    pub cell: Option<CellId>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Created {
+    pub created: Vec<String>,
+}
+
+#[derive(Clone, Debug)]
+pub struct MakeClones {
+    pub snapshot: Named,
+    pub names: Vec<String>,
+    pub shared: bool,
+    /// By default, the clones belong to the snapshot's tenant.
+    pub tenant: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Cloned {
+    pub created: Vec<String>,
+    pub origin: String,
+}
+
+impl Client {
+    /// Creates all of the volumes, or none.
+    pub async fn create_volumes(&self, request: &RequestId, create: Create) -> Result<Created> {
+        let Create { names, size_bytes, policy, shared, tenant, cell } = create;
+        let request = request.number("create", (&names, size_bytes, policy, shared, &tenant, cell));
+        let call = CreateVolumes { request, names, size_bytes, policy, shared, tenant, cell };
+        self.order(&call).await?;
+        Ok(Created { created: call.names })
+    }
+
+    /// Creates all of the clones, or none.
+    pub async fn clone_snapshot(&self, request: &RequestId, clones: MakeClones) -> Result<Cloned> {
+        let MakeClones { snapshot, names, shared, tenant } = clones;
+        let call = |id| CloneSnapshot {
+            request: request.number("clone", (&snapshot.name, &names, shared, &tenant)),
+            snapshot: snapshot.name.clone(),
+            names: names.clone(),
+            shared,
+            tenant: tenant.clone(),
+            seen: seen([id]),
+        };
+        match self.describe_snapshot(&snapshot).await {
+            Ok((_, found)) => self.order(&call(found.info.id)).await?,
+            Err(missed) => self.unless_repeated(missed, &call(NOBODY)).await?,
+        }
+        Ok(Cloned { created: names, origin: snapshot.name })
+    }
+}

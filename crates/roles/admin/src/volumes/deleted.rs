@@ -1,0 +1,125 @@
+//! Lists the deleted volumes that are still kept, brings them back, and purges them.
+
+use serde::Serialize;
+use weir_core::{CellId, VolumeId};
+use weir_wire::names::{DeletedVolume, ListDeleted, PurgeVolumes, UndeleteVolume};
+use weir_wire::refusal;
+
+use crate::phrase::some_of;
+use crate::request::as_text;
+use crate::sighting::NOBODY;
+use crate::{Client, Listing, RequestId, Result};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Kept {
+    /// The name that it had, which may be another volume's by now.
+    pub name: String,
+    #[serde(serialize_with = "as_text")]
+    pub id: VolumeId,
+    pub cell: CellId,
+    pub tenant: Option<String>,
+    pub size_bytes: u64,
+    pub stored_bytes: u64,
+    pub raw_bytes: u64,
+    pub kept_for_seconds: u64,
+}
+
+impl From<DeletedVolume> for Kept {
+    fn from(DeletedVolume { info, stored_bytes, raw_bytes, kept_for, .. }: DeletedVolume) -> Self {
+        Self {
+            name: info.name,
+            id: info.id,
+            cell: info.id.cell,
+            tenant: info.tenant,
+            size_bytes: info.size_bytes,
+            stored_bytes,
+            raw_bytes,
+            kept_for_seconds: kept_for.as_secs(),
+        }
+    }
+}
+
+#[derive(Clone, Debug)]
+pub struct Undelete {
+    pub name: String,
+    /// Which one is meant, if several had that name. It is written as in the list of those that are kept.
+    pub id: Option<String>,
+    pub new_name: Option<String>,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Undeleted {
+    pub name: String,
+    #[serde(serialize_with = "as_text")]
+    pub id: VolumeId,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Purged {
+    pub purged: Vec<String>,
+    pub raw_bytes: u64,
+}
+
+impl Client {
+    /// Lists the deleted volumes that had one of the `names`, or all if none is given. It fails if one of the names has none.
+    pub async fn list_deleted(&self, names: &[String]) -> Result<Listing<Kept>> {
+        self.own_cells().await?;
+        let (listed, silence) = self.ask_those_up(&ListDeleted).await?;
+        let mut kept = Vec::from_iter(listed.into_iter().flatten().map(Kept::from));
+        kept.retain(|volume| names.is_empty() || names.contains(&volume.name));
+        kept.sort_by(|a, b| a.name.cmp(&b.name));
+        match names.iter().find(|&name| kept.binary_search_by(|volume| volume.name.cmp(name)).is_err()) {
+            // A silent cell may have the volume.
+            Some(name) => Err(silence.unwrap_or_else(|| {
+                refusal!(NoSuchDeletedVolume, "no deleted volume '{name}' is kept").volume(name)
+            })),
+            None => Listing::new(kept, silence),
+        }
+    }
+
+    pub async fn undelete_volume(&self, request: &RequestId, undelete: Undelete) -> Result<Undeleted> {
+        let name = undelete.new_name.clone().unwrap_or_else(|| undelete.name.clone());
+        let request = request.number("undelete", (&undelete.name, &undelete.id, &name));
+        let call = |volume| UndeleteVolume { request, volume, name: name.clone() };
+        let id = match self.choose_deleted(undelete).await {
+            Ok(id) => self.order(&call(id)).await.map(|()| id)?,
+            Err(missed) => {
+                self.unless_repeated(missed, &call(NOBODY)).await?;
+                self.describe(&(&name).into()).await?.1.info.id
+            }
+        };
+        Ok(Undeleted { name, id })
+    }
+
+    async fn choose_deleted(&self, Undelete { name, id, .. }: Undelete) -> Result<VolumeId> {
+        let Listing { items: mut kept, left_out } = self.list_deleted(std::slice::from_ref(&name)).await?;
+        let choice = some_of(&Vec::from_iter(kept.iter().map(|volume| volume.id.to_string())));
+        kept.retain(|volume| id.as_ref().is_none_or(|id| *id == volume.id.to_string()));
+        match (left_out.filter(|_| id.is_none() || kept.is_empty()), &kept[..]) {
+            (Some(silence), _) => Err(silence.context(format!(
+                "a cell that does not answer may keep a deleted volume '{name}' too, so wait for it or give --id with one of {choice}"
+            ))),
+            (None, [volume]) => Ok(volume.id),
+            (None, _) => Err(refusal!(Ambiguous, "say which deleted volume '{name}' is meant, with --id and one of {choice}").volume(name)),
+        }
+    }
+
+    /// Frees the space of volumes that [`Self::list_deleted`] has listed. Those that have gone since are skipped.
+    pub async fn purge_volumes(&self, volumes: &[Kept]) -> Result<Purged> {
+        self.purge_by_id(volumes.iter().map(|volume| volume.id).collect()).await?;
+        Ok(Purged {
+            purged: volumes.iter().map(|volume| volume.name.clone()).collect(),
+            raw_bytes: volumes.iter().map(|volume| volume.raw_bytes).sum(),
+        })
+    }
+
+    pub(super) async fn purge_by_id(&self, mut volumes: Vec<VolumeId>) -> Result<()> {
+        volumes.sort_unstable();
+        for (nth, volumes) in volumes.chunk_by(|one, other| one.cell == other.cell).enumerate() {
+            let cell = self.cell_numbered(volumes[0].cell).await?;
+            let purged = cell.order(&PurgeVolumes { volumes: volumes.to_vec() }).await;
+            purged.map_err(|why| if nth > 0 { why.in_part() } else { why })?;
+        }
+        Ok(())
+    }
+}

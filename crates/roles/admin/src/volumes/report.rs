@@ -1,0 +1,134 @@
+//! What callers are told about volumes.
+
+use serde::Serialize;
+use weir_core::{CellId, Policy, VolumeId};
+use weir_wire::admin::{ListClients, ListVolumes, VolumeReport};
+use weir_wire::usage::Caps;
+use weir_wire::writers;
+
+use crate::request::as_text;
+use crate::{Client, Listing, Named, Result};
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Attachment {
+    pub gateway: String,
+    pub uri: String,
+    pub accepts_late_writes: bool,
+}
+
+#[derive(Clone, Debug, Serialize)]
+pub struct Volume {
+    pub name: String,
+    /// A rollback changes this.
+    #[serde(serialize_with = "as_text")]
+    pub id: VolumeId,
+    /// This stays for as long as the volume does, and no other volume gets it.
+    #[serde(serialize_with = "as_text")]
+    pub lasting_id: VolumeId,
+    pub cell: CellId,
+    pub size_bytes: u64,
+    #[serde(skip)]
+    pub policy: Policy,
+    pub copies: u8,
+    pub stripe: Option<String>,
+    pub shared: bool,
+    pub caps: Caps,
+    pub tenant: Option<String>,
+    pub owner: Option<String>,
+    pub attachment: Option<Attachment>,
+    /// The attachments that will take over at their first write.
+    pub migrations: Vec<Attachment>,
+    /// The attachments of a shared volume, which all write.
+    pub sharers: Vec<Attachment>,
+    /// This rises with each change to the attachments.
+    pub attachments_revision: u64,
+    pub stored_bytes: u64,
+    pub raw_bytes: u64,
+    pub garbage_bytes: u64,
+    pub extents: u64,
+    pub striped_extents: u64,
+    /// The snapshot that it was cloned from, until it is flattened.
+    pub origin: Option<String>,
+    pub inherited_bytes: u64,
+    pub flattening: bool,
+    pub converting_bytes: u64,
+    pub snapshots: u64,
+    pub snapshot_raw_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct VolumeInUse {
+    #[serde(flatten)]
+    pub volume: Volume,
+    /// Its clients, in words.
+    pub clients: Vec<String>,
+}
+
+impl Volume {
+    /// Returns what means this volume, and no other that is given its name.
+    pub fn named(&self) -> Named {
+        Named::with_id(&self.name, self.lasting_id)
+    }
+
+    fn new(client: &Client, report: VolumeReport) -> Self {
+        let with_uri = |attachment: &writers::Attachment| Attachment {
+            gateway: attachment.gateway.clone(),
+            accepts_late_writes: attachment.accepts_late_writes(),
+            uri: client.nbd_uri(&attachment.address, &attachment.export_name(&report.info.name)),
+        };
+        Self {
+            lasting_id: report.lasting_id(),
+            attachments_revision: report.attachments.revision,
+            attachment: report.attachments.holder.as_ref().map(with_uri),
+            migrations: report.attachments.successors.iter().map(with_uri).collect(),
+            sharers: report.attachments.sharers().iter().map(with_uri).collect(),
+            name: report.info.name,
+            id: report.info.id,
+            cell: report.info.id.cell,
+            size_bytes: report.info.size_bytes,
+            policy: report.info.policy,
+            copies: report.info.policy.copies(),
+            stripe: report.info.policy.stripe().map(|stripe| stripe.to_string()),
+            shared: report.info.shared,
+            caps: report.info.caps,
+            tenant: report.info.tenant,
+            owner: report.owner,
+            stored_bytes: report.stored_bytes,
+            raw_bytes: report.raw_bytes,
+            garbage_bytes: report.garbage_bytes,
+            extents: report.extents,
+            striped_extents: report.striped_extents,
+            origin: report.origin,
+            inherited_bytes: report.inherited_bytes,
+            flattening: report.info.is_flattening,
+            converting_bytes: report.converting_bytes,
+            snapshots: report.snapshots,
+            snapshot_raw_bytes: report.snapshot_raw_bytes,
+        }
+    }
+}
+
+impl Client {
+    /// Lists the volumes in the order of their names.
+    pub async fn list_volumes(&self) -> Result<Listing<Volume>> {
+        let (listed, silence) = self.ask_those_up(&ListVolumes).await?;
+        let mut volumes =
+            Vec::from_iter(listed.into_iter().flatten().map(|report| Volume::new(self, report)));
+        volumes.sort_by(|a, b| a.name.cmp(&b.name));
+        Listing::new(volumes, silence)
+    }
+
+    pub async fn volume(&self, volume: &Named) -> Result<Volume> {
+        Ok(Volume::new(self, self.describe(volume).await?.1))
+    }
+
+    /// Also asks the gateways who uses the volume.
+    pub async fn volume_in_use(&self, volume: &Named) -> Result<VolumeInUse> {
+        let (cell, report) = self.describe(volume).await?;
+        let list = cell.ask(&ListClients { volumes: vec![report.info.id] }).await?;
+        Ok(VolumeInUse {
+            volume: Volume::new(self, report),
+            clients: list.in_words().map(|(_, words)| words).collect(),
+        })
+    }
+}
