@@ -21,7 +21,7 @@ The seeds excuse nothing now, and have slow links and attachments of shared volu
 - Multi-conn is no longer advertised for writing, so `nbdcopy` writes over one connection. `weir bench` can no longer tell from a URI that `--connections` will not work.
 - A detach has the owner release the volume, which can cost the other clients their connections.
 - Version 9 adds the attachments to the record, and one to each forwarded write. The rule for the plain URI needs no new format, so it holds at once, while its remedy has to
-  [wait for the end of the upgrade](../docs/abandoned-writes.md#during-the-upgrade-from-010). That was chosen over keeping the guesses until then, since a right answer comes first.
+  wait for the end of the upgrade. That was chosen over keeping the guesses until then, since a right answer comes first.
 
 **What was not kept.** A trial with the last sequence that the gateway happened to have heard, and the last 4,096 writes, was safe, but closed most connections at their first write.
 Asking the owner in every handshake made a mere opening claim a volume that nobody owned, so the lookup now says when there is nobody to ask.

@@ -5,20 +5,16 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 
 | | Cause | Tests |
 |---|---|---|
-| L3 | What is left of it: version 8 keeps no record of a node's disks. See [the rest](bug-late-disks.md#former-stand-ins-before-an-upgrade-is-finished). | [`nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/stand_ins.rs) |
 | L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/metadata/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/metadata/found_stripes.rs) |
 | P13 | Nothing replaces a lost page of the map, so writes to its blocks wait in the summary, which is bounded. See [the rest](bug-lost-page.md#what-is-left). | [`a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
-| P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot at version 8 or after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8`](../crates/testing/sim/tests/scenarios/metadata/restores.rs), and 4 more there |
+| P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | and 4 more there |
 | P49 | After a restore, restarted nodes [are believed only all together](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty), since the others may have been rolled back. | [`trying_an_older_backup_does_not_wait_for_a_missing_copy_of_a_log_after_a_blackout`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
-| P49 | A node of version 8 does not say [whether its piece is sealed](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). | [`one_restarted_node_proves_no_end_after_a_restore_before_an_upgrade_is_finished`](../crates/protocols/wire/src/log_end.rs) |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
-| P49 | Flash that the journal left at version 8 [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | [`nor_is_it_if_the_journal_has_moved_at_version_8`](../crates/roles/node/tests/node/late_disks.rs) |
+| P49 | Flash that the journal left at version 8 [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | None: no rig writes such flash any more |
 | P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`restores_need_no_acceptance_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
-| P25 | What is left of it: stand-ins are taken in time only from version 9. See [why](bug-late-disks.md#blank-files-before-an-upgrade-is-finished-p25). | [`a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/stand_ins.rs) |
-| P25 | Version 8 has no place in the store for the disks on which a node was drained. See [the rest](bug-late-disks.md#a-drained-node-lost-its-drain). | [`so_it_is_after_a_failover_before_an_upgrade_is_finished`](../crates/testing/sim/tests/scenarios/disks/unmounted_nodes.rs) |
 | P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/disks/unmounted_nodes.rs) |
 | S2 | What is left of it: slots from before version 9 have no signatures, and nothing rewrites them for that. In such an extent one node can also cut off the last append. See [the rest](bug-rogue-node.md#what-is-left). | [`a_false_copy_from_before_version_9_is_read_around`](../crates/testing/sim/tests/scenarios/redundancy/false_slots.rs), [`one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9`](../crates/logic/core/src/log_end/tests.rs) |
 | S2 | With one piece to spare, [nothing tells](bug-false-piece-believed.md#what-is-left) which piece of an unsigned stripe is wrong. | [`a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree`](../crates/testing/sim/tests/scenarios/redundancy/false_slots.rs) |
@@ -37,7 +33,7 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P20 | A trim's record needs all its copies, so [no fix is possible](bug-repair-takes-all-room.md). | [`a_trim_is_taken_with_fewer_failure_domains_than_copies`](../crates/testing/sim/tests/scenarios/space/full_cells.rs), and 1 more there |
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | P16 | The fix for L7 waits for the third copy. [Its entry](bug-guessed-log-end.md#what-could-not-be-kept) shows why the data and the 15 s cannot both be kept. | [`a_volume_with_three_copies_serves_within_fifteen_seconds_unaided`](../crates/testing/sim/tests/scenarios/takeovers/blackout.rs), and 1 more there |
-| P16 | The disks of release 0.1.0 do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
+| P16 | For a few seconds after a disk is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
 | P52 | What is left of it: a cell that may be changed without a witness cannot be passed over later. [Its entry](bug-silent-cell.md#what-cannot-be-fixed) has the proof. | [`a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down`](../crates/testing/sim/tests/scenarios/cells/directory_stores.rs), and 1 more there, [`a_volume_is_created_while_all_other_cells_are_down`](../crates/testing/sim/tests/scenarios/cells/directory_witnesses.rs) |
 | M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |

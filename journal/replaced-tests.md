@@ -136,3 +136,19 @@ Two that give `--no-more-nodes` are as strict, but no longer try the plain comma
 | `after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty` no longer lets two nodes outvote a third, or do without it | It asserted [the bug](bug-restore-serves-old-bytes.md#two-more-ways-to-make-a-written-extent-look-empty) |
 | `the_last_writes_to_a_lost_leaf_do_not_hang_the_volume_while_one_of_their_copies_is_away` accepts a loss where status doubts the end of an empty extent | **Weaker**, as an independent tester judged: Weir now does less. The old test is back as the expected failure `the_last_writes_to_a_lost_leaf_need_no_loss_to_be_accepted` |
 | `trying_an_older_backup_does_not_cut_off_the_end_of_a_log` keeps the nodes running through its first restore | **Weaker**, as an independent tester judged. It wanted two restarted nodes to end a log without the third, which [can give older bytes](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty). Its assertions are the same, and the old test is the expected failure after it. `trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_is_then_forgotten` checks the bytes after a blackout |
+
+## The end of version 8
+
+This release runs in no cell of version 8, and every rig now starts at the current version.
+
+| Change | Why |
+|---|---|
+| Deleted from the directory's scenarios: `a_deletion_of_a_volume_that_was_rolled_back_at_version_8…`, and the four whose names end in `at_version_8` | Their subject is gone: every cell now records its directory, so the comparison of names and the giving up of overdue requests have been deleted. Their twins for later versions stay |
+| Deleted from the restores' scenarios: `nor_does_a_backup_of_version_8`, `nor_anything_that_it_encodes_at_version_8`, and `a_gateway_of_version_8_that_starts_beside_an_old_store_accepts_the_right_one` | Such a store or gateway is refused now |
+| Deleted: `the_end_of_a_use_leaves_no_trace_in_the_store_before_version_9`, `nor_do_former_stand_ins_acknowledge_that_before_an_upgrade_is_finished` and `former_stand_ins_are_used_on_an_operator_s_word_before_an_upgrade_is_finished` | They were about cells without the records of version 9 |
+| Deleted expected failures: `nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`, `a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_is_it_if_the_journal_has_moved_at_version_8` | This release cannot run as they need. The last one's flash can still exist, so its known issue stays |
+| `a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished` lost its mark, and `so_it_is_after_a_failover_before_an_upgrade_is_finished` became a case of the test before it | Stricter: they pass |
+| `a_store_of_version_8_reports_that_its_nodes_have_switched_the_next_on` became `a_backup_from_before_an_upgrade_was_finished_does_not_hide_that_there_is_no_going_back`, and other cases "before an upgrade" go from 9 to 10 | As strict |
+| `a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished` has seven nodes | Version 9 doubts both nodes, so on four it rightly refuses the drain |
+| The tests of forged frames turn a stopped node's journal into one without a secret, and those of unsigned extents write without checked jobs | As strict. No rig writes version 8 any more |
+| Three tests of the node count a receipt in an append's time and bytes, and expect the fields of version 9 | They had run only a journal that no new cell uses |

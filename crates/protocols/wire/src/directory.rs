@@ -240,8 +240,6 @@ pub struct CheckClone {
 }
 
 /// Checks that the volumes can be deleted. The call is refused if one of them has a snapshot.
-///
-/// Before version 9, one without names stands in for [`WatchCell::can_undelete`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CheckDeletion {
     pub names: Vec<String>,

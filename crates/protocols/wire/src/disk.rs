@@ -6,6 +6,7 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use weir_core::PieceId;
 use weir_core::compat::Added;
+use weir_core::compat::ClusterVersion;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -72,6 +73,8 @@ pub struct Disks {
     pub inventory_version: u64,
     /// How many more pieces the node can list. It says so only while some spindle's table is fuller than its pages.
     pub free_entries: Added<9, u64>,
+    /// The highest version that a controller has named to the node. An earlier release refuses its disks.
+    pub cluster_version: Added<10, ClusterVersion>,
     /// The node has started without its journal, and has not read it since.
     pub lacks_journal: Added<9, bool>,
     pub mounts: Added<9, Mounts>,
@@ -180,8 +183,8 @@ impl fmt::Display for ErrorCounts {
     }
 }
 
-/// Returns the start of the warning that a node's drained disks will not become empty. Those who wait for a drain look
-/// for it, since a status of version 8 has no field that says so.
+/// Returns the start of the warning that a node's drained disks will not become empty. A status of version 9 has no codes,
+/// so there it is known by these words.
 pub fn stuck_drain(node: &str) -> String {
     format!("What is left on the draining disks of {node} cannot be moved")
 }

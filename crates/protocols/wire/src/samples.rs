@@ -23,7 +23,6 @@ fn formats_match_their_samples() {
     weir_samples::check("wire", |samples| {
         crate::visit_calls(samples);
         samples.of::<Destination>("relay");
-        // Version 8 is sent this too, and does not read it.
         if samples.version() >= 9 {
             samples.of::<Addressee>("addressee");
         }

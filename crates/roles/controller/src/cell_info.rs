@@ -58,7 +58,7 @@ impl CellInfo {
         let is_new = stored.is_none();
         let mut record = stored.unwrap_or(CellRecord {
             id: cx.config.cell,
-            cluster_version: ClusterVersion::OF_THIS_RELEASE,
+            cluster_version: cx.config.first_version,
             ..CellRecord::default()
         });
         // A history that the store has lost may have given the next numbers to gateways that still use them. The

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
 use weir_core::CellId;
+use weir_core::compat::ClusterVersion;
 use weir_placement::RepairModel;
 use weir_wire::control::NodeProfile;
 
@@ -30,6 +31,8 @@ pub struct Config {
     /// No job is taken on its worker's word, and new extents get keys. That is pointless without credentials, since
     /// anybody can then delete any piece.
     pub checks_jobs: bool,
+    /// The version with which a new cell begins. Only tests of an upgrade ask for the one before this release's.
+    pub first_version: ClusterVersion,
     /// A leader ends its term once it has issued this many fencing tokens. A term has room for fewer than 2^32.
     pub fencing_tokens_per_term: u32,
     /// By default, it follows from the size of the smallest node.
@@ -57,6 +60,7 @@ impl Config {
             keep_deleted: Duration::from_secs(86_400),
             may_lower_failure_domain: false,
             checks_jobs: true,
+            first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: 1 << 31,
             max_extent_slots: None,
             heat_half_life: None,

@@ -4,7 +4,7 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use futures::lock::{Mutex, MutexGuard};
+use futures::lock::Mutex;
 use weir_core::compat::{Added, Gate};
 use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
@@ -27,8 +27,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(3);
 const RETRY_PAUSE: Duration = Duration::from_millis(200);
 /// This is well within the time that a gateway waits for the directory.
 const ASKED_BEFORE_DENIAL: Duration = Duration::from_millis(200);
-/// A cell's volumes are listed this often even if nothing has changed, to find out whether a cell of version 8 has been
-/// restored from a backup.
+/// A cell's volumes are listed this often even if nothing seems to have changed.
 const VOLUME_LIST_EVERY: Duration = Duration::from_secs(300);
 const STRANGER: &str = "; a controller at its addresses has another store, and belongs to another cluster. \
     If that is the cell that is meant, empty the directory's store";
@@ -55,15 +54,13 @@ pub struct Reconciler {
     /// Each volume list comes with a permit for one change, and voids the permit before it. So this lock is held from
     /// asking for a list until its permit has been used.
     permit_in_use: Mutex<()>,
-    /// This is there once the cell has been found to have version 9.
-    gate: Cell<Option<Gate<9>>>,
+    /// A term's first list only looks at what the cell has on record, so that the store is checked before that is replaced.
+    has_looked: Cell<bool>,
     /// The version of the directory's store that the cell is believed to have on record. The store has been checked
     /// against it.
     recorded: Cell<Option<MetadataVersion>>,
     /// This is held during a call that replaces that version.
     recording: Mutex<()>,
-    /// At version 8, this is held from the look at a volume until its size or tenant has been changed.
-    changing: Mutex<()>,
     has_work: Cell<bool>,
     work_arrived: Signal,
     /// Why the last attempt failed, if it did.
@@ -83,10 +80,9 @@ impl Reconciler {
             refuses_creation: Cell::default(),
             has_met_stranger: Cell::default(),
             permit_in_use: Mutex::default(),
-            gate: Cell::default(),
+            has_looked: Cell::default(),
             recorded: Cell::default(),
             recording: Mutex::default(),
-            changing: Mutex::default(),
             has_work: Cell::new(false),
             work_arrived: Signal::default(),
             last_error: RefCell::default(),
@@ -119,11 +115,6 @@ impl Reconciler {
     pub async fn room(&self, copies: u8, limit: Duration) -> Result<Room, NoRoom> {
         let answer = self.controllers.try_each(&GetRoom { cell: self.cell, copies }, limit).await;
         answer.map_err(|why| NoRoom::Unreachable(why.into()))?.map_err(NoRoom::Refused)
-    }
-
-    /// Returns a field for a call to the cell, which is empty unless that is known to read it.
-    pub fn if_switched_on<T>(&self, value: T) -> Added<9, T> {
-        self.gate.get().map(|gate| Added::new(gate, value)).unwrap_or_default()
     }
 
     /// Calls the cell's leader, and keeps trying for as long as a failover in the cell may take.
@@ -184,11 +175,6 @@ impl Reconciler {
         self.controllers.try_each(&call, CALL_TIMEOUT).await.map_err(AdminError::from)
     }
 
-    /// Keeps other changes of size or tenant away from a cell that cannot tell whether they have overtaken a check.
-    pub async fn take_turn_at_version_8(&self) -> Option<MutexGuard<'_, ()>> {
-        if self.gate.get().is_none() { Some(self.changing.lock().await) } else { None }
-    }
-
     /// Has the cell grow a volume, and keeps trying until the `timeout`.
     pub async fn grow(
         &self,
@@ -197,8 +183,7 @@ impl Reconciler {
         checked: Checked,
         timeout: Duration,
     ) -> Result<(), AdminError> {
-        let Some(gate) = self.gate.get() else { return self.call(&leader.host, call, timeout).await? };
-        let mut growth = GrowAdmitted { gate, permit: None, call: call.clone(), checked };
+        let mut growth = GrowAdmitted { gate: Gate::ALWAYS, permit: None, call: call.clone(), checked };
         if growth.checked.tenant.is_none() {
             return self.call(&leader.host, &growth, timeout).await.map_err(AdminError::in_part)?.map(drop);
         }
@@ -265,8 +250,7 @@ impl Reconciler {
         let change = async {
             loop {
                 let outcome = match self.permit_new_tenant(leader, call, &checked).await {
-                    Ok(Some(change)) => self.controllers.call(&change).await,
-                    Ok(None) => self.controllers.call(call).await.map(|()| Marking::Done),
+                    Ok(change) => self.controllers.call(&change).await,
                     Err(_) => Ok(Marking::TryAgain),
                 };
                 if outcome? == Marking::Done {
@@ -281,21 +265,19 @@ impl Reconciler {
         outcome
     }
 
-    /// Returns None for a cell of version 8.
     async fn permit_new_tenant(
         &self,
         leader: &Leader,
         call: &SetTenant,
         checked: &Checked,
-    ) -> Result<Option<ChangeTenant>, AdminError> {
+    ) -> Result<ChangeTenant, AdminError> {
         let _permit_in_use = self.permit_in_use.lock().await;
         let permit = self.list(leader).await?.permit;
-        let Some(gate) = self.gate.get() else { return Ok(None) };
         let note = |index: &mut VolumeIndex| {
             call.tenant.iter().for_each(|tenant| index.note_new_tenant(self.cell, &call.name, tenant))
         };
         leader.change(note).await?;
-        Ok(Some(ChangeTenant { gate, permit, call: call.clone(), checked: checked.clone() }))
+        Ok(ChangeTenant { gate: Gate::ALWAYS, permit, call: call.clone(), checked: checked.clone() })
     }
 
     pub async fn serve(&self, leader: &Leader) {
@@ -308,10 +290,6 @@ impl Reconciler {
                 tracing::warn!("{}", self.describe_error());
             }
             match last_error {
-                // Two directories that compare names in step would void each other's permits for ever.
-                Some(_) if leader.look(|volume_index| volume_index.must_compare_names_for(self.cell)) => {
-                    leader.host.sleep(RETRY_PAUSE * (1 + (leader.host.random() % 64) as u32) / 32).await
-                }
                 Some(_) => leader.host.sleep(RETRY_PAUSE).await,
                 None => {
                     _ = leader
@@ -328,11 +306,7 @@ impl Reconciler {
         loop {
             leader.host.sleep(WATCH_EVERY).await;
             let can_undelete = leader.can_undelete().await;
-            let Some(gate) = self.gate.get() else {
-                self.watch_at_version_8(can_undelete).await;
-                continue;
-            };
-            let call = WatchCell { gate, store: leader.metadata_version().store, can_undelete };
+            let call = WatchCell { gate: Gate::ALWAYS, store: leader.metadata_version().store, can_undelete };
             let answer = self.controllers.try_each(&call, WATCH_EVERY).await;
             self.is_silent.set(answer.is_err());
             let is_wanted = matches!(answer, Ok(true));
@@ -349,9 +323,11 @@ impl Reconciler {
 
     /// Whether the cell is up and may have names that no list has shown, as when it has just come back from a restore.
     pub async fn has_unlisted_names(&self, leader: &Leader) -> bool {
-        let is_explained = leader.look(|index| index.is_known_to_be_unchecked(self.cell));
-        let Some(gate) = self.gate.get().filter(|_| !is_explained) else { return false };
-        let call = WatchCell { gate, store: leader.metadata_version().store, can_undelete: false };
+        if !self.has_looked.get() || leader.look(|index| index.is_known_to_be_unchecked(self.cell)) {
+            return false;
+        }
+        let call =
+            WatchCell { gate: Gate::ALWAYS, store: leader.metadata_version().store, can_undelete: false };
         let answer =
             leader.host.timeout(ASKED_BEFORE_DENIAL, self.controllers.try_each(&call, WATCH_EVERY)).await;
         let wants_list = matches!(answer, Ok(Ok(true)));
@@ -359,14 +335,6 @@ impl Reconciler {
             self.wake();
         }
         wants_list
-    }
-
-    /// Makes do with calls that change nothing in release 0.1.0.
-    async fn watch_at_version_8(&self, can_undelete: bool) {
-        self.is_silent.set(self.controllers.try_each(&ListAllocations, WATCH_EVERY).await.is_err());
-        if can_undelete {
-            let _repeated_soon = self.check_deletion(Vec::new(), WATCH_EVERY).await;
-        }
     }
 
     /// While the cell fails, finds out whether it has been started on another store.
@@ -385,9 +353,7 @@ impl Reconciler {
             else {
                 continue;
             };
-            // A cell of version 8 cannot show whom it has obeyed, and the store that was met first may be the wrong one.
-            let is_provisional = !leader.look(|index| index.is_store_saved(self.cell));
-            if is_provisional || found.may_join(leader.metadata_version().store) {
+            if found.may_join(leader.metadata_version().store) {
                 tracing::warn!(cell = %self.cell, store = %found.store, "the cell has another metadata store now");
                 let _permit_in_use = self.permit_in_use.lock().await;
                 let _unless_deposed = self.keep_to(leader, CellStore { store: found.store, ..known }).await;
@@ -401,19 +367,16 @@ impl Reconciler {
     async fn keep_to(&self, leader: &Leader, found: CellStore) -> Result<(), AdminError> {
         self.controllers.keep_to_cell_of(found.store);
         self.has_met_stranger.set(false);
-        leader
-            .change(|index| index.set_store(self.cell, leader.cells(), found))
-            .await
-            .map_err(AdminError::from)
+        leader.change(|index| index.set_store(self.cell, found)).await.map_err(AdminError::from)
     }
 
-    /// Returns a list with which the cell has recorded the store's version, if the cell can.
+    /// Returns a list with which the cell has recorded the store's version.
     async fn list(&self, leader: &Leader) -> Result<VolumeList, AdminError> {
         loop {
             let _recording = self.recording.lock().await;
             let doubts = leader.look(|volume_index| volume_index.doubts);
             let version = DirectoryVersion { now: leader.metadata_version(), replaces: self.recorded.get() };
-            let directory = self.if_switched_on(version);
+            let directory = if self.has_looked.get() { Added::always(version) } else { Added::default() };
             let volume_list = self.ask(&GetVolumeList { cell: self.cell, directory }, CALL_TIMEOUT).await?;
             let compared = volume_list.unsettled.get().map_or(0, |it| it.cells_compared.into());
             if compared > leader.cells() {
@@ -423,13 +386,11 @@ impl Reconciler {
                     leader.cells()
                 ));
             }
-            leader.drop_stale_requests(self.cell, &volume_list).await?;
-            self.gate.set(Gate::open(volume_list.cluster_version).ok());
-            if let Some(gate) = self.gate.get()
-                && leader.look(|index| index.store_of(self.cell)).is_none()
-            {
-                let found = self.ask(&IdentifyCell { gate, cell: self.cell }, CALL_TIMEOUT).await?;
-                self.keep_to(leader, CellStore { gate, store: found.store }).await?;
+            self.has_looked.set(true);
+            if leader.look(|index| index.store_of(self.cell)).is_none() {
+                let found =
+                    self.ask(&IdentifyCell { gate: Gate::ALWAYS, cell: self.cell }, CALL_TIMEOUT).await?;
+                self.keep_to(leader, CellStore { gate: Gate::ALWAYS, store: found.store }).await?;
                 continue;
             }
             match volume_list.directory.get().copied() {
@@ -448,11 +409,13 @@ impl Reconciler {
     }
 
     /// Has the cell record the store's version. This takes the place of nothing that the store has not been checked against.
-    pub async fn witness(&self, leader: &Leader, gate: Gate<9>) -> Result<(), AdminError> {
+    pub async fn witness(&self, leader: &Leader) -> Result<(), AdminError> {
         let _recording = self.recording.lock().await;
         while let Some(recorded) = self.recorded.get() {
             let directory = DirectoryVersion { now: leader.metadata_version(), replaces: Some(recorded) };
-            let seen = self.ask(&WitnessDirectory { gate, cell: self.cell, directory }, CALL_TIMEOUT).await;
+            let seen = self
+                .ask(&WitnessDirectory { gate: Gate::ALWAYS, cell: self.cell, directory }, CALL_TIMEOUT)
+                .await;
             match seen
                 .map_err(|why| refusal!(CellUnavailable, "cell {}: {why}", self.cell).cell(self.cell))?
             {
@@ -469,19 +432,8 @@ impl Reconciler {
         Err(refusal!(CellUnavailable, "cell {}, which must be listed first", self.cell).cell(self.cell))
     }
 
-    /// Returns the cell's names, and voids its permit.
-    pub async fn peek(&self) -> Result<Vec<String>, AdminError> {
-        let list =
-            self.ask(&GetVolumeList { cell: self.cell, directory: Added::default() }, CALL_TIMEOUT).await;
-        list.map(|list| list.names).map_err(|why| {
-            refusal!(CellUnavailable, "cell {} may have the name: {why}", self.cell).cell(self.cell)
-        })
-    }
-
     async fn reconcile(&self, leader: &Leader, refuses_creation: &mut bool) -> Result<(), AdminError> {
-        let must_compare = || leader.look(|volume_index| volume_index.must_compare_names_for(self.cell));
         loop {
-            let comparing = if must_compare() { Some(leader.comparing.lock().await) } else { None };
             let _permit_in_use = self.permit_in_use.lock().await;
             let volume_list = self.list(leader).await?;
             // The term is confirmed after the volume list, so any later leader's first list comes after this one and
@@ -491,23 +443,15 @@ impl Reconciler {
                 let mut changes = changes.unwrap_or_else(|| ChangeVolumes::empty(volume_list.permit));
                 volume_index.settle_names(self.cell, leader.cells(), &volume_list, &mut changes);
                 volume_index.share_quotas(self.cell, leader.cells(), &volume_list, &mut changes);
-                volume_index.save_stores(leader.cells());
                 volume_index.update_completeness(leader.cells());
-                (changes, volume_index.must_compare_names_for(self.cell), volume_index.doubts)
+                (changes, volume_index.doubts)
             };
-            let (mut change_volumes, must_compare, doubts) = leader.change(step).await?;
+            let (mut change_volumes, doubts) = leader.change(step).await?;
             if change_volumes.is_empty() {
                 return Ok(());
             }
-            let may_go_on = if change_volumes.new_names().is_empty() || !must_compare {
-                // The changes may have been given up meanwhile.
-                leader.find_witness(self.cell).await.map(|()| leader.look(|index| index.doubts) == doubts)
-            } else if comparing.is_some() {
-                leader.compare_names(self.cell, &change_volumes).await
-            } else {
-                Ok(false)
-            };
-            match may_go_on {
+            // The changes may have been given up meanwhile.
+            match leader.find_witness(self.cell).await.map(|()| leader.look(|index| index.doubts) == doubts) {
                 Ok(true) => {}
                 Ok(false) => continue,
                 Err(why) if change_volumes.delete.is_empty() && change_volumes.unmark.is_empty() => {

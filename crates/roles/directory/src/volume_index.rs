@@ -18,7 +18,6 @@
 
 mod cell_stores;
 mod completeness;
-mod overdue;
 mod quotas;
 mod shared_names;
 mod tenants;
@@ -31,7 +30,7 @@ use weir_core::{CellId, Policy, VolumeId};
 use weir_metastore::Follower;
 use weir_wire::admin::CreateVolumes;
 use weir_wire::control::VolumeInfo;
-use weir_wire::directory::{ChangeVolumes, Declined, Permit, QuotaCopy, Unsettled, VolumeList};
+use weir_wire::directory::{ChangeVolumes, Declined, QuotaCopy, Unsettled, VolumeList};
 use weir_wire::names::{RenameVolume, UndeleteVolume};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::CloneSnapshot;
@@ -100,7 +99,6 @@ pub struct VolumeIndex {
     /// The cells that have ever been listed, each with its version as of its last volume list.
     listed_cells: BTreeMap<CellId, ClusterVersion>,
     cell_stores: BTreeMap<CellId, CellStore>,
-    unsaved_stores: BTreeSet<CellId>,
     /// The cells whose names are all known. A new term has none, since its store may have gone back in time.
     heard: BTreeSet<CellId>,
     complete: Option<Complete>,
@@ -108,21 +106,17 @@ pub struct VolumeIndex {
     pub doubts: u64,
     /// For each cell, the names that it has although `entries` has them in another, each with the call that gave it.
     rivals: BTreeMap<CellId, BTreeMap<String, Option<u64>>>,
-    /// What each cell of version 9 had on record at its last volume list.
+    /// What each cell had on record at its last volume list.
     unsettled: BTreeMap<CellId, Unsettled>,
     /// How many deletions have begun for each name, and not ended. A new term has none.
     undecided: BTreeMap<String, usize>,
     /// The names whose last deletion this term has given up, because the cell may have another volume by that name.
     called_off: BTreeSet<String>,
-    /// The names with something pending that an earlier term has recorded, or that its command has stopped waiting for.
-    overdue: BTreeSet<String>,
-    /// The permit of each cell's last volume list in this term.
-    permits: BTreeMap<CellId, Permit>,
     tenants: BTreeMap<CellId, CellTenants>,
     quotas: Quotas,
     /// A term learns this from the cells.
     quota_revision: u64,
-    /// What each cell of version 9 had at its last volume list.
+    /// What each cell had at its last volume list.
     quota_copies: BTreeMap<CellId, QuotaCopy>,
     pub changes: Vec<Change>,
 }
@@ -220,6 +214,17 @@ impl VolumeIndex {
         self.heard.clear();
         self.doubt_completeness();
         self.doubts += 1;
+    }
+
+    /// Gives up what is pending for the names. A volume that was to be deleted stays.
+    fn give_up(&mut self, names: &[String]) {
+        for name in names {
+            let entry = self.entries.get(name).filter(|entry| entry.stage == Stage::Going);
+            let kept = entry.map(|entry| Entry { stage: Stage::There, ..*entry });
+            tracing::warn!(name, "a request is given up, since the name may have passed to another volume");
+            self.called_off.extend(kept.is_some().then(|| name.clone()));
+            self.set(name, kept);
+        }
     }
 
     /// Fails unless the call has given every one of the names. The error for a name that nobody has is `missing`.
@@ -532,7 +537,6 @@ impl VolumeIndex {
                 names.remove(name).map(|request| Entry { cell, request, stage: Stage::There })
             })
         });
-        self.overdue.remove(name);
         self.changes.push((format!("n/{name}"), entry.as_ref().map(compat::encode)));
         match entry {
             Some(entry) => self.entries.insert(name.into(), entry),
@@ -597,8 +601,7 @@ impl Standby {
             .map_or(Ok(()), |cluster| cluster.admit(VERSION).map_err(Unreadable::Release))
     }
 
-    pub fn into_volume_index(mut self) -> Result<VolumeIndex, Unreadable> {
-        self.volume_index.note_overdue(&self.volume_index.names());
+    pub fn into_volume_index(self) -> Result<VolumeIndex, Unreadable> {
         self.check_readable().map(|()| self.volume_index)
     }
 }
@@ -618,6 +621,7 @@ impl Follower for Standby {
 
 #[cfg(test)]
 mod tests {
+    use weir_wire::directory::Permit;
     use weir_wire::tenants::TenantQuota;
 
     use super::*;
@@ -756,10 +760,15 @@ mod tests {
     }
 
     #[test]
-    fn records_of_version_8_are_read() {
+    fn records_of_version_8_are_read_once_every_cell_has_version_9() {
         let mut standby = Standby::default();
         standby.apply(b"c/2", Some(&[8, 8]));
         standby.apply(b"n/a", Some(&[8, 2, 1, 9, 1]));
+        assert!(matches!(
+            standby.check_readable(),
+            Err(Unreadable::Release(Mismatch::TooNew { cluster: 8, .. }))
+        ));
+        standby.apply(b"c/2", Some(&[9, 9]));
         let volume_index = standby.into_volume_index().unwrap();
         assert_eq!((volume_index.cells(), volume_index.cell_of("a")), (3, Some(CellId(2))));
         assert_eq!(volume_index.has_recorded(9, &["a".into()]), Ok(true));

@@ -34,7 +34,7 @@ pub enum PeerError {
     Late,
 }
 
-/// Where a node is, and which node is meant. A cell that is still at version 8 names no nodes in its jobs.
+/// Where a node is, and which node is meant.
 #[derive(Clone, Copy)]
 pub struct Contact<'a> {
     address: &'a str,

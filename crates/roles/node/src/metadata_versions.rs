@@ -5,7 +5,7 @@
 //! own term. The others are kept until a controller has validated its store against them.
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{Added, ClusterVersion};
+use weir_core::compat::{Added, ClusterVersion, VERSION};
 use weir_core::{MetadataVersion, Restoration, TermNonce};
 use weir_wire::node::NodeError;
 
@@ -39,6 +39,12 @@ impl MetadataVersions {
         self.relayed.into_iter().flatten()
     }
 
+    /// Fails if the node's cell may still be two versions behind. Whatever this release wrote would then keep the node out of it.
+    pub fn check_release(&self) -> Result<(), ClusterVersion> {
+        let is_behind = self.seen.is_some() && self.cluster_version.admit(VERSION).is_err();
+        if is_behind { Err(self.cluster_version) } else { Ok(()) }
+    }
+
     pub fn see(&mut self, metadata_version: MetadataVersion) -> Result<(), NodeError> {
         if self.seen.is_some_and(|seen| !metadata_version.follows(seen)) {
             return Err(NodeError::StaleStore);
@@ -69,7 +75,10 @@ impl MetadataVersions {
     pub fn absorb(&mut self, mut others: Vec<Self>) {
         others.sort_by_key(|other| std::cmp::Reverse(other.seen.map(|seen| seen.revision)));
         for other in others {
-            self.cluster_version = self.cluster_version.max(other.cluster_version);
+            // A device that has never been in a cell has only the version that its release assumed.
+            if other.seen.is_some() {
+                self.cluster_version = self.cluster_version.max(other.cluster_version);
+            }
             let is_later =
                 |it: &MetadataVersion| self.seen.is_none_or(|seen| it.follows(seen) && *it != seen);
             let mut earlier = other.seen;

@@ -57,15 +57,11 @@ impl CellInfo {
         if is_obeyed {
             self.directory_called_at = now;
             if call.can_undelete {
-                self.note_directory_can_undelete(now);
+                self.could_undelete_at = now;
             }
         }
         // A cell whose names are unchecked may have stood alone, and have given volumes to other tenants.
         !is_obeyed || self.record.unsettled.get().is_some_and(|it| it.is_restored || it.cells_compared == 0)
-    }
-
-    pub fn note_directory_can_undelete(&mut self, now: Instant) {
-        self.could_undelete_at = now;
     }
 
     /// Whether the cell has a directory that may be unable to bring back a deleted volume.

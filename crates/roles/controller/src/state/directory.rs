@@ -39,10 +39,7 @@ impl ControllerState {
         self.takes_commands().then_some(wants_list).ok_or(NotActive)
     }
 
-    pub fn check_deletion(&mut self, names: &[String]) -> Result<(), AdminError> {
-        if names.is_empty() {
-            self.cell.note_directory_can_undelete(self.cx.now);
-        }
+    pub fn check_deletion(&self, names: &[String]) -> Result<(), AdminError> {
         self.volumes.check_have_no_snapshots(&self.volumes.existing(names))
     }
 

@@ -26,7 +26,11 @@ impl ControllerState {
         let own = ProcessReport::of_this_process(ProcessRole::Controller, &self.cx.config.name);
         let processes = nodes.chain(gateways).chain([own]).collect();
         let cluster_version = self.cell.cluster_version();
-        UpgradeReport { cluster_version, partly_switched_to: Added::default(), processes }.tidied()
+        // A backup from before the switch brings back the cell's old version, but not that of the nodes' disks.
+        let on_disks = self.nodes.iter().map(|(_, node)| node.disks.cluster_version).max();
+        let partly_switched_to =
+            on_disks.filter(|&it| it > cluster_version).map(|it| Added::always(it.get())).unwrap_or_default();
+        UpgradeReport { cluster_version, partly_switched_to, processes }.tidied()
     }
 
     pub fn switch_on(&mut self, SwitchOn { version, cell }: SwitchOn) -> Result<(), AdminError> {

@@ -12,13 +12,13 @@ use std::time::Duration;
 
 use futures::future::{join_all, join3, select};
 use futures::lock::Mutex;
-use weir_core::compat::ClusterVersion;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{CellId, MetadataVersion};
 use weir_host::{Host, Signal};
 use weir_metastore::Leadership;
 use weir_wire::admin::{CreateVolumes, DeleteVolumes, Outcome};
 use weir_wire::control::{Answer, NotActive};
-use weir_wire::directory::{ChangeVolumes, CheckClone, Room, VolumeList};
+use weir_wire::directory::{CheckClone, Room};
 use weir_wire::seen::{Bearer, Seen, check_seen};
 use weir_wire::snapshots::{CloneSnapshot, volume_name_of};
 use weir_wire::tenants::Allocation;
@@ -41,8 +41,6 @@ pub struct Leader {
     changed: Signal,
     /// This is held from the check of a quota until the cell has what was admitted.
     admitting: Mutex<()>,
-    /// This is held while names are [compared](Self::compare_names), since two that did so would void each other's permits.
-    pub comparing: Mutex<()>,
     /// There is one for each cell, in the order of the cells' numbers.
     reconcilers: Vec<Reconciler>,
 }
@@ -65,7 +63,6 @@ impl Leader {
             volume_index,
             changed,
             admitting: Mutex::default(),
-            comparing: Mutex::default(),
             reconcilers,
         })
     }
@@ -127,31 +124,6 @@ impl Leader {
         tracing::warn!(%cell, "the cell has obeyed another store or a newer one, so all names are learned again");
         self.reconcilers.iter().for_each(Reconciler::wake);
         Ok(())
-    }
-
-    /// Gives up the requests that a list has left in doubt.
-    pub async fn drop_stale_requests(&self, cell: CellId, list: &VolumeList) -> Answer<()> {
-        let stale = self.volume_index.borrow_mut().stale_requests(cell, list);
-        if stale.is_empty() { Ok(()) } else { self.change(|volume_index| volume_index.give_up(&stale)).await }
-    }
-
-    /// Lists every other cell, and returns whether none has a name that `changes` would give.
-    ///
-    /// This keeps names unique although cells of version 8 obey any directory. Of two that each list their own cell and
-    /// then the other's, one sees the other's name, or has voided the permit that would give it.
-    pub async fn compare_names(&self, cell: CellId, changes: &ChangeVolumes) -> Result<bool, AdminError> {
-        let others = self.reconcilers.iter().filter(|other| other.cell != cell);
-        let lists =
-            join_all(others.map(async |other| Ok::<_, AdminError>((other.cell, other.peek().await?)))).await;
-        let (wanted, mut taken) = (changes.new_names(), Vec::new());
-        for list in lists {
-            let (other, names) = list?;
-            taken.extend(names.into_iter().filter(|name| wanted.contains(name)).map(|name| (name, other)));
-        }
-        let cede =
-            |index: &mut VolumeIndex| taken.iter().for_each(|(name, other)| index.cede(name, cell, *other));
-        self.change(cede).await?;
-        Ok(taken.is_empty())
     }
 
     /// Has the caller ask again until the cells have borne out what the store says.
@@ -242,7 +214,7 @@ impl Leader {
             let cell = cell.ok_or_else(|| {
                 refusal!(NoSuchSnapshot, "there is no snapshot '{}'", call.snapshot).volume(&call.snapshot)
             })?;
-            let count = self.reconciler(cell).if_switched_on(call.names.len() as u32);
+            let count = Added::always(call.names.len() as u32);
             let check = CheckClone { snapshot: call.snapshot.clone(), count };
             let snapshot = self.reconciler(cell).call(&self.host, &check, CELL_TIMEOUT).await??;
             check_seen(&call.seen, [&*call.snapshot].into_iter(), |_| Some(Bearer::Volume(snapshot.id)))?;
@@ -439,15 +411,10 @@ impl Leader {
         lagging_cells().for_each(Reconciler::wake);
         let done = self.changed.until(|| lagging_cells().next().is_none());
         let _ = self.host.timeout(CELL_TIMEOUT, select(pin!(done), pin!(self.leadership.deposed()))).await;
-        self.volume_index.borrow_mut().note_overdue(names);
         let reason = |reconciler: &Reconciler| {
-            let doubt = match self.look(|volume_index| volume_index.has_switched_on(reconciler.cell, 9)) {
-                true => "",
-                false => ". Before `weir upgrade finish` that may be given up, so look again then",
-            };
             refusal!(
                 ChangePending,
-                "recorded, but some will be {verb} only when their cell is back ({}){doubt}",
+                "recorded, but some will be {verb} only when their cell is back ({})",
                 reconciler.describe_error()
             )
             .cell(reconciler.cell)

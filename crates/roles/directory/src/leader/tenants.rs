@@ -106,7 +106,6 @@ impl Leader {
         let missing = || refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name);
         self.learn_names_until(|index| index.cell_of(name).is_some()).await?;
         let reconciler = self.reconciler(self.volume_index.borrow().cell_of(name).ok_or_else(missing)?);
-        let _turn = reconciler.take_turn_at_version_8().await;
         let report = reconciler.call(&self.host, &DescribeVolume { name: name.into() }, CELL_TIMEOUT).await?;
         let info = report.ok_or_else(missing)?.info;
         let checked = Checked { tenant: info.tenant.clone(), size_bytes: info.size_bytes };

@@ -14,13 +14,15 @@ const NEXT_WITNESS_AFTER: Duration = Duration::from_millis(200);
 impl Leader {
     /// Returns once a cell other than `changed` has witnessed all that is committed, if the cluster has witnesses.
     pub async fn find_witness(&self, changed: CellId) -> Result<(), AdminError> {
-        let Some(gate) = self.look(|index| index.witness_gate(self.cells())) else { return Ok(()) };
+        if !self.look(|index| index.needs_witness(self.cells())) {
+            return Ok(());
+        }
         let (before, after) = self.reconcilers.split_at(usize::from(changed.0));
         let mut others = Vec::from_iter(after[1..].iter().chain(before));
         others.sort_by_key(|other| other.is_failing());
         let ask = async |(other, nth): (&Reconciler, u32)| {
             self.host.sleep(NEXT_WITNESS_AFTER * nth).await;
-            other.witness(self, gate).await
+            other.witness(self).await
         };
         let found = select_ok(others.into_iter().zip(0..).map(|other| Box::pin(ask(other)))).await;
         found.map(drop).map_err(|why| {

@@ -23,22 +23,8 @@ impl VolumeIndex {
         self.cell_stores.iter().map(|(&cell, known)| (cell, known.store)).collect()
     }
 
-    pub fn set_store(&mut self, cell: CellId, cells: usize, store: CellStore) {
+    pub fn set_store(&mut self, cell: CellId, store: CellStore) {
         self.cell_stores.insert(cell, store);
-        self.unsaved_stores.insert(cell);
-        self.save_stores(cells);
-    }
-
-    pub fn is_store_saved(&self, cell: CellId) -> bool {
-        !self.unsaved_stores.contains(&cell)
-    }
-
-    /// Records the stores once all `cells` have version 9. Until then, a process that cannot read them may be standing by.
-    pub fn save_stores(&mut self, cells: usize) {
-        if (0..cells).all(|cell| self.has_switched_on(CellId(cell as u16), 9)) {
-            for cell in std::mem::take(&mut self.unsaved_stores) {
-                self.changes.push((format!("s/{cell}"), Some(compat::encode(&self.cell_stores[&cell]))));
-            }
-        }
+        self.changes.push((format!("s/{cell}"), Some(compat::encode(&store))));
     }
 }

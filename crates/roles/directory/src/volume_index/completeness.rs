@@ -22,12 +22,10 @@ pub struct Complete {
 }
 
 impl VolumeIndex {
-    /// Returns a gate if every change in a cluster of so many `cells` needs a witness.
-    pub fn witness_gate(&self, cells: usize) -> Option<Gate<9>> {
-        let is_on_everywhere = (0..cells).all(|cell| self.has_switched_on(CellId(cell as u16), 9));
-        Gate::open(self.cluster_version()?)
-            .ok()
-            .filter(|_| is_on_everywhere && cells >= MIN_CELLS_FOR_WITNESSES)
+    /// Whether every change in a cluster of so many `cells` needs a witness.
+    pub fn needs_witness(&self, cells: usize) -> bool {
+        cells >= MIN_CELLS_FOR_WITNESSES
+            && (0..cells).all(|cell| self.listed_cells.contains_key(&CellId(cell as u16)))
     }
 
     /// Whether the records have every name and quota, by the word of all cells but one. A restored cell has lost its evidence.
@@ -43,13 +41,11 @@ impl VolumeIndex {
     /// Call this after each volume list. The records do not hold the second bearer of a name.
     pub fn update_completeness(&mut self, cells: usize) {
         let has_rivals = self.rivals.values().any(|names| !names.is_empty());
-        match self.witness_gate(cells).filter(|_| !has_rivals) {
-            None => self.doubt_completeness(),
-            Some(gate) if self.heard.len() == cells && !self.is_complete(cells) => {
-                let complete = self.complete.insert(Complete { gate, cells: cells as u16 });
-                self.changes.push((KEY.into(), Some(compat::encode(complete))));
-            }
-            Some(_) => {}
+        if has_rivals || !self.needs_witness(cells) {
+            self.doubt_completeness();
+        } else if self.heard.len() == cells && !self.is_complete(cells) {
+            let complete = self.complete.insert(Complete { gate: Gate::ALWAYS, cells: cells as u16 });
+            self.changes.push((KEY.into(), Some(compat::encode(complete))));
         }
     }
 

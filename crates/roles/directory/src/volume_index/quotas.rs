@@ -1,4 +1,4 @@
-//! The tenants' quotas, of which each cell of version 9 keeps a copy.
+//! The tenants' quotas, of which each cell keeps a copy.
 //!
 //! The store may be empty or old, so a term takes the newest of the cells' copies once it has heard them all. Until then it
 //! changes no quota, and checks one only if the cells have vouched for the store.

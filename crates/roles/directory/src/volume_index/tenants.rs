@@ -29,7 +29,7 @@ impl VolumeIndex {
         self.tenants.get_mut(&cell).map(|known| known.given.insert((name.into(), tenant.into())));
     }
 
-    /// Returns true wherever the tenant is not known, as in a cell of version 8.
+    /// Returns true wherever the tenant is not known.
     pub fn may_belong_to(&self, name: &str, tenant: &str) -> bool {
         let Some(entry) = self.entries.get(name) else { return false };
         let Some(CellTenants { listed, given }) = self.tenants.get(&entry.cell) else { return true };

@@ -64,31 +64,54 @@ fn a_label_has_these_bytes_and_survives_the_loss_of_a_page() {
 #[test]
 fn a_frame_of_a_table_has_these_bytes() {
     let header = [
-        [8, 2, 1, 9].as_slice(),           // version, generation, snapshot, covered sequence
-        &[0, 0, 0, 0, 0, 0, 8],            // no metadata versions, the cluster's version
+        [9, 2, 1, 9].as_slice(),           // version, generation, snapshot, covered sequence
+        &[0, 0, 0, 0, 0, 0, 9, 0],         // no metadata versions, the cluster's version, no deletions
         &[0, 1],                           // no membership, one change
         &[0, 9, 3, 0x80, 2, 100, 1, 0, 1], // a record
         &[1, 5, 0x81, 2],                  // its span
-    ]
-    .concat();
-    let mut prefix = vec![1, 2, 3, 4, 5, 6, 7, 8];
-    prefix.extend([header.len() as u32, checksum(&header), 0].map(u32::to_le_bytes).concat());
-    prefix.extend(checksum(&prefix).to_le_bytes());
-    let mut expected = [prefix.repeat(2), header.repeat(2)].concat();
-    expected.resize(PAGE_BYTES, 0);
-    assert!(FRAMES.encode(&batch(2, true, 9)) == expected);
+        &[0, 0],                           // no provenance, not known to be uncut
+    ];
+    assert!(FRAMES.encode(&batch(2, true, 9)) == frame_with(&header.concat()));
 }
 
 #[test]
-fn a_frame_of_the_journal_has_these_bytes() {
+fn frames_of_version_8_are_read() {
+    let mut metadata_versions = SavedMetadataVersions::default();
+    metadata_versions.metadata_versions.cluster_version = 8.try_into().unwrap();
+    let table =
+        frame_with(&[8, 2, 1, 9, 0, 0, 0, 0, 0, 0, 8, 0, 1, 0, 9, 3, 0x80, 2, 100, 1, 0, 1, 1, 5, 0x81, 2]);
+    assert_eq!(
+        FRAMES.decode::<TableBatch>(&table).unwrap().unwrap().0,
+        TableBatch { metadata_versions, ..batch(2, true, 9) }
+    );
+    let journal = frame_with(&[8, 6, 5, 0, 0, 0, 0, 0, 0, 8, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
+    assert_eq!(
+        FRAMES.decode::<JournalHeader>(&journal).unwrap().unwrap().0,
+        JournalHeader { metadata_versions, ..journal_header() }
+    );
+}
+
+fn frame_with(header: &[u8]) -> Vec<u8> {
+    let mut prefix = vec![1, 2, 3, 4, 5, 6, 7, 8];
+    prefix.extend([header.len() as u32, checksum(header), 0].map(u32::to_le_bytes).concat());
+    prefix.extend(checksum(&prefix).to_le_bytes());
+    let mut expected = [prefix.repeat(2), header.repeat(2)].concat();
+    expected.resize(PAGE_BYTES, 0);
+    expected
+}
+
+fn journal_header() -> JournalHeader {
     let (changes, runs) = (
         vec![(DeviceId(7), Change::Delete(PieceId(8)))],
         vec![Run { piece: PieceId(9), first: 4, slots: 1 }],
     );
-    let header =
-        JournalHeader { sequence: 6, first_unconfirmed: 5, changes, runs, ..JournalHeader::default() };
-    let start = FRAMES.encode_start(&header, 1);
-    assert_eq!(start[48..67], [8, 6, 5, 0, 0, 0, 0, 0, 0, 8, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
+    JournalHeader { sequence: 6, first_unconfirmed: 5, changes, runs, ..JournalHeader::default() }
+}
+
+#[test]
+fn a_frame_of_the_journal_has_these_bytes() {
+    let start = FRAMES.encode_start(&journal_header(), 1);
+    assert_eq!(start[48..68], [9, 6, 5, 0, 0, 0, 0, 0, 0, 9, 0, 0, 1, 7, 1, 8, 1, 9, 4, 1]);
     assert_eq!(start.len(), 96);
 }
 

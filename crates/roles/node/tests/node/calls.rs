@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion, Gate};
+use weir_core::compat::{Added, Gate};
 use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, Restoration, StoreId, slot};
 use weir_wire::disk::DiskAction;
 use weir_wire::node::*;
@@ -59,9 +59,9 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
             acknowledged_slots: 200,
             is_authoritative: true,
             intact: true,
-            recalls_deletion: Default::default(),
+            recalls_deletion: Added::always(true),
             asked_for: Default::default(),
-            is_sealed: Default::default(),
+            is_sealed: Added::always(false),
         })
     );
     assert_eq!(appends.map(|append| rig.wait(append).map(drop)), [Ok(()), Ok(())]);
@@ -78,9 +78,9 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
             acknowledged_slots: 0,
             is_authoritative: true,
             intact: true,
-            recalls_deletion: Default::default(),
+            recalls_deletion: Added::always(true),
             asked_for: Default::default(),
-            is_sealed: Default::default(),
+            is_sealed: Added::always(false),
         })
     );
     rig.seal_and_delete(&[], &[2]);
@@ -110,9 +110,9 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
             acknowledged_slots: 0,
             is_authoritative: false,
             intact: true,
-            recalls_deletion: Default::default(),
+            recalls_deletion: Added::always(false),
             asked_for: Default::default(),
-            is_sealed: Default::default(),
+            is_sealed: Added::always(false),
         })
     );
 }
@@ -221,7 +221,8 @@ fn injected_latency_slows_an_unthrottled_node_until_it_is_removed() {
         rig.call(&InjectLatency { added_latency });
         let started = rig.world.elapsed();
         rig.call(&Probe::Append).unwrap();
-        assert_eq!((rig.world.elapsed() - started).as_secs(), added_latency.as_secs());
+        // A frame and its receipt are written one after the other.
+        assert_eq!((rig.world.elapsed() - started).as_secs(), 2 * added_latency.as_secs());
     }
 }
 
@@ -260,7 +261,6 @@ fn numbers_out_of_range_get_errors() {
 #[test]
 fn a_node_does_not_claim_to_recall_a_deletion_that_later_ones_have_pushed_out() {
     let rig = Rig::small(1);
-    rig.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
     rig.world.run_for(SECOND);
     rig.seal_and_delete(&[], &Vec::from_iter(1..30_000));
     let recalls_deletion =
@@ -272,7 +272,6 @@ fn a_node_does_not_claim_to_recall_a_deletion_that_later_ones_have_pushed_out() 
 #[test]
 fn a_node_does_not_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
     let mut rig = Rig::small(1);
-    rig.switch_on_this_version();
     let incarnation = rig.incarnation();
     rig.append(1, 10, 0..4).unwrap();
     rig.world.run_for(10 * SECOND);
@@ -314,7 +313,6 @@ fn vouches_for_absence(rig: &mut Rig, piece: u64, incarnation: Incarnation) -> b
 fn only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching() {
     for (deleted, vouches) in [([2, 2], true), ([1, 1], false), ([1, 2], false)] {
         let mut rig = Rig::small(1);
-        rig.switch_on_this_version();
         let incarnation = rig.incarnation();
         rig.append(1, 10, 0..4).unwrap();
         for piece in deleted {
@@ -330,7 +328,6 @@ fn only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching() {
 #[test]
 fn the_loss_of_a_disk_with_sealed_pieces_ends_a_node_s_vouching() {
     let mut rig = Rig::small(1);
-    rig.switch_on_this_version();
     let incarnation = rig.incarnation();
     (0..9).for_each(|piece| rig.append(piece, 10, 0..4).unwrap());
     rig.seal_and_delete(&Vec::from_iter((0..9).map(|piece| (piece, 4))), &[]);
@@ -350,7 +347,6 @@ fn the_loss_of_a_disk_with_sealed_pieces_ends_a_node_s_vouching() {
 #[test]
 fn a_copy_that_is_shorter_than_its_seal_is_not_intact() {
     let mut rig = Rig::small(1);
-    rig.switch_on_this_version();
     let incarnation = rig.incarnation();
     rig.append(1, 10, 0..4).unwrap();
     rig.seal_and_delete(&[(1, 8)], &[]);
@@ -360,25 +356,19 @@ fn a_copy_that_is_shorter_than_its_seal_is_not_intact() {
 
 #[test]
 fn a_sealed_copy_is_intact_only_if_the_node_knows_that_the_seal_cut_nothing_off() {
-    for is_at_version_8 in [false, true] {
-        let mut rig = Rig::small(1);
-        if !is_at_version_8 {
-            rig.switch_on_this_version();
-        }
-        let incarnation = rig.incarnation();
-        (1..=2).for_each(|piece| rig.append(piece, 10, 0..4).unwrap());
-        rig.seal_and_delete(&[(1, 4), (2, 3)], &[]);
-        let are_intact = |rig: &Rig| [1, 2].map(|piece| rig.fence(piece, incarnation).unwrap().intact);
-        assert_eq!(are_intact(&rig), [true, false]);
-        rig.restart();
-        assert_eq!(are_intact(&rig), [!is_at_version_8, false]);
-    }
+    let mut rig = Rig::small(1);
+    let incarnation = rig.incarnation();
+    (1..=2).for_each(|piece| rig.append(piece, 10, 0..4).unwrap());
+    rig.seal_and_delete(&[(1, 4), (2, 3)], &[]);
+    let are_intact = |rig: &Rig| [1, 2].map(|piece| rig.fence(piece, incarnation).unwrap().intact);
+    assert_eq!(are_intact(&rig), [true, false]);
+    rig.restart();
+    assert_eq!(are_intact(&rig), [true, false]);
 }
 
 #[test]
 fn provenances_outlast_restarts_but_give_way_to_the_records_of_a_full_table() {
     let mut rig = Rig::new(1, config(64, 4096, false));
-    rig.switch_on_this_version();
     let gate = Gate::ALWAYS;
     let provenance = Provenance { source: PieceId(7), slots: 4, stripe: "4+2".parse().unwrap(), index: 5 };
     rig.put(1, 1).unwrap();

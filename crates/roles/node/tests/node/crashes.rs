@@ -36,7 +36,7 @@ struct Seal {
     slots: u32,
     /// The node had promised more.
     cuts: bool,
-    /// Appends beyond it had been sent, or the node may not have known of version 9.
+    /// Appends beyond it had been sent.
     may_seem_to_cut: bool,
 }
 
@@ -57,14 +57,14 @@ struct History {
     sends_puts: bool,
     /// This release's version is switched on with the first heartbeat after this many runs.
     runs_before_switch: Option<u64>,
-    knows_of_switch: bool,
 }
 
 impl History {
     fn new(seed: u64, runs_before_switch: Option<u64>) -> Self {
         // The smallest journal is compacted all the time, and the largest has summaries.
         let flash_kib = [512, 1024, 1024, 8 << 10, 52 << 10][seed as usize % 5];
-        let rig = Rig::new(seed, config(4, flash_kib, seed.is_multiple_of(2)));
+        let start = if runs_before_switch.is_some() { Rig::before_upgrade } else { Rig::new };
+        let rig = start(seed, config(4, flash_kib, seed.is_multiple_of(2)));
         rig.world.adjust(|conditions| {
             conditions.disk_latency = conditions.disk_latency.with_spikes(0.02, Duration::from_millis(20));
             (conditions.overtake_rate, conditions.buggify_rate) = (0.2, 0.02);
@@ -77,7 +77,6 @@ impl History {
             disks_go_away: false,
             sends_puts: true,
             runs_before_switch,
-            knows_of_switch: false,
         }
     }
 
@@ -121,7 +120,7 @@ impl History {
                 let id = self.pick(|piece| piece.capacity > 0 && piece.promised > 1)?;
                 let piece = self.pieces.get_mut(&id)?;
                 let length = piece.promised - size % 2;
-                let may_seem_to_cut = length < piece.sent || !self.knows_of_switch;
+                let may_seem_to_cut = length < piece.sent;
                 piece.seal = Some(Seal { slots: length, cuts: length < piece.promised, may_seem_to_cut });
                 (piece.capacity, piece.promised, piece.is_open) = (0, length, false);
                 self.expect(self.rig.send_seal_and_delete(&[(id, length)], &[]), Confirmed::Sealed(id));
@@ -164,7 +163,6 @@ impl History {
     }
 
     fn run(&mut self) {
-        self.knows_of_switch = self.rig.controller.cluster_version.get() == ClusterVersion::OF_THIS_RELEASE;
         if self.runs_before_switch == Some(0) {
             self.rig.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
         }

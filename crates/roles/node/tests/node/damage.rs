@@ -5,6 +5,7 @@ use weir_wire::node::{NodeError, Scrub};
 use weir_world::{DiskFaults, Drive};
 
 use crate::disks::add;
+use crate::old_journal::take_secret_away;
 use crate::rig::*;
 
 fn scrub(rig: &Rig) -> Vec<u64> {
@@ -211,7 +212,7 @@ fn a_node_whose_disk_fails_under_several_rounds_of_destaging_serves_again_once_i
 }
 
 #[test]
-fn a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is() {
+fn without_a_receipt_a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is() {
     for (flipped_bits, is_confirmed, is_intact) in [(1, false, false), (512, true, false), (512, false, true)]
     {
         let mut rig = Rig::small(1);
@@ -222,6 +223,7 @@ fn a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is() 
             rig.append(2, 20, 0..1).unwrap();
         }
         rig.process.crash();
+        take_secret_away(&rig);
         let offset = rig.flash().find(needle(1, 4).as_bytes())[0];
         (offset..offset + flipped_bits).for_each(|offset| rig.flash().flip_bit(offset));
         // The frames of a later start do not make the torn one count as rotten.
@@ -236,7 +238,6 @@ fn a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end_may_be_torn_is() 
 fn a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted() {
     for (sector, is_last_commit) in (0..9).flat_map(|sector| [(sector, true), (sector, false)]) {
         let mut rig = Rig::small(1);
-        rig.switch_on_this_version();
         let opened = rig.incarnation();
         rig.append(1, 20, 0..1).unwrap();
         rig.append(1, 20, 1..2).unwrap();
@@ -271,7 +272,6 @@ fn spoil_frames_of(rig: &Rig, piece: u64, index: u32) {
 fn assert_no_lost_frame_goes_unnoticed(flash_kib: u64, then: fn(&mut Rig)) {
     const PIECES: u64 = 60;
     let mut rig = Rig::new(1, config(16, flash_kib, false));
-    rig.switch_on_this_version();
     let opened = rig.incarnation();
     for (index, piece) in (0..2).flat_map(|index| (0..PIECES).map(move |piece| (index, piece))) {
         rig.append(piece, 20, index..index + 1).unwrap();
@@ -322,7 +322,6 @@ fn a_copy_that_has_lost_a_frame_is_not_intact_after_a_power_cut_just_as_a_segmen
     for (flash_kib, frames) in [(16 << 10, 12), (52 << 10, 34)] {
         for (pieces, step) in (2..frames).flat_map(|pieces| (0..12).map(move |step| (pieces, step))) {
             let mut rig = Rig::new(step.into(), config(16, flash_kib, false));
-            rig.switch_on_this_version();
             let (opened, spoiled) = (rig.incarnation(), pieces - 1 - u64::from(step % 2));
             (0..pieces).for_each(|piece| rig.append(piece, 20, 0..1).unwrap());
             let _unanswered = rig.send_append(pieces, 20, 0..1, Heat::COLD);
@@ -354,7 +353,6 @@ fn a_copy_that_has_lost_a_frame_is_not_intact_although_the_power_cut_has_torn_th
     for flash_kib in [16 << 10, 52 << 10] {
         for (pieces, back) in (3..40).flat_map(|pieces| [(pieces, 2), (pieces, 3)]) {
             let mut rig = Rig::new(1, config(16, flash_kib, false));
-            rig.switch_on_this_version();
             let opened = rig.incarnation();
             // The last of these counts as unanswered, since its receipt is the one that tears.
             (0..pieces).for_each(|piece| rig.append(piece, 20, 0..1).unwrap());

@@ -229,7 +229,7 @@ fn giving_up_a_spindle_that_was_missing_at_the_start_casts_doubt_only_on_copies_
     assert!((0..9).all(|piece| !rig.fence(piece, earlier).unwrap().intact));
 }
 
-// P16: release 0.1.0 leaves its disks like this until its next start. This release does so for a few seconds.
+// P16: a node leaves its disks like this for a few seconds.
 #[test]
 #[should_panic(expected = "a copy that has lost nothing is not intact")]
 fn a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that() {

@@ -46,8 +46,9 @@ fn disks_of_an_earlier_format_are_refused_even_if_others_may_be_formatted() {
 fn forge_later_frame(drive: &Drive) {
     const PAGE: usize = 4096;
     let bytes = drive.read(0, drive.size_bytes() as usize);
-    let device = &bytes[20..28];
-    let at = bytes.chunks(PAGE).rposition(|page| page.starts_with(device)).unwrap() * PAGE;
+    // Only flash has a secret.
+    let mark = if bytes[37..45] == [0; 8] { &bytes[20..28] } else { &bytes[37..45] };
+    let at = bytes.chunks(PAGE).rposition(|page| page.starts_with(mark)).unwrap() * PAGE;
     let mut frame = bytes[at..at + PAGE].to_vec();
     let header_bytes = u32::from_le_bytes(frame[8..12].try_into().unwrap()) as usize;
     frame[48] = VERSION + 1;

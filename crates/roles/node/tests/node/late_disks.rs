@@ -538,15 +538,7 @@ fn a_term_that_has_been_validated_is_not_reported_again_after_a_start() {
 #[test]
 fn a_term_that_has_been_validated_is_not_reported_again_after_many_starts() {
     let rig = with_two_flash_devices();
-    rig.switch_on_this_version();
     check_reports_no_old_term(rig, true, 130);
-}
-
-// P49: at version 8 nothing records who has moved the journal, and the list of intact incarnations runs over.
-#[test]
-#[should_panic(expected = "an old term is reported")]
-fn nor_is_it_if_the_journal_has_moved_at_version_8() {
-    check_reports_no_old_term(with_two_flash_devices(), true, 130);
 }
 
 fn check_reports_no_old_term(mut rig: Rig, has_journal_moved: bool, starts: usize) {

@@ -84,8 +84,17 @@ impl Rig {
     }
 
     pub fn new(seed: u64, config: Config) -> Self {
+        Self::at(ClusterVersion::OF_THIS_RELEASE, seed, config)
+    }
+
+    /// The cell is at the version before this release's, until its controller is given another.
+    pub fn before_upgrade(seed: u64, config: Config) -> Self {
+        Self::at(ClusterVersion::default(), seed, config)
+    }
+
+    fn at(version: ClusterVersion, seed: u64, config: Config) -> Self {
         let (world, controller) = (World::new(seed), Rc::new(Controller::default()));
-        controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
+        controller.cluster_version.set(version);
         let (host, heard) = (world.host(), controller.clone());
         host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
             let ControlCall::Heartbeat(heartbeat, responder) = call else { return };
@@ -143,11 +152,6 @@ impl Rig {
             }
         }
         panic!("the node is silent");
-    }
-
-    pub fn switch_on_this_version(&self) {
-        self.controller.cluster_version.set(ClusterVersion::OF_THIS_RELEASE);
-        self.next_heartbeat();
     }
 
     pub fn incarnation(&self) -> Incarnation {

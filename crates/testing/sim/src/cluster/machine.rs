@@ -75,6 +75,7 @@ impl Cluster {
             heat_half_life: shape.heat_half_life,
             encode_after: shape.encode_after,
             checks_jobs: shape.checks_jobs,
+            first_version: shape.first_version,
             fencing_tokens_per_term: shape.fencing_tokens_per_term,
             max_extent_slots: Some(shape.max_extent_slots),
             ..weir_controller::Config::new(process.name(), &machine.address())

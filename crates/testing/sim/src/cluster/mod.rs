@@ -6,6 +6,7 @@ mod guises;
 mod machine;
 mod operator;
 mod shape;
+mod upgrade;
 
 use std::cell::RefCell;
 use std::collections::BTreeMap;

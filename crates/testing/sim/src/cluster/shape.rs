@@ -4,6 +4,7 @@ use std::time::Duration;
 
 use rand::Rng;
 use rand::rngs::SmallRng;
+use weir_core::compat::ClusterVersion;
 use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
 use weir_device::{DeviceConfig, LocalDisks, StandInModel};
@@ -41,6 +42,8 @@ pub struct Shape {
     pub heat_half_life: Option<Duration>,
     /// Whether the controllers check the work of jobs, as they do in a cluster with credentials.
     pub checks_jobs: bool,
+    /// The version with which each cell begins.
+    pub first_version: ClusterVersion,
     pub fencing_tokens_per_term: u32,
 }
 
@@ -71,6 +74,7 @@ impl Shape {
             encode_after: Duration::from_secs(3600),
             heat_half_life: None,
             checks_jobs: false,
+            first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: u32::MAX / 2,
         }
     }
@@ -119,6 +123,7 @@ impl Shape {
             encode_after: Duration::from_millis(rng.one_of([300, 1000, 5000, 3_600_000])),
             heat_half_life: None,
             checks_jobs: false,
+            first_version: ClusterVersion::OF_THIS_RELEASE,
             fencing_tokens_per_term: u32::MAX / 2,
         }
     }

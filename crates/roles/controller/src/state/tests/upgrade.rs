@@ -1,25 +1,12 @@
 //! Who is let in, and who keeps the next version from being switched on. A real test switches it on.
 
 use weir_core::compat::VERSION;
-use weir_wire::control::Join;
 use weir_wire::upgrade::SwitchOn;
 
-use super::rig::{Rig, copies};
-use crate::records::{Key, Records, put};
+use super::rig::Rig;
+use crate::records::Records;
 
 const NEXT: u8 = VERSION + 1;
-
-/// Leaves the cell as it is before `weir upgrade finish`.
-pub(super) fn go_back_one_version(rig: &mut Rig) {
-    let mut records = Records::default();
-    rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
-    let mut cell = records.cell.unwrap();
-    cell.cluster_version = Default::default();
-    let (key, value) = put(Key::Cell, &cell);
-    rig.store.records.insert(key.into(), value.unwrap());
-    rig.fail_over();
-    rig.run(0.2);
-}
 
 fn refusal(rig: &mut Rig) -> String {
     rig.cell.switch_on(SwitchOn { version: NEXT, cell: None }).unwrap_err().message
@@ -47,20 +34,6 @@ fn a_node_that_is_away_is_remembered_to_be_behind_through_a_failover_until_it_is
     assert_eq!(rig.cell.status().upgrade.cluster_version.get(), VERSION);
 }
 
-/// A controller of version 8 stops at a key that it does not know, even if that is only deleted.
-#[test]
-fn the_end_of_a_use_leaves_no_trace_in_the_store_before_version_9() {
-    let mut rig = Rig::new(&[64; 3]);
-    go_back_one_version(&mut rig);
-    rig.attach(copies(2));
-    rig.flush();
-    let (name, address, software) = ("g0".to_owned(), "g0".to_owned(), Default::default());
-    let (client_address, succession) = Default::default();
-    rig.cell.join(Join { software, name, address, client_address, seen: None, succession }).unwrap();
-    let changes = rig.cell.take_effects().changes;
-    assert!(changes.iter().all(|(key, _)| !key.starts_with("u/")), "{changes:?}");
-}
-
 #[test]
 fn a_node_that_is_too_old_or_too_new_is_refused_with_both_numbers_and_status_says_so() {
     let mut rig = Rig::new(&[64; 3]);
@@ -71,4 +44,14 @@ fn a_node_that_is_too_old_or_too_new_is_refused_with_both_numbers_and_status_say
         assert!([version, VERSION].iter().all(|number| why.contains(&format!("version {number}"))), "{why}");
         assert!(rig.warns(&why));
     }
+}
+
+#[test]
+fn a_store_or_a_backup_that_is_two_versions_behind_is_refused_with_the_step_to_take() {
+    let rig = Rig::new(&[64; 3]);
+    let mut records = Records::default();
+    rig.store.records.iter().for_each(|(key, value)| records.apply(key, Some(value)).unwrap());
+    records.cell.as_mut().unwrap().cluster_version = (VERSION - 2).try_into().unwrap();
+    let why = records.check_release().unwrap_err().to_string();
+    assert!(why.contains(&format!("install a release that has version {}", VERSION - 1)), "{why}");
 }

@@ -3,7 +3,7 @@
 use std::io;
 
 use weir_core::DiskId;
-use weir_core::compat::UnknownFormat;
+use weir_core::compat::{ClusterVersion, UnknownFormat};
 use weir_core::size::Size;
 use weir_device::{Device, Tier};
 use weir_host::Host;
@@ -26,6 +26,12 @@ pub enum DiskError {
     OtherFormat { path: String, format: u32 },
     #[error("{path} has been written by a later release: {why}")]
     LaterRelease { path: String, why: UnknownFormat },
+    #[error(
+        "this node's disks are still at version {0}, and have not been changed: run it with a release that has version \
+         {next} until `weir upgrade finish` has been run and the node has been up since, and then install this one",
+        next = .0.get() + 1
+    )]
+    LeftBehind(ClusterVersion),
     #[error("{path} holds something else: erase it, or allow it to be formatted")]
     Foreign { path: String },
     #[error(

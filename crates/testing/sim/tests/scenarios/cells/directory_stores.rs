@@ -19,10 +19,9 @@ use weir_wire::directory::{ChangeVolumes, FindCell, GetVolumeList, MarkForDeleti
 use weir_wire::names::{ListDeleted, RenameVolume, UndeleteVolume};
 use weir_wire::seen::FindBearers;
 use weir_wire::tenants::{ListQuotas, SetQuota, SetTenant, TenantQuota};
-use weir_wire::upgrade::SwitchOn;
 use weir_world::Process;
 
-use crate::{SECOND, copies, set_back_to_version_8};
+use crate::{SECOND, copies};
 
 /// The directory's store comes after those of the cells.
 const DIRECTORY: usize = 2;
@@ -101,45 +100,9 @@ fn start_gateway_while_the_cells_are(cluster: &Cluster, cells: &[usize]) {
     cluster.heal();
 }
 
-fn two_cells_at_version_8() -> Cluster {
-    at_version_8(two_cells())
-}
-
-/// The cluster must have two cells.
-pub fn at_version_8(cluster: Cluster) -> Cluster {
-    [Controller(0), Controller(1), Directory(0)].into_iter().for_each(|it| cluster.process(it).crash());
-    (0..DIRECTORY).for_each(|cell| set_back_to_version_8(&cluster, cell));
-    cluster.heal();
-    cluster.world.run_for(15 * SECOND);
-    cluster
-}
-
-#[test]
-fn a_deletion_of_a_volume_that_was_rolled_back_at_version_8_succeeds_only_if_it_is_carried_out() {
-    let cluster = two_cells_at_version_8();
-    let volume = cluster.create_volume("db", 8, copies(2), false);
-    let snapshot = cluster.snapshot(&volume, "s");
-    cluster.roll_back_to(&snapshot);
-    cluster.delete_snapshot(&snapshot);
-    let cell = cluster.report_on(&volume).info.id.cell;
-    cluster.ask_cell(cell.0.into(), &SwitchOn { version: 9, cell: Some(cell) }).unwrap();
-
-    let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
-    cluster.ask_front(&deletion).or_else(|_| cluster.ask_front(&deletion)).unwrap();
-    assert_eq!(volumes_named(&cluster, "db"), 0, "volumes that are left");
-}
-
 #[test]
 fn a_directory_that_has_gone_back_in_time_deletes_no_volume() {
-    put_back_a_store_with_a_pending_deletion(two_cells());
-}
-
-#[test]
-fn a_directory_that_has_gone_back_in_time_deletes_no_volume_at_version_8() {
-    put_back_a_store_with_a_pending_deletion(two_cells_at_version_8());
-}
-
-fn put_back_a_store_with_a_pending_deletion(cluster: Cluster) {
+    let cluster = two_cells();
     assert!(create(&cluster, "db", 1));
     cluster.process(Controller(1)).crash();
     begin_deletion(&cluster, &["db"], true);
@@ -182,42 +145,6 @@ fn directories_with_different_stores_give_no_name_out_twice() {
     create_at(&cluster, Directory(1), "db", 1);
     assert_eq!(volumes_named(&cluster, "db"), 1, "volumes of one name");
     assert!(cluster.status().warnings.iter().any(|warning| warning.message.contains("A second directory")));
-}
-
-#[test]
-fn directories_with_different_stores_give_no_name_out_twice_at_version_8() {
-    let cluster = two_cells_at_version_8();
-    start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
-    cluster.world.run_for(10 * SECOND);
-    assert!(create(&cluster, "db", 0));
-    assert!(!create_at(&cluster, Directory(1), "db", 1), "the name is given again");
-
-    let names = Vec::from_iter((0..20).map(|nth| format!("raced-{nth}")));
-    for (name, head_start) in names.iter().zip(0..) {
-        let (first, call) = (client_of(&cluster, Directory(0)), creation(&cluster, name, 0));
-        cluster.world.host().spawn(async move { drop(first.call(&call).await) });
-        cluster.world.run_for(Duration::from_millis(head_start));
-        create_at(&cluster, Directory(1), name, 1);
-    }
-    cluster.world.run_for(30 * SECOND);
-    assert_eq!(Vec::from_iter(names.iter().map(|name| volumes_named(&cluster, name))), [1; 20]);
-}
-
-#[test]
-fn a_deletion_that_waits_at_one_of_two_directories_takes_no_later_volume_at_version_8() {
-    let cluster = two_cells_at_version_8();
-    assert!(create(&cluster, "db", 1));
-    cluster.partition(Directory(0), Controller(1));
-    begin_deletion(&cluster, &["db"], true);
-    let second = start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
-    cluster.world.run_for(20 * SECOND);
-    let deletion = DeleteVolumes { names: vec!["db".into()], force: true, seen: Default::default() };
-    cluster.wait("the deletion", client_of(&cluster, Directory(1)).call(&deletion)).unwrap();
-    assert!(create_at(&cluster, Directory(1), "db", 1));
-    second.crash();
-    cluster.heal();
-    cluster.world.run_for(30 * SECOND);
-    assert_eq!(volumes_named(&cluster, "db"), 1, "volumes that are left");
 }
 
 #[test]
@@ -432,29 +359,24 @@ fn neither_of_two_volumes_that_share_a_name_is_served_once_one_cell_says_so() {
 
 #[test]
 fn neither_of_two_volumes_that_share_a_name_is_served_before_a_directory_has_checked_them() {
-    for version in [8, 9] {
-        let cluster = two_cells_at_version_8();
-        assert!(create(&cluster, "own", 0));
-        let cluster = give_both_cells_a_name(cluster);
-        for cell in 0..2 {
-            cluster.ask_cell(cell.into(), &SwitchOn { version, cell: Some(CellId(cell)) }).unwrap();
-        }
-        let opened = || ["db", "own"].map(|name| opens(&cluster, name));
-        assert_eq!(opened(), [None, Some(true)], "without a directory");
-        cluster.process(Controller(1)).crash();
-        assert_eq!(opens(&cluster, "db"), None, "with nobody to tell of the other volume");
-        cluster.heal();
-        assert_eq!(opened(), [None, Some(true)], "with everything up");
-        cluster.process(Controller(1)).crash();
-        assert_eq!(opened(), [None, Some(true)], "while the other cell is down");
+    let cluster = two_cells();
+    assert!(create(&cluster, "own", 0));
+    let cluster = give_both_cells_a_name(cluster);
+    (0..2).for_each(|cell| stand_alone(&cluster, cell, || cluster.world.run_for(15 * SECOND)));
+    let opened = || ["db", "own"].map(|name| opens(&cluster, name));
+    assert_eq!(opened(), [None, Some(true)], "without a directory");
+    cluster.process(Controller(1)).crash();
+    assert_eq!(opens(&cluster, "db"), None, "with nobody to tell of the other volume");
+    cluster.heal();
+    assert_eq!(opened(), [None, Some(true)], "with everything up");
+    cluster.process(Controller(1)).crash();
+    assert_eq!(opened(), [None, Some(true)], "while the other cell is down");
 
-        cluster.heal();
-        cluster.world.run_for(10 * SECOND);
-        let rename =
-            RenameVolume { request: 1, from: "db".into(), to: "other".into(), seen: Default::default() };
-        cluster.ask_front(&rename).unwrap();
-        assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
-    }
+    cluster.heal();
+    cluster.world.run_for(10 * SECOND);
+    let rename = RenameVolume { request: 1, from: "db".into(), to: "other".into(), seen: Default::default() };
+    cluster.ask_front(&rename).unwrap();
+    assert_eq!(["db", "other"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
 
 #[test]
@@ -573,22 +495,21 @@ fn a_quota_does_not_go_back_with_the_store_of_the_directory() {
 
 #[test]
 fn a_volume_that_grows_while_it_is_given_to_a_tenant_keeps_to_the_quota() {
-    for cluster in [two_cells(), two_cells_at_version_8()] {
-        let quota = TenantQuota { volumes: None, size_bytes: Some(1 << 20) };
-        cluster.ask_front(&SetQuota { tenant: "blue".into(), quota }).unwrap();
-        for nth in 0..40 {
-            let name = format!("disk-{nth}");
-            cluster.ask_front(&CreateVolumes { tenant: None, ..creation(&cluster, &name, 0) }).unwrap();
-            let grow = GrowVolume { name: name.clone(), size_bytes: 1 << 30, seen: Default::default() };
-            let give = SetTenant { name, tenant: Some("blue".into()), seen: Default::default() };
-            let (directory, host) = (client_of(&cluster, Directory(0)), cluster.world.host());
-            let grown = async {
-                host.sleep(Duration::from_micros(250 * nth)).await;
-                directory.call(&grow).await
-            };
-            let (grown, given) = cluster.wait("both", futures::future::join(grown, directory.call(&give)));
-            assert_ne!(grown.is_ok(), given.is_ok(), "just one must succeed: {grown:?}, {given:?}");
-        }
+    let cluster = two_cells();
+    let quota = TenantQuota { volumes: None, size_bytes: Some(1 << 20) };
+    cluster.ask_front(&SetQuota { tenant: "blue".into(), quota }).unwrap();
+    for nth in 0..40 {
+        let name = format!("disk-{nth}");
+        cluster.ask_front(&CreateVolumes { tenant: None, ..creation(&cluster, &name, 0) }).unwrap();
+        let grow = GrowVolume { name: name.clone(), size_bytes: 1 << 30, seen: Default::default() };
+        let give = SetTenant { name, tenant: Some("blue".into()), seen: Default::default() };
+        let (directory, host) = (client_of(&cluster, Directory(0)), cluster.world.host());
+        let grown = async {
+            host.sleep(Duration::from_micros(250 * nth)).await;
+            directory.call(&grow).await
+        };
+        let (grown, given) = cluster.wait("both", futures::future::join(grown, directory.call(&give)));
+        assert_ne!(grown.is_ok(), given.is_ok(), "just one must succeed: {grown:?}, {given:?}");
     }
 }
 
@@ -626,16 +547,25 @@ fn a_cell_lets_a_tenant_s_volume_grow_only_through_the_directory() {
     cluster.ask_front(&grow).unwrap();
 }
 
+/// Runs the cell as a cluster of its own for a while, after which its names count as unchecked. Leaves the directory down.
+fn stand_alone(cluster: &Cluster, cell: usize, meanwhile: impl FnOnce()) {
+    [Controller(cell), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
+    let name = Controller(cell).to_string();
+    let alone = cluster.world.start(&name);
+    let config = weir_controller::Config::new(&name, &Controller(cell).address());
+    let config = weir_controller::Config { cell: CellId(cell as u16), ..config };
+    let running =
+        weir_controller::run(alone.host(), config, cluster.stores[cell].connect(&alone.host(), &name));
+    alone.spawn(async move { drop(running.await) });
+    meanwhile();
+    alone.crash();
+    cluster.ensure_running(Controller(cell));
+}
+
 /// Tenant blue has had a quota of one volume since cell 0 stood alone.
 fn two_cells_with_an_old_quota() -> Cluster {
     let cluster = two_cells();
-    [Controller(0), Directory(0)].into_iter().for_each(|machine| cluster.process(machine).crash());
-    let alone = cluster.world.start("c0");
-    let config = weir_controller::Config::new("c0", &Controller(0).address());
-    let running = weir_controller::run(alone.host(), config, cluster.stores[0].connect(&alone.host(), "c0"));
-    alone.spawn(async move { drop(running.await) });
-    cluster.ask(&quota_of(1)).unwrap();
-    alone.crash();
+    stand_alone(&cluster, 0, || cluster.ask(&quota_of(1)).unwrap());
     cluster.heal();
     cluster
 }
@@ -855,7 +785,7 @@ fn a_process_with_a_name_neither_leads_nor_copies_nor_overwrites_the_store_of_an
 
 #[test]
 fn a_directory_takes_an_empty_store_for_a_cell_that_is_gone_and_then_the_cell_s_own_again() {
-    run_cell_1_on_an_empty_store_for_a_while(two_cells(), false);
+    run_cell_1_on_an_empty_store_for_a_while(two_cells());
 }
 
 #[test]
@@ -885,13 +815,7 @@ fn a_cell_that_is_gone_is_replaced_under_a_running_gateway_once_its_store_has_be
     assert!(create(&cluster, "other", 0));
 }
 
-/// The empty store has version 9, and is the first that this directory meets.
-#[test]
-fn a_directory_takes_a_cell_s_own_store_again_after_an_empty_one_at_version_8() {
-    run_cell_1_on_an_empty_store_for_a_while(two_cells_at_version_8(), true);
-}
-
-fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster, is_directory_new: bool) {
+fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster) {
     assert!(create(&cluster, "db", 1));
     cluster.stop_gateway(0);
     let nodes = (1..cluster.shape.nodes()).step_by(2).map(Machine::Node);
@@ -900,9 +824,6 @@ fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster, is_directory_new: 
     cluster.stores[1].replace(Default::default());
     cluster.ensure_running(Controller(1));
     cluster.process(Directory(0)).crash();
-    if is_directory_new {
-        cluster.stores[DIRECTORY].replace(Default::default());
-    }
     cluster.ensure_running(Directory(0));
     cluster.wait_until("a name to be given", || create(&cluster, "other", 0));
 

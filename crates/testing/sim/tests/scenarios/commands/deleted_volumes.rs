@@ -10,7 +10,6 @@ use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{AttachMode, GetStatus, ListClients};
 use weir_wire::names::{ListDeleted, PurgeVolumes, UndeleteVolume};
 
-use crate::cells::directory_stores::at_version_8;
 use crate::{SECOND, replicated};
 
 const BLOCKS: u32 = 200;
@@ -52,9 +51,8 @@ fn a_volume_that_is_deleted_under_its_writer_is_sealed_and_repaired_while_it_is_
 
 #[test]
 fn the_time_of_a_deleted_volume_does_not_run_while_the_directory_or_another_cell_is_down() {
-    for (is_old, is_directory) in [(false, false), (false, true), (true, false), (true, true)] {
+    for is_directory in [false, true] {
         let cluster = Cluster::new(1, Shape { keep_deleted: 60 * SECOND, cells: 2, ..Shape::roomy(8) });
-        let cluster = if is_old { at_version_8(cluster) } else { cluster };
         let volume = replicated(&cluster, 2, BLOCKS);
         cluster.attach(&volume, 0).write(0..BLOCKS);
         let id = delete(&cluster, &volume);

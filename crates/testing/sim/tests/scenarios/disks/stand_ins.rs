@@ -4,11 +4,10 @@ use std::rc::Rc;
 
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
-use weir_wire::disk::{DiskAction, DiskState, Tier};
-use weir_wire::upgrade::SwitchOn;
+use weir_wire::disk::{DiskAction, DiskState};
 use weir_world::Drive;
 
-use crate::{SECOND, replicated, set_back_to_version_8};
+use crate::{SECOND, replicated};
 
 const BLOCKS: u32 = 1024;
 const PARTS: [&str; 3] = ["slow", "slow/spindle-1", "flash"];
@@ -55,14 +54,11 @@ fn nodes_whose_disks_are_blank_in_part_rejoin_by_themselves() {
     }
 }
 
-fn rejoins_with_blank_flash(is_at_version_8: bool) -> bool {
-    let cluster = Cluster::new(1, Shape { spindles: 2, rebuild_after: 20 * SECOND, ..Shape::roomy(4) });
-    if is_at_version_8 {
-        cluster.black_out();
-        set_back_to_version_8(&cluster, 0);
-        cluster.heal();
-        cluster.world.run_for(15 * SECOND);
-    }
+fn rejoins_with_blank_flash(is_before_upgrade: bool) -> bool {
+    let cluster = (if is_before_upgrade { Cluster::before_upgrade } else { Cluster::new })(
+        1,
+        Shape { spindles: 2, rebuild_after: 20 * SECOND, ..Shape::roomy(4) },
+    );
     cluster.attach(&replicated(&cluster, 2, BLOCKS), 0).write(0..BLOCKS);
     let node = cluster.extents().pop().unwrap().nodes[0][1..].parse().unwrap();
     cluster.black_out();
@@ -71,9 +67,7 @@ fn rejoins_with_blank_flash(is_at_version_8: bool) -> bool {
     is_whole(&cluster, node)
 }
 
-// P25: until version 9 is on, a blank disk is not taken in time.
 #[test]
-#[should_panic(expected = "the blank disk has not been taken")]
 fn a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished() {
     assert!(rejoins_with_blank_flash(false));
     assert!(rejoins_with_blank_flash(true), "the blank disk has not been taken");
@@ -342,23 +336,6 @@ fn full_sets_of_former_stand_ins_acknowledge_nothing_that_their_mounts_will_hide
     write_to_full_sets_of_former_stand_ins(&cluster, &volume, |_, _| {});
 }
 
-// L3: version 8 has no record of a node's disks, and no disk is missing.
-#[test]
-#[should_panic(expected = "the mounts have hidden data")]
-fn nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished() {
-    let (cluster, volume) = cluster_at_version_8();
-    write_to_full_sets_of_former_stand_ins(&cluster, &volume, |node, part| {
-        let (path, tier) = match part {
-            "slow" => ("slow/spindle-0", Tier::Slow),
-            "flash" => ("flash/journal", Tier::Flash),
-            _ => return cluster.give_up_former_disks(node),
-        };
-        cluster
-            .command_disk(node, path, DiskAction::Add { tier, file_bytes: None, overwrite: false })
-            .unwrap();
-    });
-}
-
 #[test]
 fn a_former_stand_in_is_used_once_the_disk_that_it_stands_in_for_is_given_up() {
     let (cluster, _) = cluster_with_former_stand_ins();
@@ -367,73 +344,6 @@ fn a_former_stand_in_is_used_once_the_disk_that_it_stands_in_for_is_given_up() {
     cluster.give_up_former_disks(1);
     cluster.world.run_for(120 * SECOND);
     assert_eq!(cluster.status().warnings, []);
-}
-
-fn cluster_at_version_8() -> (Cluster, Rc<Volume>) {
-    let cluster = Cluster::new(1, Shape { spindles: 1, rebuild_after: 20 * SECOND, ..Shape::roomy(5) });
-    cluster.black_out();
-    set_back_to_version_8(&cluster, 0);
-    cluster.heal();
-    cluster.world.run_for(15 * SECOND);
-    let volume = replicated(&cluster, 2, BLOCKS);
-    cluster.attach(&volume, 0).write(0..BLOCKS);
-    (cluster, volume)
-}
-
-/// An operator has once added the files beneath the mounts of three nodes, and has later removed them.
-fn cluster_with_former_stand_ins_at_version_8() -> (Cluster, Rc<Volume>) {
-    let (cluster, volume) = cluster_at_version_8();
-    for node in 0..3 {
-        restart_with_spindles(&cluster, node, Drive::lift);
-        let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false };
-        cluster.command_disk(node, "slow/spindle-0", add).unwrap();
-        restart_with_spindles(&cluster, node, Drive::revive);
-        if lacks_a_disk(&cluster, node) {
-            cluster.command_disk(node, "slow/spindle-0", DiskAction::Remove).unwrap();
-        }
-        cluster.world.run_for(60 * SECOND);
-    }
-    assert_eq!(cluster.status().warnings.iter().find(|it| it.message.contains("disk")), None);
-    (cluster, volume)
-}
-
-fn lacks_a_disk(cluster: &Cluster, node: usize) -> bool {
-    cluster.disks_of(node).iter().any(|disk| disk.state == DiskState::Missing)
-}
-
-#[test]
-fn nor_do_former_stand_ins_acknowledge_that_before_an_upgrade_is_finished() {
-    for (fails_over, finishes) in [(false, false), (true, false), (false, true)] {
-        let (cluster, volume) = cluster_with_former_stand_ins_at_version_8();
-        for node in 0..3 {
-            restart_with_spindles(&cluster, node, Drive::lift);
-            if fails_over {
-                cluster.restart(cluster.active_controller());
-                cluster.world.run_for(30 * SECOND);
-            }
-        }
-        if finishes {
-            cluster.ask(&SwitchOn { version: 9, cell: None }).unwrap();
-            cluster.world.run_for(60 * SECOND);
-        }
-        cluster.attach(&volume, 0).try_write(0..BLOCKS);
-        cluster.world.run_for(120 * SECOND);
-        cluster.black_out();
-        cluster.heal();
-        cluster.read_back(&volume, 1);
-    }
-}
-
-#[test]
-fn former_stand_ins_are_used_on_an_operator_s_word_before_an_upgrade_is_finished() {
-    let (cluster, volume) = cluster_with_former_stand_ins_at_version_8();
-    (0..2).for_each(|node| restart_with_spindles(&cluster, node, Drive::lift));
-    assert!(cluster.status().warnings.iter().any(|it| it.message.contains("n1 came back on other disks")));
-    (0..2).for_each(|node| cluster.give_up_former_disks(node));
-    cluster.world.run_for(120 * SECOND);
-    assert!(!lacks_a_disk(&cluster, 0) && !lacks_a_disk(&cluster, 1));
-    assert_eq!(cluster.status().warnings.iter().find(|it| it.message.contains("disk")), None);
-    cluster.read_back(&volume, 1);
 }
 
 /// Of three nodes, too few are left to take writes without the late disks.

@@ -10,7 +10,7 @@ use weir_wire::admin::{CommandDisk, CreateVolumes, DrainNode, ListVolumes, Maint
 use weir_wire::disk::{DiskAction, Tier};
 use weir_world::{Drive, DrivesImage};
 
-use crate::{SECOND, copies, is_read_within, replicated, set_back_to_version_8};
+use crate::{SECOND, copies, is_read_within, replicated};
 
 const BLOCKS: u32 = 4096;
 const ALL: [usize; 4] = [0, 1, 2, 3];
@@ -234,7 +234,7 @@ fn drain_and_restart_with(cluster: &Cluster, node: usize, change: fn(&Drive)) ->
 
 #[test]
 fn nor_does_one_that_drains_each_node_first() {
-    for (cluster, volume) in [cluster_with_data(1, 2, 0), cluster_at_version_8()] {
+    for (cluster, volume) in [cluster_with_data(1, 2, 0), cluster_before_upgrade()] {
         cluster.attach(&volume, 0).write(0..256);
         ALL.into_iter().for_each(|node| _ = drain_and_restart_with(&cluster, node, Drive::displace));
         write_and_mount(&cluster, &volume, &ALL);
@@ -279,15 +279,8 @@ fn check_drain_outlasts_late_mounts(
 fn a_drained_node_that_has_started_without_its_mounts_is_still_drained_on_its_own_disks() {
     for hide in WAYS_TO_HIDE {
         check_drain_outlasts_late_mounts(&cluster_with_data(1, 2, 256), hide, true);
-        check_drain_outlasts_late_mounts(&cluster_at_version_8(), hide, false);
+        check_drain_outlasts_late_mounts(&cluster_before_upgrade(), hide, true);
     }
-}
-
-// P25: version 8 has no place in the store for the disks on which a node was drained.
-#[test]
-#[should_panic(expected = "the drain has been lost")]
-fn so_it_is_after_a_failover_before_an_upgrade_is_finished() {
-    check_drain_outlasts_late_mounts(&cluster_at_version_8(), Drive::unmount, true);
 }
 
 #[test]
@@ -323,7 +316,7 @@ fn check_drain_outlasts_blank_files_in_place(
 fn so_does_one_that_ends_on_blank_files_on_the_node_s_own_file_system() {
     check_drain_outlasts_blank_files_in_place(&cluster_with_data(1, 2, 0), true);
     check_drain_outlasts_blank_files_in_place(&cluster_with_data(1, 2, 0), false);
-    check_drain_outlasts_blank_files_in_place(&cluster_at_version_8(), true);
+    check_drain_outlasts_blank_files_in_place(&cluster_before_upgrade(), true);
 }
 
 #[test]
@@ -476,21 +469,17 @@ fn the_data_of_a_node_whose_disks_are_hidden_is_moved_before_its_next_start() {
     }
 }
 
-fn cluster_at_version_8() -> (Cluster, Rc<Volume>) {
-    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
-    cluster.black_out();
-    set_back_to_version_8(&cluster, 0);
-    cluster.heal();
+fn cluster_before_upgrade() -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::before_upgrade(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(4) });
     cluster.world.run_for(30 * SECOND);
     let volume = replicated(&cluster, 2, BLOCKS);
     (cluster, volume)
 }
 
-/// Nodes say nothing of their mounts then, and their records have no field for a doubt.
 #[test]
 fn nodes_on_blank_files_acknowledge_nothing_that_their_mounts_will_hide_before_an_upgrade_is_finished() {
     for fails_over in [true, false] {
-        let (cluster, volume) = cluster_at_version_8();
+        let (cluster, volume) = cluster_before_upgrade();
         for node in ALL {
             restart_with(&cluster, &[node], Drive::unmount);
             if fails_over {
@@ -505,7 +494,7 @@ fn nodes_on_blank_files_acknowledge_nothing_that_their_mounts_will_hide_before_a
 
 #[test]
 fn one_emptied_node_takes_data_unasked_through_failovers_and_blackouts_before_an_upgrade_is_finished() {
-    let (cluster, volume) = cluster_at_version_8();
+    let (cluster, volume) = cluster_before_upgrade();
     restart_with(&cluster, &[0], Drive::wipe);
     let fail_over = || cluster.restart(cluster.active_controller());
     let black_out = || (cluster.black_out(), cluster.heal()).1;
@@ -520,7 +509,9 @@ fn one_emptied_node_takes_data_unasked_through_failovers_and_blackouts_before_an
 
 #[test]
 fn a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished() {
-    let (cluster, _) = cluster_at_version_8();
+    let cluster = Cluster::before_upgrade(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(7) });
+    cluster.world.run_for(30 * SECOND);
+    replicated(&cluster, 2, BLOCKS);
     [0, 1].into_iter().for_each(|node| restart_with(&cluster, &[node], Drive::unmount));
     assert!(cluster.drain(1));
     cluster.restart(cluster.active_controller());
@@ -532,7 +523,7 @@ fn a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished() {
 
 #[test]
 fn former_disks_can_be_given_up_before_an_upgrade_is_finished() {
-    let (cluster, volume) = cluster_at_version_8();
+    let (cluster, volume) = cluster_before_upgrade();
     restart_with(&cluster, &ALL, Drive::wipe);
     ALL.into_iter().for_each(|node| cluster.give_up_former_disks(node));
     cluster.restart(cluster.active_controller());

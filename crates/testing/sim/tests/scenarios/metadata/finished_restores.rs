@@ -3,17 +3,16 @@
 use std::time::Duration;
 
 use weir_core::Policy;
-use weir_core::compat::{Gate, VERSION};
+use weir_core::compat::Gate;
 use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
 use weir_wire::disk::DiskAction;
-use weir_wire::upgrade::SwitchOn;
 
 use super::restores::*;
-use crate::{SECOND, replicated, set_back_to_version_8};
+use crate::{SECOND, replicated};
 
 /// Returns a node that has pieces of which the restored store has no record.
 fn restored_from_before_its_volume() -> (Cluster, usize) {
@@ -273,12 +272,6 @@ fn trying_an_older_backup_deletes_nothing_that_it_cleans() {
 }
 
 #[test]
-fn nor_anything_that_it_encodes_at_version_8() {
-    let wait = |cluster: &Cluster| cluster.world.run_for(5 * ENCODE_AFTER);
-    check_that_a_later_backup_outlasts(settled_volume_of_version_8(), wait);
-}
-
-#[test]
 fn trying_an_older_backup_deletes_nothing_of_a_later_one_that_a_drain_moves() {
     check_that_a_later_backup_outlasts(settled_volume(1), |cluster| {
         let name = cluster.extents()[0].nodes[0].clone();
@@ -437,14 +430,11 @@ fn a_full_cell_takes_every_overwrite_before_the_word_is_given() {
 fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_given() {
     for seed in 0..6 {
         let shape = Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[8; 5]) };
-        let cluster = Cluster::new(seed, shape);
+        let cluster =
+            if seed % 2 == 1 { Cluster::before_upgrade(seed, shape) } else { Cluster::new(seed, shape) };
         let volume = replicated(&cluster, 3, 4096);
         let blocks = cluster.attach(&volume, 0).fill(4096);
         cluster.stop_gateway(0);
-        if seed % 2 == 1 {
-            cluster.black_out();
-            set_back_to_version_8(&cluster, 0);
-        }
         restore(&cluster, back_up(&cluster));
         run_all_for(&cluster, 30 * SECOND);
 
@@ -459,7 +449,7 @@ fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_
         run_all_for(&cluster, 30 * SECOND);
         cluster.attach(&volume, 0).verify(0..blocks);
 
-        cluster.ask(&SwitchOn { version: VERSION, cell: None }).unwrap();
+        cluster.finish_upgrade();
         cluster.ask(&word(&cluster)).unwrap();
         cluster.world.run_for(10 * SECOND);
         let guest = cluster.attach(&volume, 0);

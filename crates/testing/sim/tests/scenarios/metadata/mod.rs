@@ -10,4 +10,5 @@ mod late_witnesses;
 mod restores;
 mod rollbacks;
 mod slow_store;
+mod upgrades;
 mod wrong_store;

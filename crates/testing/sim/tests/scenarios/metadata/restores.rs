@@ -17,7 +17,7 @@ use weir_wire::Warning;
 use weir_wire::admin::GrowVolume;
 use weir_wire::loss::AcceptLoss;
 
-use crate::{SECOND, set_back_to_version_8};
+use crate::SECOND;
 
 pub const OLD: u8 = 0xa1;
 pub const NEW: u8 = 0xb2;
@@ -667,14 +667,6 @@ fn a_node_that_was_away_while_an_extent_was_written_and_encoded_does_not_make_it
     }
 }
 
-#[test]
-fn nor_does_a_backup_of_version_8() {
-    let cluster = settled_volume_of_version_8();
-    restore(&cluster, stale_backup(&cluster));
-    run_all_for(&cluster, SECOND);
-    assert_eq!(read(&cluster, 48), None);
-}
-
 /// A takeover after the backup writes block 3 again elsewhere, since a copy is away, and seals the extent without it.
 fn restore_after_a_takeover(cluster: &Cluster, is_copy_back_first: bool, restarts_nodes: bool) {
     (0..4).for_each(|block| write(cluster, block..block + 1, NEW));
@@ -712,32 +704,6 @@ fn an_extent_that_has_only_been_sealed_since_the_backup_needs_no_acceptance() {
         restore_after_doing(&cluster, restarts_nodes, || restart_gateway(&cluster));
         assert_eq!(read(&cluster, 3), Some(NEW));
     }
-}
-
-pub fn settled_volume_of_version_8() -> Cluster {
-    let cluster = settled_volume(1);
-    cluster.black_out();
-    set_back_to_version_8(&cluster, 0);
-    run_all_for(&cluster, SECOND);
-    cluster
-}
-
-#[test]
-fn a_store_of_version_8_reports_that_its_nodes_have_switched_the_next_on() {
-    let cluster = settled_volume_of_version_8();
-    restore_after(&cluster, Duration::ZERO, true);
-    let report = cluster.status().upgrade;
-    assert_eq!((report.cluster_version.get(), report.partly_switched_to.get()), (8, Some(&9)));
-}
-
-// P49: a node of version 8 keeps no account of its deletions, so an empty extent looks like one that has gone.
-#[test]
-#[should_panic(expected = "nothing has changed since the backup")]
-fn a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8() {
-    let cluster = settled_volume_of_version_8();
-    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
-    restore_after(&cluster, Duration::ZERO, true);
-    assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
 }
 
 // P49: nodes speak only for the last restore.

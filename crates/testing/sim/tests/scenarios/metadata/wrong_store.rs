@@ -1,16 +1,15 @@
 //! An old or empty store is put in by mistake. It gives out nothing, so putting the right one back is all that it takes.
 
-use weir_core::compat::Software;
 use weir_core::{Epoch, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::admin::{DrainNode, ListVolumes};
-use weir_wire::control::{Join, Release, Renew};
+use weir_wire::control::Release;
 use weir_wire::rpc::Link;
 
-use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated, set_back_to_version_8};
+use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
 
 const NODES: usize = 5;
 
@@ -101,40 +100,6 @@ fn a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one() {
         assert_accepted(&cluster);
         cluster.attach(&volume, 0).verify(0..8);
     }
-}
-
-/// Release 0.1.0 keeps the version of whatever renewal it gets, so the test makes its calls.
-#[test]
-fn a_gateway_of_version_8_that_starts_beside_an_old_store_accepts_the_right_one() {
-    let cluster = Cluster::new(1, Shape::roomy(NODES));
-    cluster.black_out();
-    set_back_to_version_8(&cluster, 0);
-    cluster.heal();
-    let volume = replicated(&cluster, 2, 8);
-    let old = cluster.stores[0].image();
-    cluster.attach(&volume, 0).write(0..8);
-    cluster.black_out();
-    let right = put_in(&cluster, old);
-    let renew = |seen| {
-        let join = Join {
-            software: Software { release: "0.1.0".into(), version: 8 },
-            name: "old".into(),
-            address: "old:1".into(),
-            client_address: String::new(),
-            seen,
-            succession: Default::default(),
-        };
-        let renew = Renew { seen, ..Renew::empty(cluster.ask(&join).ok()?, None) };
-        let renewal = (0..20).find_map(|_| cluster.try_ask(&renew))?;
-        Some(renewal.ok()?.metadata_version)
-    };
-    let seen = renew(None);
-
-    put_in(&cluster, right);
-    cluster.heal();
-    assert_accepted(&cluster);
-    assert!(renew(seen).is_some(), "the gateway refuses the right store");
-    assert_accepted(&cluster);
 }
 
 #[test]

@@ -11,9 +11,8 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::node::{Fenced, NodeCall};
 use weir_wire::rpc;
-use weir_wire::upgrade::SwitchOn;
 
-use crate::{SECOND, copies, plain_client, set_back_to_version_8};
+use crate::{SECOND, copies, plain_client};
 
 const BLOCKS: u64 = 192;
 const BLOCK: u64 = BLOCK_BYTES as u64;
@@ -75,18 +74,15 @@ fn verify(cluster: &Cluster, gateway: usize) {
     }
 }
 
-fn written_at_version_8() -> Cluster {
-    written_at_version_8_with(Shape { checks_jobs: true, ..Shape::roomy(4) }, copies(2))
+fn written_unsigned() -> Cluster {
+    written_unsigned_with(Shape { checks_jobs: true, ..Shape::roomy(4) }, copies(2))
 }
 
-fn written_at_version_8_with(shape: Shape, policy: Policy) -> Cluster {
-    let cluster = Cluster::new(1, shape);
-    cluster.status();
-    cluster.process(Controller(0)).crash();
-    set_back_to_version_8(&cluster, 0);
-    cluster.ensure_running(Controller(0));
-    let cluster = with_data(cluster, policy);
-    cluster.ask(&SwitchOn { version: 9, cell: None }).unwrap();
+/// The data is written before the cell signs anything, as at version 8 or before it has credentials.
+fn written_unsigned_with(shape: Shape, policy: Policy) -> Cluster {
+    let mut cluster = with_data(Cluster::new(1, Shape { checks_jobs: false, ..shape }), policy);
+    cluster.shape.checks_jobs = true;
+    cluster.restart(Controller(0));
     cluster
 }
 
@@ -125,7 +121,7 @@ fn a_false_copy_is_read_around() {
 #[test]
 #[should_panic(expected = "false bytes were read")]
 fn a_false_copy_from_before_version_9_is_read_around() {
-    let cluster = written_at_version_8();
+    let cluster = written_unsigned();
     for liar in 0..4 {
         forge(&cluster, liar);
         verify(&cluster, 0);
@@ -135,7 +131,7 @@ fn a_false_copy_from_before_version_9_is_read_around() {
 
 #[test]
 fn a_volume_with_both_plain_and_signed_slots_is_read_and_taken_over() {
-    let cluster = written_at_version_8();
+    let cluster = written_unsigned();
     let client = plain_client(&cluster, 0, "disk");
     for block in (0..BLOCKS).step_by(2) {
         cluster.wait("a write", client.write(block * BLOCK, contents(block).into())).unwrap();
@@ -313,7 +309,7 @@ fn a_move_after_a_failover_does_not_put_a_false_copy_in_the_place_of_a_true_one(
 #[should_panic(expected = "the stripe stays degraded")]
 fn a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree() {
     let shape = Shape { checks_jobs: true, encode_after: SECOND, ..Shape::roomy(9) };
-    let cluster = written_at_version_8_with(shape, Policy::with_usual_stripe(3).unwrap());
+    let cluster = written_unsigned_with(shape, Policy::with_usual_stripe(3).unwrap());
     cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 6);
     cluster.world.run_for(10 * SECOND);
     let nodes = cluster.first_extent_nodes();

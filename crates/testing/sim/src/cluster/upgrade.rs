@@ -1,0 +1,23 @@
+//! A cluster whose processes all run this release, before and after `weir upgrade finish`.
+
+use weir_core::CellId;
+use weir_core::compat::{ClusterVersion, VERSION};
+use weir_wire::upgrade::SwitchOn;
+
+use super::{Cluster, Shape};
+
+impl Cluster {
+    /// Starts a cluster at the version before this release's.
+    pub fn before_upgrade(seed: u64, shape: Shape) -> Self {
+        Self::new(seed, Shape { first_version: ClusterVersion::default(), ..shape })
+    }
+
+    /// Switches this release's version on. Nodes and gateways hear of it with their next heartbeats and renewals.
+    pub fn finish_upgrade(&self) {
+        for cell in (0..self.shape.cells).filter(|_| self.shape.cells > 1) {
+            let call = SwitchOn { version: VERSION, cell: Some(CellId(cell as u16)) };
+            self.ask_cell(cell, &call).expect("every process of the cell runs this release");
+        }
+        self.ask_front(&SwitchOn { version: VERSION, cell: None }).expect("every process runs this release");
+    }
+}
