@@ -152,3 +152,7 @@ This release runs in no cell of version 8, and every rig now starts at the curre
 | `a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished` has seven nodes | Version 9 doubts both nodes, so on four it rightly refuses the drain |
 | The tests of forged frames turn a stopped node's journal into one without a secret, and those of unsigned extents write without checked jobs | As strict. No rig writes version 8 any more |
 | Three tests of the node count a receipt in an append's time and bytes, and expect the fields of version 9 | They had run only a journal that no new cell uses |
+| `neither_of_two_volumes_that_share_a_name_is_served_before_a_directory_has_checked_them` lets each cell stand alone for a while | As strict. That is how names come to be unchecked now |
+| `a_full_file_system_stops_writes_until_there_is_room` writes to each spindle | It had passed only because every spindle happened to get a write. A full spindle fails alone, like one that is read-only |
+| `a_page_that_is_torn_while_an_overfull_journal_has_no_copy_loses_no_slot` compares a damaged piece with a run that has no tear | With the current journal, the tables that one seed puts back cost the piece its last slot by themselves. The torn page's slots were all there |
+| `a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it` picks a rogue that has no part in the full extent | It had depended on the draw of a placement. A rogue that denies acknowledged slots makes the volume wait for an operator, as the manual says |

@@ -181,8 +181,11 @@ fn a_full_file_system_stops_writes_until_there_is_room() {
     for drive in rig.drives("slow") {
         drive.set_faults(DiskFaults { capacity_bytes: Some(drive.used_bytes()), ..DiskFaults::default() });
     }
-    assert_eq!(rig.put(2, 10), Err(NodeError::DiskFailed));
-    rig.world.run_for(10 * SECOND);
+    // Each spindle finds out at its own next write.
+    for piece in 10..13 {
+        assert_eq!(rig.put(piece, 10), Err(NodeError::DiskFailed));
+        rig.world.run_for(10 * SECOND);
+    }
     assert!(rig.next_heartbeat().trouble.is_some());
     assert_eq!(rig.append(1, 20, 10..11), Err(NodeError::DiskFailed));
     assert!(!rig.fence(1, before).unwrap().is_authoritative);

@@ -226,7 +226,16 @@ fn a_page_that_is_torn_while_an_overfull_journal_has_no_copy_loses_no_slot() {
         }
         rig.restart();
         rig.world.run_for(5 * SECOND);
-        assert!(!rig.next_heartbeat().damaged.contains(&PieceId(*piece)), "seed {seed}");
+        let is_damaged = |rig: &Rig| rig.next_heartbeat().damaged.contains(&PieceId(*piece));
+        if is_damaged(&rig) {
+            // The older tables may have cost the piece its end, but no more than they do without any tear.
+            let mut untorn = crash_after_bursts(seed, Loss::LastTableBatches).rig;
+            untorn.restart();
+            untorn.world.run_for(5 * SECOND);
+            let [held, held_untorn] = [&rig, &untorn].map(|rig| rig.piece_list()[*piece as usize].1);
+            assert!(is_damaged(&untorn) && held == held_untorn, "seed {seed}");
+            rig.read(*piece, 0..held).unwrap();
+        }
         rig.read(*piece, 0..FIRST_SLOTS).unwrap();
     }
     assert!(rewrites_without_copy >= 5, "only {rewrites_without_copy} seeds show anything");

@@ -7,6 +7,7 @@ use bytes::Bytes;
 use futures::FutureExt;
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
+use weir_nbd::Client;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::node::{Fenced, NodeCall};
@@ -324,10 +325,10 @@ fn a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disag
     assert_eq!(status.degraded_bytes, 0, "the stripe stays degraded");
 }
 
-#[test]
-fn a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it() {
+/// Fills most of a large extent. Returns a node of the next, empty one that has no part in it, if there is any.
+fn with_a_nearly_full_extent(seed: u64) -> Option<(Cluster, Client, String)> {
     let shape = Shape { checks_jobs: true, max_extent_slots: 8192, ..Shape::of_mebibytes(&[4096; 4]) };
-    let cluster = Cluster::new(1, Shape { flash_bytes: 256 << 20, throttle: false, ..shape });
+    let cluster = Cluster::new(seed, Shape { flash_bytes: 256 << 20, throttle: false, ..shape });
     cluster.create_volume("disk", 1 << 20, copies(3), false);
     let client = plain_client(&cluster, 0, "disk");
     // Extents grow with the volume's traffic.
@@ -335,7 +336,14 @@ fn a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it(
         cluster.wait("a write", client.write(nth << 24, vec![1; 15 << 20].into())).unwrap();
     }
     cluster.world.run_for(5 * SECOND);
-    let name = cluster.extents().pop().unwrap().nodes.pop().unwrap();
+    let [.., full, empty] = &cluster.extents()[..] else { return None };
+    let name = empty.nodes.iter().find(|name| !full.nodes.contains(name))?.clone();
+    Some((cluster, client, name))
+}
+
+#[test]
+fn a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it() {
+    let (cluster, client, name) = (1..10).find_map(with_a_nearly_full_extent).unwrap();
     let slow = (0..4).find(|&node| Node(node).to_string() == name).unwrap();
     cluster.keep_from_node(0, slow);
     cluster.world.try_block_on(SECOND / 20, client.write(100 << 20, vec![2; 15 << 20].into()));
