@@ -87,6 +87,7 @@ fuzz_target!(|steps: Vec<Step>| {
         model(&Scrub { after: None, budget_bytes: 100 }),
         model(&Build {
             witness: Default::default(),
+            salvage: Default::default(),
             source: source(Scheme::Copies(2)),
             selection: None,
             scheme: stripe,

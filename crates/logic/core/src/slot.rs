@@ -73,6 +73,14 @@ pub fn tag_of(slot: &[u8]) -> Option<&Tag> {
     slot.get(BLOCK_BYTES..)?.first_chunk()
 }
 
+/// The tag of a slot that stands for one which has been lost. Its kind is no record's, and its block is zeros. Nodes and
+/// parity treat it like any other slot.
+pub const LOST: Tag = *b"\x0elost slot\xff\xff";
+
+pub fn is_lost(slot: &[u8]) -> bool {
+    tag_of(slot) == Some(&LOST)
+}
+
 pub fn tags_of(slots: &[u8]) -> Vec<Tag> {
     slots.chunks(SLOT_BYTES).filter_map(tag_of).copied().collect()
 }

@@ -42,6 +42,9 @@ impl Status {
             converting_bytes: self.converting_bytes + other.converting_bytes,
             space: self.space,
             degraded_bytes: self.degraded_bytes + other.degraded_bytes,
+            unrepairable_bytes: self
+                .unrepairable_bytes
+                .map(|it| it + other.unrepairable_bytes.get().unwrap_or(&0)),
             redundancy_bound_seconds: self.redundancy_bound_seconds.max(other.redundancy_bound_seconds),
             redundancy_estimate_seconds: (self.redundancy_estimate_seconds)
                 .zip(other.redundancy_estimate_seconds)

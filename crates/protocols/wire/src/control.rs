@@ -19,6 +19,7 @@ use crate::Warning;
 use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::loss::ReportLoss;
+use crate::lost_slots::{Losses, Survey, Surveyed};
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
 use crate::versions::{
@@ -56,6 +57,7 @@ crate::service! {
         371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
         381: AskForHandOver by Gateway => Answer<()>,
         385: Leave by Gateway => Answer<()>,
+        720: Surveyed by Gateway => Answer<Result<(), Refusal>>,
     }
 }
 
@@ -422,6 +424,7 @@ pub enum Notification {
     Examine(Gate<9>, VolumeId, Extent),
     /// Other nodes cannot call this one. The gateway tries, and names it in [`Renew::unreached_nodes`] for as long as it fails.
     TryNode(Gate<9>, NodeId),
+    Survey(Survey),
 }
 
 /// After this long a gateway reports what it has found so far.
@@ -646,6 +649,7 @@ pub struct Extent {
     pub key: Added<9, ExtentKey>,
     /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
     pub bitmap_signature: Added<9, NonZeroU64>,
+    pub losses: Added<10, Box<Losses>>,
 }
 
 /// The secret of one extent, which no node may learn. It is never all zeros.

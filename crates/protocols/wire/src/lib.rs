@@ -16,6 +16,7 @@ pub mod health_report;
 pub mod latency;
 pub mod log_end;
 pub mod loss;
+pub mod lost_slots;
 mod migration;
 pub mod names;
 pub mod node;

@@ -31,6 +31,9 @@ pub struct Status {
     pub space: BTreeMap<String, SpaceReport>,
     /// Data in extents that lack their full count of good pieces on nodes that are up.
     pub degraded_bytes: u64,
+    /// The part of that which cannot be repaired, unless lost nodes or missing disks return.
+    #[serde(default)]
+    pub unrepairable_bytes: Added<10, u64>,
     /// If nothing else fails, nothing is degraded after this time. It is [`NO_BOUND_SECONDS`] while the bound is
     /// withdrawn.
     pub redundancy_bound_seconds: u64,

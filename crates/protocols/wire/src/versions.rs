@@ -4,6 +4,7 @@
 //! the oldest version that can refer to the extent. Only the keeper decides what is live there.
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
 use weir_core::{Epoch, ExtentId, ExtentNumber, SlotBitmap, VolumeId};
 
 use crate::control::{Commit, Extent, Garbage, VolumeInfo};
@@ -28,6 +29,8 @@ pub struct Holding {
     pub inherited_bytes: u64,
     /// The part of those in the extents that its parent keeps.
     pub parent_bytes: u64,
+    /// This is set if the map itself says of some blocks that they are lost.
+    pub has_lost_blocks: Added<10, ()>,
 }
 
 impl Holding {
@@ -52,6 +55,7 @@ impl Holding {
             kept_bytes: 0,
             inherited_bytes: self.inherited_bytes.saturating_add(self.kept_bytes),
             parent_bytes: self.kept_bytes,
+            has_lost_blocks: self.has_lost_blocks,
         }
     }
 }

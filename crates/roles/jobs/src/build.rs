@@ -28,7 +28,7 @@ struct Units {
 
 pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
     let reader = reader_for(shared, build);
-    let contents = Contents::of(build, &reader).await?;
+    let contents = Contents::of(shared, build, &reader).await?;
     let rows = rows(build, contents.slots());
     let made = stream::iter(rows).map(|row| make(&shared.compute, build, (&contents, &reader), row));
     let mut made = pin!(made.buffered(if is_encoding(build) { ENCODED_ROWS_AHEAD } else { 1 }));
@@ -41,13 +41,13 @@ pub async fn run(shared: &Shared, build: &Build) -> Result<(), JobError> {
         let written = write(shared, build, capacity_slots, &carried_heat, row);
         ((), next) = try_join(written, made.try_next()).await?;
     }
-    Ok(())
+    contents.finish()
 }
 
 pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobError> {
     let build = &call.build;
     let reader = reader_for(shared, build).comparing_pieces(call.compares_sources);
-    let contents = Contents::of(build, &reader).await?;
+    let contents = Contents::of(shared, build, &reader).await?;
     let mut hashers = Vec::from_iter(build.targets.iter().map(|_| Hasher::new(&shared.compute)));
     for row in rows(build, contents.slots()) {
         let made = make(&shared.compute, build, (&contents, &reader), row).await?;
@@ -55,6 +55,7 @@ pub async fn dry_run(shared: &Shared, call: &DryRun) -> Result<Vec<Digest>, JobE
             hasher.add(&unit).await;
         }
     }
+    contents.finish()?;
     Ok(hashers.into_iter().map(Hasher::finish).collect())
 }
 
@@ -64,7 +65,7 @@ fn reader_for<'a>(shared: &'a Shared, build: &'a Build) -> Reader<'a> {
 
 /// Whether the new pieces are the same as old ones, so that the job replaces only its targets.
 pub fn is_repair(build: &Build) -> bool {
-    build.scheme == build.source.scheme && build.selection.is_none()
+    build.scheme == build.source.scheme && build.selection.is_none() && build.salvage.get().is_none()
 }
 
 fn is_encoding(build: &Build) -> bool {
@@ -89,7 +90,7 @@ fn rows(build: &Build, slots: u32) -> Vec<Row> {
 async fn make(
     compute: &Compute,
     build: &Build,
-    (contents, reader): (&Contents, &Reader<'_>),
+    (contents, reader): (&Contents<'_>, &Reader<'_>),
     row: Row,
 ) -> Result<Units, JobError> {
     let wanted: Vec<usize> = build.targets.iter().map(|target| target.index.into()).collect();

@@ -7,13 +7,16 @@ use bytes::Bytes;
 use weir_core::{SlotBitmap, slot};
 use weir_wire::node::{Build, JobError, MAX_CALL_SLOTS, Selection};
 
+use crate::Shared;
 use crate::compute::Compute;
+use crate::salvage::Salvager;
 use crate::source::Reader;
 
 /// A spindle passes over this many dead slots in about the time of a seek, so a longer gap ends a read.
 const MAX_GAP_SLOTS: u32 = 256;
 
-pub enum Contents {
+pub enum Contents<'a> {
+    Salvaged(Box<Salvager<'a>>),
     Unchanged {
         slots: u32,
     },
@@ -24,8 +27,11 @@ pub enum Contents {
     },
 }
 
-impl Contents {
-    pub async fn of(build: &Build, reader: &Reader<'_>) -> Result<Self, JobError> {
+impl<'a> Contents<'a> {
+    pub async fn of(shared: &'a Shared, build: &'a Build, reader: &Reader<'_>) -> Result<Self, JobError> {
+        if let Some(salvage) = build.salvage.get() {
+            return Ok(Self::Salvaged(Box::new(Salvager::open(shared, build, salvage).await?)));
+        }
         let slots = build.source.slots;
         let Some(Selection { live, is_source_squeezed }) = &build.selection else {
             return Ok(Self::Unchanged { slots });
@@ -45,6 +51,7 @@ impl Contents {
 
     pub fn slots(&self) -> u32 {
         match self {
+            Self::Salvaged(salvager) => salvager.slots(),
             Self::Unchanged { slots } => *slots,
             Self::Squeezed { places, .. } => self.bitmap_slots() + places.len() as u32,
         }
@@ -53,7 +60,7 @@ impl Contents {
     /// How many of the first slots are a new bitmap.
     pub fn bitmap_slots(&self) -> u32 {
         match self {
-            Self::Unchanged { .. } => 0,
+            Self::Unchanged { .. } | Self::Salvaged(_) => 0,
             Self::Squeezed { bitmap, .. } => slot::count(bitmap),
         }
     }
@@ -61,11 +68,16 @@ impl Contents {
     /// Returns the new position of the slot at `old_place` in the source, or None if it is left out.
     pub fn new_place(&self, old_place: u32) -> Option<u32> {
         match self {
-            Self::Unchanged { .. } => Some(old_place),
+            Self::Unchanged { .. } | Self::Salvaged(_) => Some(old_place),
             Self::Squeezed { places, .. } => {
                 Some(self.bitmap_slots() + places.binary_search(&old_place).ok()? as u32)
             }
         }
+    }
+
+    /// Call this when all has been read.
+    pub fn finish(&self) -> Result<(), JobError> {
+        if let Self::Salvaged(salvager) = self { salvager.check_marks() } else { Ok(()) }
     }
 
     pub async fn read(
@@ -74,7 +86,11 @@ impl Contents {
         reader: &Reader<'_>,
         compute: &Compute,
     ) -> Result<Bytes, JobError> {
-        let Self::Squeezed { bitmap, places } = self else { return reader.extent(range).await };
+        let (bitmap, places) = match self {
+            Self::Salvaged(salvager) => return salvager.read(range).await,
+            Self::Unchanged { .. } => return reader.extent(range).await,
+            Self::Squeezed { bitmap, places } => (bitmap, places),
+        };
         let split = self.bitmap_slots();
         let of_bitmap = range.start.min(split)..range.end.min(split);
         let mut parts = vec![slot::slice(bitmap, of_bitmap.start, of_bitmap.len() as u32)];

@@ -25,7 +25,7 @@ pub struct CarriedHeat {
 }
 
 impl CarriedHeat {
-    pub async fn take(shared: &Shared, build: &Build, contents: &Contents, reader: &Reader<'_>) -> Self {
+    pub async fn take(shared: &Shared, build: &Build, contents: &Contents<'_>, reader: &Reader<'_>) -> Self {
         let ask = async |(node, piece): (usize, usize)| {
             let call = TakeHeat { piece: build.source.pieces[piece].0 };
             let answer = shared.peers.call(reader.responsive_node(node)?, &call, Bytes::new(), TIMEOUT).await;

@@ -12,6 +12,7 @@ mod contents;
 mod digest;
 mod heat;
 mod peers;
+mod salvage;
 mod source;
 mod spans;
 mod target;

@@ -4,7 +4,8 @@
 use std::collections::BTreeSet;
 
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_core::{PieceId, Scheme, Stripe};
+use weir_core::{PieceId, Scheme, SlotBitmap, Stripe};
+use weir_wire::lost_slots::Salvage;
 use weir_wire::node::{Build, CheckParity, NodeError, Selection, Source};
 
 pub fn build(build: &Build) -> Result<(), NodeError> {
@@ -14,6 +15,7 @@ pub fn build(build: &Build) -> Result<(), NodeError> {
     let valid = is_valid_source(source)
         && selection.as_ref().is_none_or(|selection| is_valid_selection(selection, source))
         && !targets.is_empty()
+        && build.salvage.get().is_none_or(|salvage| selection.is_none() && is_valid_salvage(salvage, source))
         && indexes.clone().all(|index| index < scheme.width())
         && are_distinct(indexes)
         // A target under a source's identifier would overwrite it.
@@ -43,6 +45,16 @@ fn is_valid_source(source: &Source) -> bool {
 fn is_valid_selection(Selection { live, is_source_squeezed }: &Selection, source: &Source) -> bool {
     let is_shorter = live.stored_slots() < source.slots;
     is_shorter && (*is_source_squeezed || live.original_slots() == source.slots)
+}
+
+fn is_valid_salvage(salvage: &Salvage, present: &Source) -> bool {
+    let formers = salvage.formers.iter().map(|(source, remnant)| (source, remnant));
+    formers.chain([(present, &salvage.present)]).all(|(source, remnant)| {
+        let has_its_bitmap = |slots| {
+            (1..=MAX_EXTENT_SLOTS).contains(&slots) && SlotBitmap::slots_needed(slots) <= source.slots
+        };
+        is_valid_source(source) && remnant.squeezed_from.is_none_or(has_its_bitmap)
+    })
 }
 
 fn are_distinct<T: Ord>(mut items: impl Iterator<Item = T>) -> bool {

@@ -13,9 +13,11 @@
 //! | A snapshot is its volume at one instant, and never changes. A clone or a rollback starts as it | `check::cut`, in [`run_with_snapshots`] |
 //! | Changed blocks leave out no change | `snapshots::snapshot` |
 //! | Deleting a version takes nothing from the others, and leaks nothing | `snapshots::end` |
+//! | Damage beyond the policy costs only the blocks that are gone, and status names them | `check::losses`, in [`run_beyond_tolerance`] |
 //! | Requests are answered soon after the last fault | `check::liveness` |
 //! | Redundancy returns within the stated bound | `check::redundancy`, and `check::space` for what is left over |
 
+mod beyond;
 mod cells;
 mod check;
 mod cluster;
@@ -28,7 +30,9 @@ mod run;
 mod snapshots;
 mod trials;
 
+pub use beyond::run_beyond_tolerance;
 pub use cells::{run_cells, run_cells_with_snapshots};
+pub use check::losses::Ledger;
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use full::run_full;

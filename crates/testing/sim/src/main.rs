@@ -66,12 +66,16 @@ struct Kind {
     /// The controllers check the work of jobs, as they do with credentials.
     #[arg(long, conflicts_with_all = ["cells", "snapshots", "full"])]
     checked: bool,
+    /// A volume is damaged beyond its policy, until the dead nodes return.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked"])]
+    beyond: bool,
 }
 
 impl Kind {
     fn run(self, seed: u64) {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
+            _ if self.beyond => println!("{} blocks were lost", weir_sim::run_beyond_tolerance(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -86,6 +90,7 @@ impl Kind {
             (self.snapshots, "--snapshots"),
             (self.full, "--full"),
             (self.checked, "--checked"),
+            (self.beyond, "--beyond"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

@@ -45,6 +45,15 @@ fn clusters_of_several_cells_keep_every_promise() {
     }
 }
 
+#[test]
+fn damage_beyond_the_policy_costs_only_the_blocks_that_are_gone() {
+    let run = |seed| {
+        let lost = std::panic::catch_unwind(|| weir_sim::run_beyond_tolerance(seed));
+        lost.unwrap_or_else(|_| panic!("replay with: {} --beyond", replay_command(seed)))
+    };
+    assert!(drawn(0..20).map(run).sum::<usize>() > 0, "no seed has lost a block");
+}
+
 /// Every kind of command must have been carried out, or the seeds would prove nothing about it.
 fn keep_every_promise_with_snapshots(seeds: Range<u64>) {
     let mut totals = [0; 7];

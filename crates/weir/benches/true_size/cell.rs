@@ -104,6 +104,7 @@ fn stripes(
                 squeezed_from: None,
                 key: Default::default(),
                 bitmap_signature: Default::default(),
+                losses: Default::default(),
             },
         )
     }))

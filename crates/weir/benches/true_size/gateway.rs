@@ -123,6 +123,7 @@ pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Si
                 squeezed_from: None,
                 key: Default::default(),
                 bitmap_signature: Default::default(),
+                losses: Default::default(),
             },
         )
     }))

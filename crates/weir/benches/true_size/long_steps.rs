@@ -132,6 +132,7 @@ fn stripes(
             squeezed_from: None,
             key: Default::default(),
             bitmap_signature: Default::default(),
+            losses: Default::default(),
         };
         (volume, extent)
     }))

@@ -200,7 +200,8 @@ impl RollingRestart<'_> {
             store.get("any").await.with_context(|| member.to_string())?;
         }
         let status = self.client.status().await?;
-        ensure!(status.degraded_bytes == 0, "{} lacks its full redundancy", Size(status.degraded_bytes));
+        let awaited = status.degraded_bytes.saturating_sub(*status.unrepairable_bytes.get().unwrap_or(&0));
+        ensure!(awaited == 0, "{} lacks its full redundancy", Size(awaited));
         for member in &self.running {
             let name = member.to_string();
             let is_unhealthy = match member.role {

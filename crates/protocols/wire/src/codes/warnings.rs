@@ -52,6 +52,10 @@ codes! {
         /// Deleted volumes do not expire while the directory or one of its cells is down.
         PurgingPaused = "purging_paused",
 
+        /// Blocks of a volume or a snapshot are lost, and give errors. The message has their ranges.
+        BlocksLost = "blocks_lost",
+        /// A volume or a snapshot may have lost blocks, and no gateway has been able to say which.
+        BlocksMayBeLost = "blocks_may_be_lost",
         /// Some extents have too few good pieces left to be rebuilt.
         TooFewPieces = "too_few_pieces",
         /// Stripes disagree with their parity, and a gateway is looking for the false piece.

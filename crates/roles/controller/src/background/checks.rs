@@ -101,10 +101,11 @@ impl Check {
         let checker = best.unwrap_or(first.node);
 
         // A repair must make do with pieces that are damaged, so it reads a witness only where it can.
-        let mut dry_run =
-            DryRun { gate: Gate::ALWAYS, build: build.clone(), compares_sources: job.kind.is_rewrite() };
+        let is_salvage = build.salvage.get().is_some();
+        let compares_sources = job.kind.is_rewrite() && !is_salvage;
+        let mut dry_run = DryRun { gate: Gate::ALWAYS, build: build.clone(), compares_sources };
         dry_run.build.targets.retain(|target| held.iter().any(|(piece, _)| piece.id == target.piece));
-        if let Some(own) = place_on(checker).filter(|_| !is_needed(checker)) {
+        if let Some(own) = place_on(checker).filter(|_| !is_needed(checker) && !is_salvage) {
             build.source.pieces[own].1 = None;
         }
         if dry_run.compares_sources {

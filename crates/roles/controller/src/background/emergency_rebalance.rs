@@ -26,7 +26,7 @@ impl Rebalancing {
         repairs: &Repairs,
         may_change_disks: bool,
     ) -> Option<(ExtentId, Move)> {
-        if !repairs.pending.is_empty() || repairs.has_rechecks_left() || !may_change_disks {
+        if repairs.has_work() || repairs.has_rechecks_left() || !may_change_disks {
             return None;
         }
         let is_due =
@@ -57,7 +57,8 @@ fn moves_to_try(
     fullest_first.sort_by_key(|&id| free_bytes(id));
 
     let move_of = |piece: Piece, id: ExtentId| {
-        let extent = Some(&extents[&id]).filter(|extent| !is_open(extent) && !jobs.is_busy(id))?;
+        let extent = Some(&extents[&id])
+            .filter(|extent| !is_open(extent) && nodes.is_sound(extent) && !jobs.is_busy(id))?;
         let is_apart = |&to: &NodeId| {
             let mut siblings = extent.layout.nodes().filter(|&node| node != piece.node);
             siblings.all(|sibling| nodes[sibling].domain != nodes[to].domain)

@@ -18,10 +18,12 @@ use weir_host::Instant;
 use weir_wire::Warning;
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::log_end::SPARE;
+use weir_wire::lost_slots::Losses;
 use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target, Witness};
 
 use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
+use super::salvage::Salvages;
 use crate::context::{Context, NodeCommand};
 use crate::extents::{Extents, is_open, slots};
 use crate::membership::Membership;
@@ -72,6 +74,8 @@ pub struct Job {
     pub slots: u32,
     /// The signature of the bitmap that the extent will then begin with, if it has both a bitmap and a key.
     bitmap_signature: Added<9, NonZeroU64>,
+    /// What the extent will have lost, if the job is a salvage.
+    losses: Option<Added<10, Box<Losses>>>,
     /// What the job was counted as against the pace. Only a repair is counted.
     pub(super) charge: Option<Charge>,
     check: Option<Check>,
@@ -96,7 +100,9 @@ impl Job {
     pub fn cause_of(&self, error: Option<&JobError>) -> FailureCause {
         match error {
             _ if let Some(failure) = self.check_failure() => failure.cause,
-            Some(JobError::Unreadable { .. } | JobError::Inconsistent) => FailureCause::Sources,
+            Some(JobError::Unreadable { .. } | JobError::Inconsistent | JobError::Lost(..)) => {
+                FailureCause::Sources
+            }
             Some(JobError::Unreachable { .. }) => FailureCause::IsolatedWorker(self.worker),
             Some(JobError::Unwritable { piece, .. }) => {
                 let target = self.new_pieces.iter().find(|new| new.id == *piece);
@@ -132,12 +138,13 @@ impl Job {
             state: ExtentState::Sealed { slots: self.slots },
             squeezed_from: old.squeezed_from.or((self.kind == Kind::Squeeze).then_some(slots(old))),
             bitmap_signature: self.bitmap_signature,
+            losses: self.losses.as_ref().unwrap_or(&old.losses).clone(),
             ..old.clone()
         };
         let replaced = old.layout.pieces().iter().filter(|piece| !new.layout.pieces().contains(piece));
         let replaced: Vec<Piece> = replaced.copied().collect();
         assert!(
-            self.kind.is_rewrite() || replaced.len() == self.new_pieces.len(),
+            self.kind.is_rewrite() || self.losses.is_some() || replaced.len() == self.new_pieces.len(),
             "a repair of extent {} would delete a piece that it has not replaced",
             self.extent
         );
@@ -195,6 +202,7 @@ pub struct Jobs {
     serial: u64,
     replaced: VecDeque<Replaced>,
     pub(super) failed_checks: FailedChecks,
+    pub salvages: Salvages,
 }
 
 impl Jobs {
@@ -221,6 +229,11 @@ impl Jobs {
 
     pub fn running(&self, kind: Kind) -> usize {
         self.by_kind.get(&kind).copied().unwrap_or(0)
+    }
+
+    /// Whether the extent's next repair must replace all of its pieces.
+    pub(super) fn must_salvage(&self, nodes: &Membership, id: ExtentId, extent: &Extent) -> bool {
+        self.salvages.due(nodes, id, extent).is_some()
     }
 
     pub fn is_building(&self, node: NodeId, piece: PieceId) -> bool {
@@ -300,9 +313,16 @@ impl Jobs {
     ) {
         let NewJob { kind, extent: id, layout, worker, selection, charge, open_slots, is_disputed } = new;
         let extent = &extents[&id];
+        let mut source =
+            Source { slots: open_slots.unwrap_or(slots(extent)), ..self.source(cx.now, nodes, extent) };
+        let is_new = |piece: &Piece| !extent.layout.pieces().contains(piece);
+        let may_salvage = selection.is_none() && layout.pieces().iter().all(is_new);
+        let (salvage, losses) =
+            self.salvages.plan(nodes, (id, extent), &source).filter(|_| may_salvage).unzip();
         let (mut targets, mut new_pieces) = (Vec::new(), Vec::new());
         for (index, &piece) in (0..).zip(layout.pieces()) {
-            if !extent.layout.pieces().contains(&piece) {
+            // No old piece fits a salvage's parity. If one has no target yet, the layout names one that is missing.
+            if is_new(&piece) && (salvage.is_none() || nodes[piece.node].is_up()) {
                 let node = &nodes[piece.node];
                 self.building.insert((piece.node, piece.id));
                 targets.push(Target {
@@ -320,8 +340,6 @@ impl Jobs {
             Some(Urgency::Normal) => Class::Repair,
             None => Class::Background,
         };
-        let mut source =
-            Source { slots: open_slots.unwrap_or(slots(extent)), ..self.source(cx.now, nodes, extent) };
         let slots = selection.as_ref().map_or(source.slots, |selection| selection.live.stored_slots());
         let bitmap_signature = match &selection {
             Some(selection) => extent.key.map(|key| key.sign_bitmap(&selection.live.to_slots())),
@@ -329,7 +347,9 @@ impl Jobs {
         };
         // A rewrite is compared by its check.
         let mut witness = Added::default();
-        if cx.config.checks_jobs && !kind.is_rewrite() {
+        if cx.config.checks_jobs && salvage.is_some() {
+            witness = Added::always(Witness::Awaited);
+        } else if cx.config.checks_jobs && !kind.is_rewrite() {
             let old = extent.layout.pieces();
             let good = || old.iter().filter(|&&piece| nodes.is_good(piece));
             let gives_up_a_good_piece =
@@ -345,7 +365,9 @@ impl Jobs {
                 others.for_each(|((_, address), _)| *address = None);
             }
         }
-        let mut build = Build { source, selection, scheme: layout.scheme(), targets, class, witness };
+        let salvage = salvage.map_or_else(Added::default, |it| Added::new(it.gate, Box::new(it)));
+        let mut build =
+            Build { source, selection, scheme: layout.scheme(), targets, class, witness, salvage };
         let piece_bytes = slot::piece_bytes(layout.scheme().piece_slots(slots));
         let mut job = Job {
             kind,
@@ -357,6 +379,7 @@ impl Jobs {
             piece_bytes,
             slots,
             bitmap_signature,
+            losses,
             charge,
             check: None,
         };

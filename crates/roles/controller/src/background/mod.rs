@@ -23,8 +23,10 @@ mod rechecks;
 mod repair;
 mod rescue;
 mod rewrites;
+mod salvage;
 mod scrub;
 mod squeezing;
+mod surveys;
 mod unsorted;
 
 use crate::cell_info::CellInfo;
@@ -46,7 +48,9 @@ pub use pending::{Move, RepairEffect, Repairs, planned_node};
 pub use rebalance::Rebalancing;
 pub use rescue::Verdict;
 pub use rewrites::Rewrites;
+pub use salvage::{awaited_nodes, former_pieces, formers_of, worth_keeping};
 pub use scrub::Scrubbing;
+pub use surveys::{Surveys, harms_by_version};
 
 /// What it takes to plan and start jobs. Nodes, volumes and extents can only be read through it.
 pub struct Resources<'a> {

@@ -23,7 +23,7 @@ pub struct OptionalPace {
 
 impl Rewrites {
     pub(super) fn may_start_optional_rewrite(&self, env: &Resources, repairs: &Repairs) -> bool {
-        let is_calm = repairs.degraded_bytes == 0 && env.jobs.running(Kind::Move) == 0;
+        let is_calm = !repairs.is_repairing() && env.jobs.running(Kind::Move) == 0;
         let is_its_turn =
             !repairs.pace.has_clients(env.cx.now) || env.cx.now >= self.optional_pace.next_start;
         ((is_calm && is_its_turn) || env.space.is_tight())

@@ -76,6 +76,11 @@ pub(super) struct Rank {
 }
 
 impl PendingRepair {
+    /// Whether its next job just copies the good pieces that must move, since the others may never be rebuilt.
+    pub(super) fn only_moves(&self, nodes: &Membership) -> bool {
+        self.redundancy < 0 && self.moves.iter().any(|planned| nodes.is_good(planned.piece))
+    }
+
     pub(super) fn rank(&self) -> Rank {
         Rank { is_whole: self.degraded_bytes == 0, redundancy: self.redundancy }
     }
@@ -132,8 +137,14 @@ pub struct Repairs {
 }
 
 impl Repairs {
-    pub fn degraded_bytes(&self) -> u64 {
-        self.degraded_bytes
+    /// Whether there is a repair that other work should wait for. An extent with too few good pieces may never get one.
+    pub fn is_repairing(&self) -> bool {
+        self.degraded_count > self.critical.len()
+    }
+
+    /// This is like [`Self::is_repairing`], but moves count too.
+    pub(super) fn has_work(&self) -> bool {
+        self.pending.len() > self.critical.len()
     }
 
     pub fn open(&self) -> &BTreeMap<ExtentId, Instant> {

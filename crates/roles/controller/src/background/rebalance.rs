@@ -53,7 +53,7 @@ impl Rebalancing {
         repairs: &Repairs,
         may_change_disks: bool,
     ) -> Vec<(ExtentId, Move)> {
-        let is_calm = repairs.pending.is_empty()
+        let is_calm = !repairs.has_work()
             && !repairs.has_rechecks_left()
             && env
                 .nodes
@@ -93,6 +93,7 @@ impl Rebalancing {
         let step = env.extents.len().div_ceil(MAX_EXTENTS_WEIGHED).max(1);
         let sample = env.extents.iter().skip(env.cx.rng.random_range(0..step)).step_by(step);
         let mut ids: Vec<ExtentId> = sample
+            .filter(|(_, extent)| env.nodes.is_sound(extent))
             .filter(|&(&id, extent)| is_at_rest(env.volumes, env.versions, env.space, env.jobs, id, extent))
             .map(|(&id, _)| id)
             .collect();

@@ -18,7 +18,7 @@ use weir_wire::latency::Latencies;
 use weir_wire::status::{Counters, NodeState};
 
 use super::jobs::{NewJob, has_good_piece_to_spare};
-use super::pending::{Failure, Moves, Rank};
+use super::pending::{Failure, Move, Moves, Rank};
 use super::progress::Progress;
 use super::{FailureCause, Jobs, Kind, Repairs, Resources};
 use crate::context::{Context, TICK};
@@ -192,6 +192,16 @@ impl Repairs {
         }
     }
 
+    /// Has an extent salvaged again, if a former piece of it has returned. A pending repair does that by itself.
+    pub fn salvage_if_due(&mut self, env: &mut Resources, id: ExtentId) {
+        let extent = &env.extents[&id];
+        let is_idle = !self.pending.contains_key(&id) && !env.jobs.is_busy(id) && env.nodes.is_sound(extent);
+        let piece = extent.layout.pieces().iter().find(|piece| env.nodes[piece.node].takes_pieces());
+        if let Some(&piece) = piece.filter(|_| is_idle && env.jobs.must_salvage(env.nodes, id, extent)) {
+            self.move_good_piece(env, id, Move { piece, to: piece.node });
+        }
+    }
+
     /// Counts a repair that is starting against the pace.
     pub(super) fn charge_repair(
         &mut self,
@@ -244,7 +254,8 @@ impl Repairs {
         let layout = &env.extents[&id].layout;
         let readable =
             layout.pieces().iter().filter(|&&piece| env.nodes.may_be_readable(env.cx.now, piece)).count();
-        if readable < layout.scheme().data_pieces() {
+        let only_moves = self.pending.get(&id).is_some_and(|repair| repair.only_moves(env.nodes));
+        if readable < layout.scheme().data_pieces() && !only_moves {
             Some("because too few of its pieces are in reach".into())
         } else {
             let lacks_witness =
@@ -268,8 +279,12 @@ impl Repairs {
     /// A stripe's pieces keep their places. A new copy goes last, so that readers stay with their warm one.
     pub(super) fn repaired_layout(&self, env: &mut Resources, id: ExtentId) -> Layout {
         let (layout, moves) = (&env.extents[&id].layout, &self.pending[&id].moves);
+        let is_salvage = env.jobs.must_salvage(env.nodes, id, &env.extents[&id]);
+        let only_moves = !is_salvage && self.pending[&id].only_moves(env.nodes);
         let mut replace = |&old: &Piece| match moves.iter().find(|planned| planned.piece == old) {
+            Some(_) if only_moves && !env.nodes.is_good(old) => old,
             Some(planned) => env.space.issue_piece(planned.to),
+            None if is_salvage => env.space.issue_piece(old.node),
             None => old,
         };
         let mut pieces: Vec<Piece> = layout.pieces().iter().map(&mut replace).collect();

@@ -37,7 +37,7 @@ impl Membership {
         let stays = |&&piece: &&Piece| piece.node != id && self.is_good(piece) && !is_away(&self[piece.node]);
         let layouts = self.extents_at_risk(id, is_away).into_iter().map(|extent| &extents[&extent].layout);
         match layouts
-            .filter(|layout| layout.nodes().any(|node| node == id))
+            .filter(|layout| layout.nodes().any(|node| node == id) && !self.has_too_few_left(layout))
             .filter(|layout| layout.pieces().iter().filter(stays).count() < layout.scheme().data_pieces())
             .count()
         {

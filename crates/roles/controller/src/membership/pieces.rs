@@ -1,8 +1,9 @@
 //! What the state of its node means for a piece: whether it counts, can be read, or must be moved.
 
-use weir_core::{ExtentId, NodeId, Piece};
+use weir_core::{ExtentId, Layout, NodeId, Piece};
 use weir_host::Instant;
 use weir_wire::control::{Extent, ExtentState};
+use weir_wire::status::NodeState;
 
 use super::{Membership, Node, PieceFault};
 
@@ -35,6 +36,15 @@ impl Membership {
     pub fn may_be_readable(&self, now: Instant, piece: Piece) -> bool {
         let node = &self[piece.node];
         (node.is_up() || node.answers(now)) && node.faults.get(&piece.id) != Some(&PieceFault::Wrong)
+    }
+
+    /// Whether so many pieces are missing or on lost nodes that none of them can be rebuilt.
+    pub fn has_too_few_left(&self, layout: &Layout) -> bool {
+        let is_left = |piece: &&Piece| {
+            let node = &self[piece.node];
+            node.state != NodeState::Lost && node.faults.get(&piece.id) != Some(&PieceFault::Missing)
+        };
+        layout.pieces().iter().filter(is_left).count() < layout.scheme().data_pieces()
     }
 
     pub fn is_good(&self, piece: Piece) -> bool {

@@ -121,7 +121,7 @@ impl Volumes {
         let is_rested = volume.last_offered.is_none_or(|at| now - at >= GARBAGE_OFFER_AGAIN_AFTER);
         if volume.record.info.is_snapshot {
             // It reports only garbage that is worth a squeeze, but that can wait for a repair.
-            return space.under_pressure || (is_rested && repairs.degraded_bytes() == 0);
+            return space.under_pressure || (is_rested && !repairs.is_repairing());
         }
         // With no writer, no more garbage will come to make cleaning cheaper, so an idle volume is allowed less than a
         // busy one.

@@ -68,6 +68,11 @@ pub fn authorize(dispatcher: &Dispatcher, call: ControlCall) -> Option<ControlCa
         {
             refuse(dispatcher, to, Err(Refusal::NotOwner));
         }
+        ControlCall::Surveyed(call, to)
+            if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
+        {
+            refuse(dispatcher, to, Err(Refusal::NotOwner));
+        }
         ControlCall::Meet(call, to)
             if belongs_to_another(dispatcher, &to, Owner(call.volume, call.epoch)) =>
         {

@@ -123,6 +123,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::ReportLoss(call, to) => {
             dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.report_loss(call))));
         }
+        ControlCall::Surveyed(call, to) => {
+            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.surveyed(call))
+        }
         ControlCall::CommitCut(call, to) => {
             answer_owner(dispatcher, to, (call.commit.volume, call.commit.epoch), |state| {
                 state.commit_cut(call)

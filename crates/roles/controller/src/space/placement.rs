@@ -73,6 +73,7 @@ impl SpaceAccounts {
             squeezed_from: None,
             key: Default::default(),
             bitmap_signature: Default::default(),
+            losses: Default::default(),
         };
         self.note_opening(&volumes[open.volume]);
         self.note_placed(cx.now, policy, open.purpose, grade);

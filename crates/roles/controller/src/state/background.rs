@@ -93,7 +93,8 @@ impl ControllerState {
     }
 
     /// `outcome` is the node's answer, if there was one.
-    pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, outcome: Option<Scrubbed>) {
+    pub fn scrubbed(&mut self, id: NodeId, pass: Option<u64>, mut outcome: Option<Scrubbed>) {
+        outcome.iter_mut().for_each(|it| it.damaged.retain(|&piece| !self.jobs.salvages.keeps(piece)));
         self.scrubbing.note_scrubbed(self.cx.now, &self.nodes, id, pass, outcome.as_ref());
         for piece in outcome.into_iter().flat_map(|scrubbed| scrubbed.damaged) {
             self.mark_faulty(id, piece, PieceFault::Damaged);
@@ -187,6 +188,7 @@ impl ControllerState {
     fn job_failed(&mut self, job: &Job, error: Option<JobError>) {
         tracing::debug!(extent = %job.extent, kind = ?job.kind, ?error, "a job has failed");
         let cause = job.cause_of(error.as_ref());
+        self.jobs.salvages.note_failure(job.extent, error.as_ref());
         if job.has_met_disagreement(error.as_ref()) {
             self.repairs.note_dispute(&mut self.cx, job.extent);
             self.scrubbing.examinations.want(job.extent);
@@ -211,6 +213,7 @@ impl ControllerState {
         self.repairs.end_dispute(&mut self.cx, id);
         let old = self.take_extent(id);
         let (new, replaced) = job.switched(&old);
+        self.follow_losses(id, Some(&old), Some(&new));
         for &piece in &replaced {
             self.let_go_of(piece, piece_bytes(&old));
         }

@@ -16,6 +16,7 @@ impl ControllerState {
     /// second look.
     pub(super) fn inherit_extents(&mut self) {
         let (mut encodable, mut convertible, mut unsound) = (Vec::new(), Vec::new(), Vec::new());
+        let mut harmed = Vec::new();
         let keepers = self.extents.keys().copied().map(self.versions.tree().keepers_in_order());
         let keepers: Vec<VolumeId> =
             keepers.map(|keeper| keeper.expect("every extent has a keeper")).collect();
@@ -32,8 +33,10 @@ impl ControllerState {
             if !self.nodes.is_sound(extent) {
                 unsound.push(id);
             }
+            harmed.extend(extent.losses.get().map(|_| (id, extent.clone())));
         }
 
+        harmed.iter().for_each(|(id, extent)| self.follow_losses(*id, None, Some(extent)));
         encodable.into_iter().for_each(|id| self.consider_for_encoding(id, self.cx.now));
         convertible.into_iter().for_each(|id| {
             self.rewrites.consider_for_conversion(
@@ -91,6 +94,7 @@ impl ControllerState {
     pub(super) fn delete_extent(&mut self, id: ExtentId) {
         let extent = self.take_extent(id);
         self.cx.delete(Key::Extent(id));
+        self.follow_losses(id, Some(&extent), None);
         self.scrubbing.forget_inconsistency(&mut self.cx, id);
         self.repairs.end_dispute(&mut self.cx, id);
         for &piece in extent.layout.pieces() {
@@ -108,6 +112,7 @@ impl ControllerState {
         self.nodes.clear_fault(piece);
         self.scrubbing.forget_wrong_parity(&mut self.cx, piece.id);
         match self.space.must_keep(piece.id) && is_missing {
+            _ if self.jobs.salvages.keeps(piece.id) => {}
             // Only an inventory can tell whether it takes any room.
             true => self.nodes.expect_orphan(self.cx.now, piece.node),
             false => self.space.add_pending_delete(&self.nodes, piece, bytes),

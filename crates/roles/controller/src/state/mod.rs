@@ -11,6 +11,7 @@ mod evictions;
 mod extents;
 mod found_stripes;
 mod log;
+mod lost_slots;
 mod new_policy;
 mod nodes;
 mod rescue;
@@ -39,7 +40,7 @@ use weir_wire::Warning;
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
 
-use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing};
+use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing, Surveys};
 use crate::cell_info::{CellInfo, History};
 use crate::context::{Context, Effects, OWN_PAUSE};
 use crate::extents::Extents;
@@ -87,6 +88,7 @@ pub struct ControllerState {
     rewrites: Rewrites,
     rebalancing: Rebalancing,
     scrubbing: Scrubbing,
+    surveys: Surveys,
 
     /// The sum of what nodes and gateways have reported, and of what the controller has counted itself.
     counters: Counters,
@@ -141,6 +143,7 @@ impl ControllerState {
             rewrites: Rewrites::default(),
             rebalancing: Rebalancing::default(),
             scrubbing: Scrubbing::new(records.inconsistent, records.wrong_parity.into_keys().collect()),
+            surveys: Surveys::default(),
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
@@ -201,6 +204,7 @@ impl ControllerState {
         self.watch_versions();
         self.watch_trash();
         self.watch_marks();
+        self.watch_losses();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);
         self.with_repairs(|repairs, env| repairs.watch_repairs(env));
         self.space.watch_room(self.cx.now, &mut self.volumes);

@@ -118,6 +118,7 @@ impl Dispatcher {
                 | Notification::Altered(_)
                 | Notification::Cut(_)
                 | Notification::Review(_)
+                | Notification::Survey(_)
         ) {
             self.place(volume);
         }

@@ -27,6 +27,16 @@ impl Location {
     /// Nothing in a log lies before this.
     pub const ORIGIN: Location = Location(NonZeroU64::new(1 << SLOT_BITS).unwrap());
 
+    /// Returns what a map holds for a block or a leaf that is lost. It lies in no extent, and `nth` only lets such entries
+    /// form runs.
+    pub fn lost(nth: u8) -> Self {
+        Self::new(ExtentNumber(MAX_EXTENTS - 1), nth.into())
+    }
+
+    pub fn is_lost(self) -> bool {
+        self.extent().0 == MAX_EXTENTS - 1
+    }
+
     pub fn new(extent: ExtentNumber, slot: u32) -> Self {
         Self::checked(extent, slot).expect("extent numbers and lengths are checked on arrival")
     }

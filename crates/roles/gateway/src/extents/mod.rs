@@ -7,6 +7,7 @@ mod signer;
 mod table;
 
 use std::cell::{Cell, Ref, RefCell};
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 pub use control::{OpenError, Placed};
@@ -18,6 +19,7 @@ pub use table::{Entry, ExtentLayout, Stage};
 use weir_core::{ExtentId, ExtentNumber, Layout, Lineage, VolumeId};
 use weir_host::{Instant, Signal};
 use weir_wire::control::{Extent, ExtentState, Garbage, Grant};
+use weir_wire::lost_slots::LostSlots;
 
 use crate::ownership::Ownership;
 
@@ -28,6 +30,8 @@ pub struct Extents {
     has_other_creators: bool,
     descriptions: Rc<Descriptions>,
     table: RefCell<ExtentTable>,
+    /// The slots for which the pieces in the table hold only a mark.
+    lost: RefCell<BTreeMap<ExtentNumber, LostSlots>>,
     /// The extents that the controller has been asked for, and has not answered about yet.
     being_opened: RefCell<Vec<ExtentNumber>>,
     opening_ended: Signal,
@@ -54,6 +58,10 @@ fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
     Entry { number, origin, stage, slots, squeezed_from, version, scheme, written_at, key, bitmap_signature }
 }
 
+fn lost_slots_of(extent: &Extent) -> Option<(ExtentNumber, LostSlots)> {
+    extent.losses.get().map(|losses| (extent.number, losses.slots.clone()))
+}
+
 impl Extents {
     pub fn new(ownership: Rc<Ownership>, grant: &Grant, descriptions: Rc<Descriptions>) -> Self {
         let now = ownership.host.now();
@@ -68,6 +76,7 @@ impl Extents {
             descriptions,
             above_cleaners_outputs: Cell::new(ExtentNumber(0)),
             table: table.expect("the numbers rise").into(),
+            lost: RefCell::new(extents.iter().copied().filter_map(lost_slots_of).collect()),
             being_opened: RefCell::default(),
             opening_ended: Signal::default(),
             moved: Signal::default(),
@@ -151,6 +160,8 @@ impl Extents {
         self.change(extent.number, |entry, layout| {
             if extent.version > entry.version {
                 (*layout, entry.version) = (extent.layout.clone(), extent.version);
+                self.lost.borrow_mut().remove(&extent.number);
+                self.lost.borrow_mut().extend(lost_slots_of(extent));
                 if let ExtentState::Sealed { slots } = extent.state {
                     (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
                     entry.bitmap_signature = extent.bitmap_signature.get().copied();
@@ -180,6 +191,12 @@ impl Extents {
 
     pub fn get(&self, number: ExtentNumber) -> Option<ExtentLayout> {
         self.all().get(number)
+    }
+
+    /// Whether any of these slots is on record as lost.
+    pub fn has_lost(&self, first: Location, count: u32) -> bool {
+        let slots = first.slot()..first.slot() + count;
+        self.lost.borrow().get(&first.extent()).is_some_and(|lost| lost.overlaps(slots))
     }
 
     pub fn all(&self) -> Ref<'_, ExtentTable> {

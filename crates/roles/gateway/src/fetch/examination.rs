@@ -119,7 +119,9 @@ impl Judge {
 
     fn is_true(&mut self, first: u32, row: &[u8]) -> bool {
         let Some(original_slots) = self.extent.squeezed_from else {
-            return self.signer.has_signed(first, row);
+            return (first..)
+                .zip(row.chunks(SLOT_BYTES))
+                .all(|(number, slot)| self.is_true_slot(number, slot));
         };
         // The whole of a bitmap lies in the first row.
         let bitmap_slots = SlotBitmap::slots_needed(original_slots);
@@ -132,9 +134,17 @@ impl Judge {
                 _ => return false,
             }
         }
-        (first.saturating_sub(bitmap_slots) as usize..).zip(rest.chunks(SLOT_BYTES)).all(|(nth, slot)| {
-            self.numbers.get(nth).is_some_and(|&number| self.signer.has_signed(number, slot))
-        })
+        (first.saturating_sub(bitmap_slots) as usize..)
+            .zip(rest.chunks(SLOT_BYTES))
+            .all(|(nth, slot)| self.numbers.get(nth).is_some_and(|&number| self.is_true_slot(number, slot)))
+    }
+
+    /// A mark has no signature, and is true only where the controller has recorded one.
+    fn is_true_slot(&self, number: u32, slot: &[u8]) -> bool {
+        match self.extent.losses.get().is_some_and(|losses| losses.slots.contains(number)) {
+            true => slot::is_lost(slot) && slot[..slot::BLOCK_BYTES].iter().all(|&byte| byte == 0),
+            false => self.signer.has_signed(number, slot),
+        }
     }
 }
 

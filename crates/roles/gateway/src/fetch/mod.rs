@@ -9,6 +9,7 @@ mod bitmap_cache;
 mod degraded;
 mod examination;
 mod heat;
+mod lost;
 mod peers;
 mod preferred;
 mod reconstruction_cache;
@@ -35,7 +36,7 @@ pub use retry::Retry;
 use rewarming::HotStretches;
 pub use rewarming::Stretch;
 use squeezed::Numbering;
-use weir_core::slot::are_intact;
+use weir_core::slot::{self, are_intact};
 use weir_core::{Geometry, Heat, Promotion, VolumeId};
 use weir_host::{Host, Instant};
 use weir_wire::node::{Class, NodeError, Read, ReadTags};
@@ -168,6 +169,14 @@ fn failure_of<T>(node: &Rc<Node>, answer: Result<(Result<T, NodeError>, Bytes), 
     }
 }
 
+/// Whether any of these slots or tags stands for a lost slot.
+fn has_mark(fetched: &[u8], options: ReadOptions) -> bool {
+    match options.only_tags {
+        true => fetched.as_chunks().0.contains(&slot::LOST),
+        false => fetched.chunks(slot::SLOT_BYTES).any(slot::is_lost),
+    }
+}
+
 /// Reads slots of one volume's extents from their nodes.
 pub struct ExtentReader {
     ownership: Rc<Ownership>,
@@ -214,9 +223,15 @@ impl ExtentReader {
     /// it returns are right, and so were their signatures.
     pub async fn fetch(&self, first: Location, count: u32, options: ReadOptions) -> Result<Bytes, Failure> {
         // A signature is for a slot's number, so whoever reads by place must check it.
-        let is_signed = options.numbering == Numbering::Original && self.is_signed(first.extent());
+        let is_by_number = options.numbering == Numbering::Original;
+        let is_signed = is_by_number && self.is_signed(first.extent());
+        if is_by_number && self.extents.has_lost(first, count) {
+            return Err(Failure::Damaged);
+        }
         let stored = self.fetch_as_stored(first, count, options).await?;
         match (is_signed, options.only_tags) {
+            // The extent may have been salvaged during the read.
+            (false, _) if is_by_number && has_mark(&stored, options) => Err(Failure::Damaged),
             (false, _) => Ok(stored),
             (true, true) => Box::pin(self.tags_made_plain(first, stored, options)).await,
             (true, false) => {

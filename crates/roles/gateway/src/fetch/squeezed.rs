@@ -90,9 +90,26 @@ impl ExtentReader {
         Ok(Some(self.bitmaps.insert(key, bitmap)))
     }
 
-    /// Works like [`Self::fetch_metadata`], for a range that may include dead slots. It returns those that still
-    /// exist.
+    /// Works like [`Self::fetch_metadata`], for a range that may include dead or lost slots. It returns those that
+    /// still exist.
     pub async fn fetch_remaining(
+        &self,
+        first: Location,
+        count: u32,
+        options: ReadOptions,
+    ) -> Result<Vec<(Location, Bytes)>, Failure> {
+        if !self.extents.has_lost(first, count) {
+            return self.fetch_unless_dead(first, count, options).await;
+        }
+        let left = (0..count).map(|nth| first.plus(nth)).filter(|&at| !self.extents.has_lost(at, 1));
+        let (left, mut slots) = (Vec::from_iter(left), Vec::new());
+        for run in left.chunk_by(|one, next| one.plus(1) == *next) {
+            slots.extend(Box::pin(self.fetch_unless_dead(run[0], run.len() as u32, options)).await?);
+        }
+        Ok(slots)
+    }
+
+    async fn fetch_unless_dead(
         &self,
         first: Location,
         count: u32,

@@ -65,7 +65,7 @@ impl Accounting {
         let sealed =
             extents.entries_from(self.extents.kept_from()).filter(|entry| entry.stage == Stage::Sealed);
         candidates.extend(sealed.map(|entry| self.candidate(&entry, live_bytes(entry.number), now)));
-        candidates.retain(|extent| self.holds_what_it_should(extent));
+        candidates.retain(|it| self.holds_what_it_should(it) && !map.uncleanable.contains(&it.number));
         let stats = GcStats::of(&candidates, policy.copies(), self.needed_summary_slots());
         self.extents.set_garbage(Garbage(stats.reclaimable()));
         let dying: BTreeSet<_> =
@@ -81,7 +81,8 @@ impl Accounting {
         let mut live_bytes = map.summary().usage.in_order();
         let shared = extents.entries().take_while(|entry| !self.extents.keeps(entry.number));
         let candidates = shared.map(|entry| (entry, self.candidate(&entry, live_bytes(entry.number), now)));
-        let in_use = candidates.filter(|(entry, extent)| extent.live_bytes > 0 && is_wanted(entry, extent));
+        let movable = candidates.filter(|(entry, _)| !map.uncleanable.contains(&entry.number));
+        let in_use = movable.filter(|(entry, extent)| extent.live_bytes > 0 && is_wanted(entry, extent));
         in_use.map(|(_, extent)| extent).collect()
     }
 

@@ -106,6 +106,10 @@ impl Checkpointer {
         self.last_summary.replace(summary);
     }
 
+    pub fn last_summary(&self) -> Vec<Location> {
+        self.last_summary.borrow().clone()
+    }
+
     /// Asks for a checkpoint soon, so that the map's changed pages can be evicted.
     pub fn request(&self) {
         self.is_requested.set(true);
@@ -167,7 +171,7 @@ impl Checkpointer {
     }
 
     /// Takes the lock that must be held from the beginning of a checkpoint until it has been committed.
-    pub(super) async fn lock(&self) -> MutexGuard<'_, ()> {
+    pub async fn lock(&self) -> MutexGuard<'_, ()> {
         self.running.lock().await
     }
 
@@ -209,7 +213,7 @@ impl Checkpointer {
     }
 
     /// Whether the last checkpoint has all that the map has.
-    pub(super) fn is_up_to_date(&self) -> bool {
+    pub fn is_up_to_date(&self) -> bool {
         !self.has_unsaved_records() && !self.is_unfinished() && self.map.borrow().changed_pages() == 0
     }
 

@@ -13,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::{Either, select};
 use futures::{StreamExt, stream};
-use weir_core::slot::BLOCK_BYTES;
+use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
 use weir_wire::control::Purpose;
@@ -105,7 +105,7 @@ struct Round<'a> {
     heat: Option<(ExtentNumber, Vec<Heat>)>,
     /// The slots with pages of the map that have turned out to be lost or out of reach.
     lost_pages: RefCell<BTreeSet<Location>>,
-    /// These victims have slots that a missing page may refer to. Such slots stay, and keep their extent if they are live.
+    /// These victims have slots that are lost, or that a lost page may refer to. Those stay, and keep their extent if live.
     in_doubt: BTreeSet<ExtentNumber>,
 }
 
@@ -214,7 +214,7 @@ impl Cleaner {
             }
         }
         if !round.in_doubt.is_empty() {
-            self.has_met_lost_page.set(true);
+            self.has_met_lost_page.update(|has_met| has_met || !round.lost_pages.borrow().is_empty());
             let mut failed_reads = self.failed_reads.borrow_mut();
             failed_reads.retain(|&number| self.extents.all().entry(number).is_some());
             failed_reads.extend(&round.in_doubt);
@@ -308,7 +308,10 @@ impl Round<'_> {
             (first.extent(), cleaner.extent_reader.fetch_remaining(first, count, options).await)
         };
         let mut victims = Vec::from_iter(victims.iter().map(|victim| victim.number));
-        if cleaner.has_met_lost_page.get() {
+        let is_overcounted = cleaner.map.borrow().summary().is_overcounted();
+        let has_lost_slot = |victim| cleaner.extents.has_lost(Location::new(victim, 0), MAX_EXTENT_SLOTS);
+        self.in_doubt.extend(victims.iter().filter(|&&victim| is_overcounted || has_lost_slot(victim)));
+        if cleaner.has_met_lost_page.get() || !self.in_doubt.is_empty() {
             // Copies out of a victim that a lost page keeps alive would take room and free none.
             let mut survivors = BTreeMap::<ExtentNumber, u32>::new();
             for slice in slices.iter().copied().filter(holds_anything) {

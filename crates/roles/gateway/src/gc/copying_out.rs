@@ -62,7 +62,7 @@ impl Collector {
     async fn finish_flattening(&self) -> Result<Step, IoError> {
         let (ownership, keeping) = (&self.ownership, self.ownership.limits.keeping());
         if self.map.borrow().summary().holding(keeping).inherited_bytes > 0 {
-            // The map refers to an extent that is not in the table, which is left for its readers to report.
+            // The map refers to an extent that is not in the table, or to lost blocks that may yet come back.
             return Ok(Step::NothingDue);
         }
         // The last checkpoint's summary may still be the snapshot's own.

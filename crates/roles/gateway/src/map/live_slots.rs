@@ -28,6 +28,8 @@ struct Found {
 pub(super) struct LiveSlots<'a> {
     map: &'a SnapshotMap,
     found: FxHashMap<ExtentNumber, Found>,
+    /// If pages are lost, an extent whose references do not add up may hold their blocks, and all of it counts as live.
+    pub lacks_pages: bool,
 }
 
 impl<'a> LiveSlots<'a> {
@@ -35,7 +37,8 @@ impl<'a> LiveSlots<'a> {
     pub fn new(map: &'a SnapshotMap, extents: impl Iterator<Item = (ExtentNumber, u32)>) -> Self {
         let nothing =
             |slots| Found { slots: SlotBitmapBuilder::new(slots), bytes: 0, has_slot_beyond_end: false };
-        let mut live = Self { map, found: extents.map(|(number, slots)| (number, nothing(slots))).collect() };
+        let found = extents.map(|(number, slots)| (number, nothing(slots))).collect();
+        let mut live = Self { map, found, lacks_pages: map.summary.is_overcounted() };
         map.summary_slots.iter().for_each(|&at| live.note(at, 0));
         map.summary.deferred.values().for_each(|&at| live.note(at, BLOCK_BYTES as u32));
         live
@@ -74,7 +77,13 @@ impl<'a> LiveSlots<'a> {
         let check = |(number, found): (ExtentNumber, Found)| {
             let adds_up =
                 found.bytes == self.map.summary.usage.live_bytes(number) && !found.has_slot_beyond_end;
-            adds_up.then(|| (number, found.slots.finish())).ok_or(BrokenInvariant::ExtentMiscounted(number))
+            match found.slots.finish() {
+                live if adds_up => Ok((number, live)),
+                live if self.lacks_pages => {
+                    Ok((number, SlotBitmap::of(live.original_slots(), 0..live.original_slots())))
+                }
+                _ => Err(BrokenInvariant::ExtentMiscounted(number)),
+            }
         };
         found.into_iter().map(check).collect()
     }

@@ -10,16 +10,20 @@
 //! - A block's bytes are those at its location, with any [`partial`] writes since laid over them.
 //! - Usage counts exactly what the tree and the deferred blocks refer to, so an extent with none is not needed by it.
 //!   That is [checked](invariants) at every change, and again before every deletion.
+//!   Only what a [lost page](lost_pages) referred to is counted besides, until a [`recount`].
 
 mod deferred;
 mod invariants;
 mod live_slots;
+mod lost_pages;
+mod lost_reads;
 mod neighbours;
 pub mod outline;
 pub mod page;
 mod paged;
 mod partial;
 mod pins;
+mod recount;
 #[cfg(test)]
 mod samples;
 mod scan;
@@ -64,6 +68,11 @@ pub struct BlockMap {
     /// Where deferred blocks turned out to have been, until their flash has been freed.
     superseded: Vec<(u64, Location)>,
     broken: Option<BrokenInvariant>,
+    /// How often a page has been found lost, brought back or given up.
+    loss_events: u64,
+    recount: Option<Box<recount::Recount>>,
+    /// Cleaning cannot empty these extents, since they hold what is lost and may yet come back.
+    pub uncleanable: BTreeSet<ExtentNumber>,
 }
 
 struct Page {
@@ -181,7 +190,7 @@ impl BlockMap {
 
     /// Whether a block has been granted room that no snapshot shares.
     pub fn has_own_room(&self, block: u64, keeps: impl Fn(ExtentNumber) -> bool) -> Result<bool, Missing> {
-        let is_kept = self.locate_for_read(block)?.is_some_and(|at| keeps(at.extent()));
+        let is_kept = self.locate_for_read(block)?.is_some_and(|at| keeps(at.extent()) && !at.is_lost());
         Ok(is_kept || self.partial().first_among(&(block..block + 1)).is_some())
     }
 
@@ -233,12 +242,16 @@ impl BlockMap {
             self.change(PageKey::Leaf(block / FANOUT)).entries[within(block)] = location;
         }
         self.count_move(old, location);
-        let change = i64::from(location.is_some()) - i64::from(old.is_some());
-        match self.summary.stored_blocks.checked_add_signed(change) {
+        self.count_blocks(old, location);
+        self.recount_move(PageKey::Leaf(block / FANOUT), old, location, None);
+        old
+    }
+
+    fn count_blocks(&mut self, old: Option<Location>, new: Option<Location>) {
+        match self.summary.stored_blocks.checked_add_signed(blocks_in(new) - blocks_in(old)) {
             Some(blocks) => self.summary.stored_blocks = blocks,
             None => self.record(Err(BrokenInvariant::BlocksUndercounted)),
         }
-        old
     }
 
     /// Points the map at the cleaner's copy, unless the guest has rewritten or trimmed the block since.
@@ -311,6 +324,7 @@ impl BlockMap {
             summary.usage.transfer(old, location, [old_bytes, new_bytes])
         });
         outcomes.into_iter().for_each(|outcome| self.record(outcome));
+        self.recount_move(key, old, location, Some([old_bytes, new_bytes]));
         if let PageKey::Leaf(leaf) = key {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;
         }
@@ -337,6 +351,10 @@ impl Page {
     fn empty() -> Self {
         Self { entries: Box::new([None; FANOUT as usize]), stored_bytes: 0, recently_used: Cell::new(true) }
     }
+}
+
+fn blocks_in(entry: Option<Location>) -> i64 {
+    entry.is_some_and(|at| !at.is_lost()).into()
 }
 
 fn within(number: u64) -> usize {

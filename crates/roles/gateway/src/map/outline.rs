@@ -43,6 +43,9 @@ impl BlockMap {
             Level::Leaves => self.stored_at(PageKey::Leaf(part))?,
             Level::Indexes => self.stored_at(PageKey::Index(part))?,
         };
+        if location.is_some_and(|at| at.is_lost()) {
+            return Ok(Source::Mixed);
+        }
         Ok(location.map_or(Source::Empty, |at| Source::Slot { extent: id_of(at.extent()), slot: at.slot() }))
     }
 

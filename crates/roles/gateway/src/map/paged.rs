@@ -47,8 +47,8 @@ enum Load {
 }
 
 pub struct PagedMap {
-    ownership: Rc<Ownership>,
-    extent_reader: Rc<ExtentReader>,
+    pub(super) ownership: Rc<Ownership>,
+    pub(super) extent_reader: Rc<ExtentReader>,
     map: RefCell<BlockMap>,
     spare_pages: Rc<SparePages>,
     loading: SingleFlight<Load>,
@@ -200,6 +200,10 @@ impl PagedMap {
 
     /// Loads a missing page, or waits for another task to. It returns when the map is worth looking at again.
     pub async fn load(&self, missing: Missing) -> Result<(), IoError> {
+        if missing.location.is_lost() {
+            self.borrow_mut().install_lost_leaf(missing);
+            return Ok(());
+        }
         let takes_neighbours = matches!(missing.key, PageKey::Leaf(_)) && self.spare_pages.are_left();
         let load = if takes_neighbours {
             Load::Stretch(stretch_of(missing.location))
@@ -221,7 +225,7 @@ impl PagedMap {
             let options = self.extent_reader.options_for_map(first, self.page_heat());
             match self.extent_reader.fetch_remaining(first, last.slot() - first.slot() + 1, options).await {
                 Ok(slots) if slots.iter().all(|&(at, _)| at != missing.location) => {
-                    retry.after(&self.extent_reader, missing.location, Failure::Gone).await?;
+                    self.after_failure(&mut retry, missing, Failure::Gone).await?;
                 }
                 Ok(slots) => {
                     let is_serving = self.ownership.phase() == Phase::Serving;
@@ -234,7 +238,7 @@ impl PagedMap {
                     });
                 }
                 Err(_) if first != last => {}
-                Err(failure) => retry.after(&self.extent_reader, missing.location, failure).await?,
+                Err(failure) => self.after_failure(&mut retry, missing, failure).await?,
             }
         }
         Ok(())

@@ -1,7 +1,8 @@
 //! Reads every page of a snapshot's map once, in the order in which they are stored, to find its [live
 //! slots](LiveSlots).
 //!
-//! The pages bypass the map's cache, so a scan evicts nothing. It fails if a single page cannot be read.
+//! The pages bypass the map's cache, so a scan evicts nothing. It fails if a page cannot be read, unless that is
+//! on record as lost.
 
 use bytes::Bytes;
 use futures::{StreamExt, stream};
@@ -56,6 +57,8 @@ impl Scan<'_> {
         mut pages: Vec<(Location, PageKey)>,
         live: &mut LiveSlots<'_>,
     ) -> Result<Vec<(Location, PageKey)>, IoError> {
+        let lost = pages.extract_if(.., |&mut (at, _)| at.is_lost() || self.extent_reader.is_marked_lost(at));
+        live.lacks_pages |= lost.count() > 0;
         pages.sort_unstable();
         let slice_of = |at: Location| (at.extent(), at.slot() / SLICE_SLOTS);
         let groups = pages.chunk_by(|&(one, _), &(next, _)| {

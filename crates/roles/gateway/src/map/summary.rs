@@ -9,6 +9,7 @@ use weir_core::compat::{self, Added};
 use weir_core::slot::BLOCK_BYTES;
 use weir_wire::versions::{Holding, Keeping};
 
+use super::lost_pages::MapLosses;
 use super::page::FANOUT;
 use super::{BrokenInvariant, Location, Malformed, PartialBlocks};
 use crate::packed::{Row, Table};
@@ -64,6 +65,11 @@ impl Usage {
         }
     }
 
+    pub(super) fn extents(&self) -> impl Iterator<Item = ExtentNumber> {
+        let Usage(Numbers(table)) = self;
+        table.rows().map(|row| ExtentNumber(row.get(0)))
+    }
+
     /// Counts a block or a page as having left one place for another, where its size may differ.
     pub(super) fn transfer(
         &mut self,
@@ -71,11 +77,11 @@ impl Usage {
         to: Option<Location>,
         [old_bytes, new_bytes]: [u32; 2],
     ) -> Result<(), BrokenInvariant> {
-        if let Some(extent) = from.map(Location::extent) {
+        if let Some(extent) = from.filter(|at| !at.is_lost()).map(Location::extent) {
             let left = self.live_bytes(extent).checked_sub(old_bytes.into());
             self.0.set(extent.0, left.ok_or(BrokenInvariant::ExtentUndercounted(extent))?);
         }
-        if let Some(extent) = to.map(Location::extent) {
+        if let Some(extent) = to.filter(|at| !at.is_lost()).map(Location::extent) {
             let sum = self.live_bytes(extent).checked_add(new_bytes.into());
             self.0.set(extent.0, sum.ok_or(BrokenInvariant::Overflow)?);
         }
@@ -114,6 +120,8 @@ pub struct Summary {
     pub(super) partial: PartialBlocks,
     /// The first block and the end of each trim that its leaf does not show yet. Each lies within one leaf.
     pub(super) deferred_trims: Added<9, BTreeSet<(u64, u64)>>,
+    /// The map has this for as long as any of its entries may be [lost](Location::lost).
+    pub(super) losses: Added<10, MapLosses>,
 }
 
 /// A [`Summary`] as it is decoded, before it has been checked.
@@ -126,6 +134,7 @@ pub(super) struct StoredSummary<'a> {
     #[serde(borrow)]
     partial: Vec<(u64, &'a [u8])>,
     deferred_trims: Added<9, Vec<(u64, u64)>>,
+    losses: Added<10, MapLosses>,
 }
 
 impl Summary {
@@ -134,7 +143,7 @@ impl Summary {
     }
 
     pub fn decode(bytes: &[u8]) -> Result<Self, Malformed> {
-        let StoredSummary { directory, usage, stored_blocks, deferred, partial, deferred_trims } =
+        let StoredSummary { directory, usage, stored_blocks, deferred, partial, deferred_trims, losses } =
             compat::decode(bytes).map_err(|_| Malformed)?;
         // An entry that is not a location would otherwise read as 256 MiB of zeros.
         let Directory(Numbers(indexes)) = &directory;
@@ -153,6 +162,7 @@ impl Summary {
             deferred: BTreeMap::from_iter(deferred),
             partial: PartialBlocks::restore(partial)?,
             deferred_trims: deferred_trims.map(BTreeSet::from_iter),
+            losses,
         })
     }
 
@@ -168,6 +178,11 @@ impl Summary {
         }
     }
 
+    /// Whether the counts may include what a lost page referred to.
+    pub fn is_overcounted(&self) -> bool {
+        self.losses.get().is_some_and(|losses| losses.is_overcounted)
+    }
+
     pub fn stored_bytes(&self) -> u64 {
         self.stored_blocks * BLOCK_BYTES as u64
     }
@@ -180,7 +195,9 @@ impl Summary {
 
     pub fn holding(&self, keeping: Keeping) -> Holding {
         let Usage(Numbers(usage)) = &self.usage;
-        Holding::measure(keeping, usage.rows().map(|row| (ExtentNumber(row.get(0)), row.get(1))))
+        let holding =
+            Holding::measure(keeping, usage.rows().map(|row| (ExtentNumber(row.get(0)), row.get(1))));
+        Holding { has_lost_blocks: self.losses.clone().map(drop), ..holding }
     }
 
     /// Returns a size that its encoding is very unlikely to exceed, after so many `more` blocks have been written.
@@ -188,7 +205,8 @@ impl Summary {
         const PAIR_BYTES: u64 = 14;
         let (Directory(Numbers(directory)), Usage(Numbers(usage))) = (&self.directory, &self.usage);
         let trims = self.deferred_trims.get().map_or(0, BTreeSet::len);
-        let pairs = (directory.len() + usage.len() + self.deferred.len() + trims) as u64 + more;
+        let lost_pages = self.losses.get().map_or(0, |losses| losses.pages.len());
+        let pairs = (directory.len() + usage.len() + self.deferred.len() + trims + lost_pages) as u64 + more;
         pairs * PAIR_BYTES + self.partial.memory_bytes()
     }
 

@@ -39,6 +39,12 @@ impl Shard {
                     async move { route.adopted().await.into_iter().for_each(|volume| volume.review()) },
                 );
             }
+            Notification::Survey(order) => {
+                let route = routes.to(&cell, order.info.clone());
+                host.spawn(async move {
+                    route.adopted().await.into_iter().for_each(|volume| volume.survey(order.clone()))
+                });
+            }
             Notification::Adopt(info) => {
                 let route = routes.to(&cell, info);
                 host.spawn(async move { route.adopt().await });

@@ -215,7 +215,8 @@ impl Volume {
     fn need_of_trim(&self, blocks: &Range<u64>) -> Option<Need> {
         let (map, keeps) = (self.map.borrow(), |extent| self.extents.keeps(extent));
         let mapped = map.mapped_among(blocks);
-        let is_own = |&block: &u64| map.has_own_room(block, keeps) == Ok(true);
+        let is_lost = |block| map.locate(block).is_ok_and(|at| at.is_some_and(Location::is_lost));
+        let is_own = |&block: &u64| map.has_own_room(block, keeps) == Ok(true) || is_lost(block);
         match () {
             _ if map.partial().first_among(blocks).is_some() || mapped.iter().any(is_own) => Some(Need::Trim),
             _ if mapped.is_empty() => None,

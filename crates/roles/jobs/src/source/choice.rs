@@ -65,6 +65,11 @@ impl PieceState {
         }
     }
 
+    /// Whether the slot is no longer asked for, for another reason than damage to it.
+    pub fn is_given_up_at(&self, at: u32) -> bool {
+        self.end <= at
+    }
+
     /// Returns the index at which one read of `range` would have to stop.
     pub fn reach(&self, range: &Range<u32>) -> u32 {
         self.damaged.range(range.clone()).next().map_or(range.end, |&at| at).min(self.end)

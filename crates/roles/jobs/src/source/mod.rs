@@ -10,10 +10,10 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::time::Duration;
 
-use bytes::Bytes;
+use bytes::{Bytes, BytesMut};
 use futures::future::join_all;
 use weir_core::slot;
-use weir_core::{Geometry, Scheme};
+use weir_core::{Geometry, PieceId, Scheme};
 use weir_host::Backoff;
 use weir_wire::node::{Class, Flow, JobError, MAX_CALL_SLOTS, NodeError, Read, Source, Witness};
 
@@ -42,6 +42,8 @@ pub struct Reader<'a> {
     /// A reader that believes no single piece keeps here the row that it has last compared.
     compared: Option<RefCell<ComparedRow>>,
     witness: Option<Witness>,
+    /// A reader that marks lost slots does so without an answer about these pieces.
+    absent: Option<&'a [PieceId]>,
 }
 
 /// Slots that have been read from one piece.
@@ -85,6 +87,7 @@ impl<'a> Reader<'a> {
             first_piece,
             compared: None,
             witness: None,
+            absent: None,
         }
     }
 
@@ -96,6 +99,11 @@ impl<'a> Reader<'a> {
     /// If asked to, the reader reads a piece more than it needs wherever it can, and fails if that disagrees.
     pub fn with_witness(self, witness: Option<Witness>) -> Self {
         Self { witness, ..self }
+    }
+
+    /// The reader then returns a mark for each slot that [is lost](Self::is_lost), and does not fail.
+    pub fn marking_losses(self, absent: &'a [PieceId]) -> Self {
+        Self { absent: Some(absent), ..self }
     }
 
     /// Reads slots of the extent, whatever its scheme.
@@ -158,9 +166,20 @@ impl<'a> Reader<'a> {
     ) -> Result<Vec<Bytes>, JobError> {
         let mut buffered: Vec<Option<Run>> = self.source.pieces.iter().map(|_| None).collect();
         let mut parts = vec![Vec::new(); wanted.len()];
+        let mut last_lost = None;
         while !range.is_empty() {
             let at = range.start;
-            let chosen = choose(self.candidates(&buffered, &range)).ok_or_else(|| self.why_unreadable(at))?;
+            // Damage comes in runs, and a node reads all that it is asked for before it names the first bad slot.
+            let asked = if last_lost.is_some_and(|last| last + 1 == at) { at..at + 1 } else { range.clone() };
+            let candidates = self.candidates(&buffered, &asked);
+            if self.is_lost(at, wanted, &candidates) {
+                let mut mark = BytesMut::new();
+                slot::push(&mut mark, &[], slot::LOST);
+                parts.iter_mut().for_each(|parts| parts.push(mark.clone().freeze()));
+                (last_lost, range.start) = (Some(at), at + 1);
+                continue;
+            }
+            let chosen = choose(candidates).ok_or_else(|| self.why_unreadable(at))?;
             let unread: Vec<&Candidate> = chosen.iter().filter(|candidate| !candidate.buffered).collect();
             if !unread.is_empty() {
                 let runs = join_all(unread.iter().map(|candidate| self.read(candidate, at))).await;
@@ -181,6 +200,15 @@ impl<'a> Reader<'a> {
             range.start = end;
         }
         Ok(join_all(parts.into_iter().map(|parts| self.shared.compute.concat(parts))).await)
+    }
+
+    /// Whether to give up a slot. Only damage counts against a piece that should be there, and no silence or error does.
+    fn is_lost(&self, at: u32, wanted: &[usize], candidates: &[Candidate]) -> bool {
+        let Some(absent) = self.absent else { return false };
+        let states = self.states.borrow();
+        let mut pieces = self.source.pieces.iter().zip(states.iter());
+        pieces.all(|((piece, _), state)| absent.contains(piece) || !state.is_given_up_at(at))
+            && choice::best_sources(self.source.scheme, wanted, candidates.to_vec()).is_none()
     }
 
     fn why_unreadable(&self, at: u32) -> JobError {

@@ -130,6 +130,7 @@ impl Cluster {
             targets,
             class: Class::Repair,
             witness: Default::default(),
+            salvage: Default::default(),
         }
     }
 

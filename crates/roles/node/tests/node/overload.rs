@@ -28,6 +28,7 @@ fn assert_repairs_at_once(rig: &Rig) {
     let targets = vec![Target { index: 1, piece: PieceId(3), address, node: Default::default() }];
     let build = Build {
         witness: Default::default(),
+        salvage: Default::default(),
         selection: None,
         source: Source { scheme, slots: 64, pieces, nodes: Default::default(), relays: Vec::new() },
         scheme,

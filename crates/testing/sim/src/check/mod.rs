@@ -3,6 +3,7 @@
 pub mod cut;
 pub mod history;
 pub(crate) mod liveness;
+pub mod losses;
 pub mod placement;
 mod redundancy;
 mod space;

@@ -105,6 +105,13 @@ impl Cluster {
         self.wait_until("a gateway to exit", || !process.is_alive());
     }
 
+    /// Stops every gateway and starts it again, so that each volume has a checkpoint and no owner.
+    pub fn close_volumes(&self) {
+        (0..self.shape.gateways).for_each(|gateway| self.stop_gateway(gateway));
+        (0..self.shape.gateways).for_each(|gateway| self.ensure_running(Machine::Gateway(gateway)));
+        self.world.run_for(POLL_INTERVAL);
+    }
+
     /// Every machine loses power at the same instant.
     pub fn black_out(&self) {
         self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());

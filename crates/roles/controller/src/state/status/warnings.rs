@@ -33,6 +33,7 @@ impl ControllerState {
                  `weir volume purge` frees their space all the same."),
             );
         }
+        warnings.extend(self.lost_block_warnings());
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());
         self.warn_of_gateways(&mut warnings);

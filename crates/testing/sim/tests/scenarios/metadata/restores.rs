@@ -217,7 +217,7 @@ fn a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_
         accept_loss(&cluster);
         cluster.wait_until("the volume to go on", || read(&cluster, 768).is_some());
         for _ in 0..2 {
-            let expected = [None, None, Some(0), Some(OLD), Some(NEW)];
+            let expected = [Some(0), Some(0), Some(0), Some(OLD), Some(NEW)];
             assert_eq!([0, 1, 512, 513, 768].map(|block| read(&cluster, block)), expected, "seed {seed}");
             restart_gateway(&cluster);
         }
@@ -289,7 +289,7 @@ fn later_writes_to_a_lost_leaf_hang_no_takeover_once_the_acceptance_is_used_up()
             cluster.world.run_for(SECOND);
             assert_eq!([512, 0].map(|block| read(&cluster, block)), [Some(OLD), Some(byte)], "seed {seed}");
             run_all_for(&cluster, 10 * SECOND);
-            assert_eq!(read(&cluster, 4), None, "seed {seed}");
+            assert_eq!([4, 9].map(|block| read(&cluster, block)), [Some(0), None], "seed {seed}");
         }
     }
 }
@@ -438,9 +438,7 @@ fn blocks_that_are_only_deferred_keep_no_victim_from_being_cleaned() {
     (0..20).for_each(|block| assert_eq!(read(&cluster, block), Some(NEW)));
 }
 
-// P13: nothing replaces a lost page, and a trim needs its leaf.
 #[test]
-#[should_panic(expected = "the trim is refused")]
 fn a_trim_of_all_the_blocks_of_a_lost_leaf_mends_them() {
     let cluster = going_on_without_a_leaf(0);
     let trimmed = cluster.wait("a trim", connect(&cluster).trim(0, 256 * BLOCK_BYTES as u32));

@@ -3,5 +3,7 @@
 mod encoding;
 mod endless_waits;
 pub mod false_slots;
+mod lost_pages;
+mod lost_slots;
 mod repair;
 mod repair_pace;

@@ -1,0 +1,195 @@
+//! Decides when an extent is [salvaged](weir_wire::lost_slots), and keeps the pieces of its former layouts.
+//!
+//! A salvage is a repair that replaces every piece. One is due when an ordinary repair has met a slot that it cannot read,
+//! and again when a piece has returned that the last salvage had to do without. It never goes without a node that is
+//! merely away.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use rustc_hash::FxHashMap;
+use weir_core::compat::{Added, Gate};
+use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
+use weir_wire::control::Extent;
+use weir_wire::lost_slots::{Former, Losses, LostSlots, Remnant, Salvage};
+use weir_wire::node::{Holding, JobError, Source};
+use weir_wire::status::NodeState;
+
+use crate::extents::{is_open, slots};
+use crate::membership::{Membership, PieceFault};
+
+#[derive(Default)]
+pub struct Salvages {
+    /// No extent is salvaged before this is open.
+    pub gate: Option<Gate<10>>,
+    /// The extents that await a salvage, each with the lost slots that the last attempt found.
+    wanted: BTreeMap<ExtentId, Option<LostSlots>>,
+    /// The extents with lost slots that are not known to be garbage.
+    harmed: BTreeSet<ExtentId>,
+    former_pieces: FxHashMap<PieceId, FormerPiece>,
+}
+
+struct FormerPiece {
+    node: NodeId,
+    /// Whether its node had it when it was last asked.
+    is_held: bool,
+}
+
+pub fn formers_of(extent: &Extent) -> &[Former] {
+    extent.losses.get().map_or(&[], |losses| &losses.formers)
+}
+
+/// Returns each piece that is kept of the extent's former layouts, with its size.
+pub fn former_pieces(extent: &Extent) -> impl Iterator<Item = (Piece, u64)> {
+    formers_of(extent).iter().flat_map(|Former { layout, slots, dropped, .. }| {
+        let kept = layout.pieces().iter().filter(|piece| !dropped.contains(&piece.id));
+        kept.map(|&piece| (piece, slot::piece_bytes(layout.scheme().piece_slots(*slots))))
+    })
+}
+
+/// Returns the nodes that may yet bring a piece of a former layout back.
+pub fn awaited_nodes(nodes: &Membership, former: &Former) -> impl Iterator<Item = NodeId> {
+    let absent = former.layout.pieces().iter().filter(|piece| former.absent.contains(&piece.id));
+    absent.map(|piece| piece.node).filter(|&node| !nodes[node].record.forgotten)
+}
+
+/// Returns what is still to be kept of a former layout. A drain does not wait for a piece that has been read.
+pub fn worth_keeping(nodes: &Membership, former: &Former) -> Option<Former> {
+    awaited_nodes(nodes, former).next()?;
+    let mut kept = former.clone();
+    for Piece { id, node } in former.layout.pieces() {
+        let is_drained = nodes[*node].record.draining || nodes[*node].disks.evacuating.contains(id);
+        if is_drained && !former.absent.contains(id) && !former.dropped.contains(id) {
+            kept.dropped.push(*id);
+        }
+    }
+    Some(kept)
+}
+
+impl Salvages {
+    pub fn harmed(&self) -> &BTreeSet<ExtentId> {
+        &self.harmed
+    }
+
+    pub fn keeps(&self, piece: PieceId) -> bool {
+        self.former_pieces.contains_key(&piece)
+    }
+
+    /// Follows a change of an extent's record. There is no `old` one when a term begins, and no `new` one after a deletion.
+    pub fn note_record(&mut self, id: ExtentId, old: Option<&Extent>, new: Option<&Extent>) {
+        self.wanted.remove(&id);
+        match new.and_then(|extent| extent.losses.get()) {
+            Some(losses) if !losses.are_garbage => self.harmed.insert(id),
+            _ => self.harmed.remove(&id),
+        };
+        let mut were_held = BTreeMap::new();
+        for (piece, _) in old.into_iter().flat_map(former_pieces) {
+            were_held.extend(self.former_pieces.remove(&piece.id).map(|kept| (piece.id, kept.is_held)));
+        }
+        let Some(new) = new else { return };
+        for (Piece { id, node }, _) in former_pieces(new) {
+            let was_read = old.is_some() && formers_of(new).iter().all(|former| !former.absent.contains(&id));
+            let is_held = were_held.get(&id).copied().unwrap_or(was_read);
+            self.former_pieces.insert(id, FormerPiece { node, is_held });
+        }
+    }
+
+    /// Takes the pieces of former layouts out of a node's inventory, since they are no orphans.
+    pub fn sift_inventory(&mut self, node: NodeId, held: &mut Vec<Holding>) {
+        if self.former_pieces.is_empty() {
+            return;
+        }
+        let found = held.extract_if(.., |holding| self.keeps(holding.piece));
+        let found = BTreeSet::from_iter(found.filter(|holding| holding.slots > 0).map(|it| it.piece));
+        for (id, piece) in self.former_pieces.iter_mut().filter(|(_, piece)| piece.node == node) {
+            piece.is_held = found.contains(id);
+        }
+    }
+
+    pub fn note_failure(&mut self, id: ExtentId, error: Option<&JobError>) {
+        match error {
+            Some(JobError::Unreadable { .. }) => _ = self.wanted.entry(id).or_default(),
+            Some(JobError::Lost(_, found)) if found.runs().len() <= LostSlots::MAX_RUNS => {
+                self.wanted.insert(id, Some(found.clone()));
+            }
+            _ => {}
+        }
+    }
+
+    /// Whether a piece can be read that the extent's last salvage had to do without.
+    pub fn has_returned_piece(&self, nodes: &Membership, extent: &Extent) -> bool {
+        formers_of(extent).iter().any(|Former { layout, absent, .. }| {
+            layout.pieces().iter().any(|&piece| absent.contains(&piece.id) && self.can_read(nodes, piece))
+        })
+    }
+
+    fn can_read(&self, nodes: &Membership, former: Piece) -> bool {
+        nodes[former.node].is_up() && self.former_pieces.get(&former.id).is_some_and(|piece| piece.is_held)
+    }
+
+    /// If a salvage of the extent is due, returns the pieces that it must do without.
+    pub(super) fn due(&self, nodes: &Membership, id: ExtentId, extent: &Extent) -> Option<Vec<PieceId>> {
+        self.gate?;
+        let pieces = extent.layout.pieces();
+        let fault_of = |piece: &Piece| nodes[piece.node].faults.get(&piece.id).copied();
+        let is_absent = |piece: &&Piece| {
+            nodes[piece.node].state == NodeState::Lost
+                || matches!(fault_of(piece), Some(PieceFault::Missing | PieceFault::Wrong))
+        };
+        let needed = extent.layout.scheme().data_pieces();
+        let is_beyond_repair = self.wanted.contains_key(&id) && nodes.good_pieces(extent) < needed;
+        if is_open(extent) || !(is_beyond_repair || self.has_returned_piece(nodes, extent)) {
+            return None;
+        }
+        let (absent, present): (Vec<&Piece>, Vec<_>) = pieces.iter().partition(is_absent);
+        let is_possible = present.len() >= needed && present.iter().all(|piece| nodes[piece.node].is_up());
+        is_possible.then(|| absent.iter().map(|piece| piece.id).collect())
+    }
+
+    /// Returns the orders for a salvage that is [due](Self::due), and the losses to record if it succeeds.
+    pub(super) fn plan(
+        &self,
+        nodes: &Membership,
+        (id, extent): (ExtentId, &Extent),
+        present: &Source,
+    ) -> Option<(Salvage, Added<10, Box<Losses>>)> {
+        let (gate, absent) = (self.gate?, self.due(nodes, id, extent)?);
+        let Losses { slots: lost_before, mut formers, .. } =
+            extent.losses.get().map_or_else(Losses::default, |losses| (**losses).clone());
+        let lost = self.wanted.get(&id).cloned().flatten().unwrap_or_else(|| lost_before.clone());
+        let sources = formers.iter_mut().map(|former| self.offer(nodes, former, present)).collect();
+        if !lost_before.covers(&lost) {
+            let is_wrong = |id: &PieceId| {
+                extent.layout.nodes().any(|node| nodes[node].faults.get(id) == Some(&PieceFault::Wrong))
+            };
+            let (dropped, absent) = absent.iter().copied().partition(is_wrong);
+            let (layout, squeezed_from) = (extent.layout.clone(), extent.squeezed_from);
+            formers.push(Former { layout, slots: slots(extent), squeezed_from, absent, dropped });
+        }
+        formers.retain(|former| !former.absent.is_empty());
+        let losses = match lost.runs() {
+            [] => Added::default(),
+            _ => Added::new(gate, Box::new(Losses { slots: lost.clone(), formers, are_garbage: false })),
+        };
+        let present = Remnant { squeezed_from: extent.squeezed_from, absent };
+        Some((Salvage { gate, lost, present, formers: sources }, losses))
+    }
+
+    /// Says where to read a former layout, and notes in it which pieces cannot be read now.
+    fn offer(&self, nodes: &Membership, former: &mut Former, present: &Source) -> (Source, Remnant) {
+        let address_of = |piece: Piece| {
+            self.can_read(nodes, piece).then(|| nodes[piece.node].record.profile.address.clone())
+        };
+        let names = former.layout.nodes().map(|node| nodes[node].name().into());
+        let source = Source {
+            scheme: former.layout.scheme(),
+            slots: former.slots,
+            pieces: former.layout.pieces().iter().map(|&piece| (piece.id, address_of(piece))).collect(),
+            nodes: present.nodes.clone().map(|_| names.collect()),
+            relays: present.relays.clone(),
+        };
+        let absent = source.pieces.iter().filter(|(_, address)| address.is_none()).map(|&(id, _)| id);
+        let remnant = Remnant { squeezed_from: former.squeezed_from, absent: absent.collect() };
+        former.absent = remnant.absent.iter().copied().filter(|id| !former.dropped.contains(id)).collect();
+        (source, remnant)
+    }
+}

@@ -1,0 +1,94 @@
+//! What an extent's [lost slots](weir_wire::lost_slots) mean for the rest of the state.
+
+use weir_core::compat::Gate;
+use weir_core::{ExtentId, NodeId};
+use weir_wire::control::{Extent, Refusal};
+use weir_wire::lost_slots::{Losses, Surveyed};
+use weir_wire::{AdminError, refusal};
+
+use super::ControllerState;
+use crate::background::{awaited_nodes, former_pieces, formers_of, harms_by_version, worth_keeping};
+
+impl ControllerState {
+    /// Keeps the pieces of the `new` record's former layouts, and deletes those that only the `old` one had.
+    pub(super) fn follow_losses(&mut self, id: ExtentId, old: Option<&Extent>, new: Option<&Extent>) {
+        self.jobs.salvages.note_record(id, old, new);
+        for (piece, bytes) in old.into_iter().flat_map(former_pieces) {
+            self.space.recount_former_piece(piece.node, bytes, 0);
+            if !self.jobs.salvages.keeps(piece.id) {
+                self.space.add_pending_delete(&self.nodes, piece, bytes);
+                self.space.allow_delete(piece);
+            }
+        }
+        for (piece, bytes) in new.into_iter().flat_map(former_pieces) {
+            self.space.recount_former_piece(piece.node, 0, bytes);
+        }
+    }
+
+    pub(super) fn watch_losses(&mut self) {
+        self.jobs.salvages.gate = Gate::open(self.cell.cluster_version()).ok();
+        if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
+            return;
+        }
+        for id in self.jobs.salvages.harmed().clone() {
+            let formers = formers_of(&self.extents[&id]);
+            let left = Vec::from_iter(formers.iter().filter_map(|former| worth_keeping(&self.nodes, former)));
+            if left != formers {
+                self.change_losses(id, |losses| losses.formers = left);
+            }
+            self.with_repairs(|repairs, env| repairs.salvage_if_due(env, id));
+        }
+        if let Some(gate) = self.jobs.salvages.gate
+            && self.surveys.is_round_due(self.cx.now)
+        {
+            self.survey(gate);
+        }
+    }
+
+    fn survey(&mut self, gate: Gate<10>) {
+        let harms = self.with_repairs(|repairs, env| harms_by_version(env, repairs));
+        self.surveys.ask(&mut self.cx, gate, &mut self.sessions, &mut self.volumes, harms);
+        for id in self.jobs.salvages.harmed().clone() {
+            if self.surveys.finds_garbage(&self.versions, &self.volumes, id) {
+                self.change_losses(id, |losses| (losses.are_garbage, losses.formers) = (true, Vec::new()));
+            }
+        }
+    }
+
+    pub fn surveyed(&mut self, answer: Surveyed) -> Result<(), Refusal> {
+        self.check_owner(answer.volume, answer.epoch)?;
+        self.surveys.note_answer(&self.volumes, answer);
+        Ok(())
+    }
+
+    /// Returns the nodes whose return could bring lost slots of these extents back.
+    pub(super) fn nodes_with_hope(
+        &self,
+        ids: impl Iterator<Item = ExtentId>,
+    ) -> impl Iterator<Item = NodeId> {
+        let formers = ids.filter_map(|id| self.extents.get(&id)).flat_map(formers_of);
+        formers.flat_map(|former| awaited_nodes(&self.nodes, former))
+    }
+
+    /// Fails if the node may have lost slots that are not known to be garbage.
+    pub(super) fn check_has_no_lost_slot(&self, name: &str) -> Result<(), AdminError> {
+        let mut nodes = self.nodes_with_hope(self.jobs.salvages.harmed().iter().copied());
+        match nodes.any(|node| self.nodes[node].name() == name) {
+            true => Err(refusal!(LastCopy,
+                "{name} may have the last copy of blocks that are lost: start it, or add --lose-data to give those up"
+            ).node(name)),
+            false => Ok(()),
+        }
+    }
+
+    fn change_losses(&mut self, id: ExtentId, change: impl FnOnce(&mut Losses)) {
+        let old = self.take_extent(id);
+        let losses = old.losses.clone().map(|mut losses| {
+            change(&mut losses);
+            losses
+        });
+        let new = Extent { losses, ..old.clone() };
+        self.follow_losses(id, Some(&old), Some(&new));
+        self.put_extent(id, new);
+    }
+}

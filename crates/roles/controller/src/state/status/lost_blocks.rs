@@ -1,0 +1,71 @@
+//! Says which blocks are lost, and how much cannot be repaired.
+
+use weir_core::compat::Added;
+use weir_core::size::Size;
+use weir_core::slot;
+use weir_wire::lost_slots::Surveyed;
+use weir_wire::{Warning, warning};
+
+use super::warnings::list;
+use crate::extents::slots;
+use crate::state::ControllerState;
+
+const MAX_VOLUMES: usize = 32;
+/// Status must be quick even while half of the cell is away.
+const MAX_COUNTED_EXTENTS: usize = 16_384;
+
+impl ControllerState {
+    pub(super) fn unrepairable_bytes(&self) -> Added<10, u64> {
+        let critical = self.repairs.critical().iter().take(MAX_COUNTED_EXTENTS).map(|id| &self.extents[id]);
+        let unrepairable = critical.filter(|extent| self.nodes.has_too_few_left(&extent.layout));
+        let bytes = unrepairable.map(|extent| slot::bytes_of(slots(extent))).sum();
+        Added::if_switched_on(self.cell.cluster_version(), bytes)
+    }
+
+    pub(super) fn lost_block_warnings(&self) -> Vec<Warning> {
+        let name_of = |id| self.volumes.get(id).map(|volume| volume.record.info.name.as_str());
+        let described = self.surveys.losses().take(MAX_VOLUMES).filter_map(|it| self.describe_loss(it));
+        let mut warnings = Vec::from_iter(described);
+        let others = list(self.surveys.losses().skip(MAX_VOLUMES).filter_map(|it| name_of(it.volume)));
+        if !others.is_empty() {
+            warnings.push(warning!(BlocksLost, "Blocks of {others} are lost too.").volumes(others.iter()));
+        }
+        let unknown = list(self.surveys.unanswered(self.cx.now).filter_map(name_of));
+        if !unknown.is_empty() {
+            let warning = warning!(
+                BlocksMayBeLost,
+                "Blocks of {unknown} may be lost. No gateway has yet read all of the map to say which."
+            );
+            warnings.push(warning.volumes(unknown.iter()));
+        }
+        warnings
+    }
+
+    fn describe_loss(
+        &self,
+        Surveyed { volume, lost_bytes, ranges, needed, .. }: &Surveyed,
+    ) -> Option<Warning> {
+        let (info, lineage) =
+            (&self.volumes.get(*volume)?.record.info, self.versions.tree()[*volume].lineage());
+        let lengths = ranges.iter().map(|range| range.end.saturating_sub(range.start));
+        let places = lengths.clone().zip(ranges).map(|(bytes, it)| format!("{bytes} bytes at {}", it.start));
+        let more = if lengths.fold(0, u64::saturating_add) < *lost_bytes { ", and more" } else { "" };
+        let until = if info.is_snapshot { "" } else { " until they are overwritten or trimmed" };
+        let nodes = self.nodes_with_hope(needed.iter().filter_map(|&number| lineage.id_of(number)));
+        let nodes = list(nodes.map(|node| self.nodes[node].name()));
+        let hope = match nodes.is_empty() {
+            true => String::new(),
+            false => format!(" They may come back with the disks of {nodes}."),
+        };
+        let flattening =
+            if info.is_flattening && !needed.is_empty() { " Its flattening waits for them." } else { "" };
+        let warning = warning!(
+            BlocksLost,
+            "The {} has lost {}: {}{more}. Those give errors{until}.{hope}{flattening}",
+            info.title(),
+            Size(*lost_bytes),
+            Vec::from_iter(places).join(", ")
+        );
+        Some(warning.volume(&info.name).nodes(nodes.iter()))
+    }
+}

@@ -1,0 +1,98 @@
+//! Seeds that damage a volume beyond its policy. That may cost only the blocks that are really gone.
+
+use std::time::Duration;
+
+use rand::rngs::SmallRng;
+use rand::seq::IteratorRandom;
+use rand::{Rng, SeedableRng};
+use weir_core::{Policy, Stripe};
+
+use crate::random_choices::RandomChoices;
+use crate::{Cluster, Ledger, Machine, Shape};
+
+const BLOCKS: u64 = 320;
+const SECOND: Duration = Duration::from_secs(1);
+
+/// Runs one seed, and panics if a promise is broken. Returns how many blocks were lost for a time.
+pub fn run_beyond_tolerance(seed: u64) -> usize {
+    let rng = &mut SmallRng::seed_from_u64(seed);
+    let copies = rng.one_of([2, 3]);
+    let stripe = Stripe::new(rng.one_of([2, 4]), copies - 1).ok().filter(|_| rng.random());
+    let policy = Policy::new(copies, stripe).expect("the stripe is as strong as the copies");
+    let shape = Shape {
+        checks_jobs: rng.random(),
+        encode_after: SECOND * rng.one_of([2, 40]),
+        map_cache_bytes: rng.one_of([1, 1 << 20]),
+        ..Shape::roomy(rng.random_range(9..12))
+    };
+    tracing::info!(?shape, %policy);
+    let cluster = Cluster::new(rng.random(), shape);
+    let volume = cluster.create_volume("disk", BLOCKS as u32, policy, false);
+    let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+    // Each checkpoint leaves pages in another extent.
+    for first in (0..BLOCKS).step_by(32) {
+        disk.write(first..first + 32);
+        if rng.random() {
+            cluster.close_volumes();
+        }
+    }
+    let snapshot = rng.random::<bool>().then(|| disk.copied_as(&cluster.snapshot(&volume, "old").name));
+    change_some(&mut disk, rng);
+    cluster.close_volumes();
+    cluster.world.run_for(20 * SECOND);
+
+    // The nodes that die keep their disks intact.
+    let (name_of, nodes) = (|name: &String| Machine::number_in(name), 0..cluster.shape.nodes());
+    let extent = cluster.extents().into_iter().choose(rng).expect("something has been written");
+    let dead = extent.nodes.iter().map(name_of).choose_multiple(rng, usize::from(copies) - 1);
+    let is_exposed = |&block: &u64| {
+        let holders = Vec::from_iter(nodes.clone().filter(|&node| disk.is_on(node, block)));
+        stripe.is_some() && holders.len() == 1 || dead.iter().all(|node| holders.contains(node))
+    };
+    let rotten = (0..100).map(|_| rng.random_range(0..BLOCKS)).find(is_exposed);
+    let rotten_pages = rng.one_of([None, Some(0), Some(1)]).filter(|_| stripe.is_none());
+    dead.iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
+    let live = Vec::from_iter(nodes.filter(|node| !dead.contains(node)));
+    for (&node, block) in live.iter().zip(rotten.into_iter().cycle()) {
+        match rotten_pages {
+            Some(nth) => disk.rot_pages_after(node, block, nth),
+            None => disk.rot(node, block),
+        }
+    }
+
+    settle_despite_restarts(&cluster, &live, rng);
+    let lost = disk.lost();
+    let most = stripe.map_or(1, |stripe| stripe.parity() + 1);
+    assert!(lost.len() <= most || rotten_pages.is_some(), "{lost:?} are lost for {rotten:?}");
+    snapshot.iter().for_each(|snapshot| _ = snapshot.lost());
+    change_some(&mut disk, rng);
+    cluster.world.run_for(SECOND * rng.one_of([1, 60]));
+    assert!(disk.lost().iter().all(|block| lost.contains(block)), "more has been lost since");
+
+    cluster.heal();
+    settle_despite_restarts(&cluster, &live, rng);
+    for ledger in snapshot.iter().chain([&disk]) {
+        cluster.wait_until("the lost blocks to come back", || ledger.unreadable().is_empty());
+        ledger.lost();
+    }
+    lost.len()
+}
+
+fn change_some(disk: &mut Ledger, rng: &mut SmallRng) {
+    for _ in 0..rng.one_of([0, 3, 30]) {
+        let first = rng.random_range(0..BLOCKS);
+        let blocks = first..BLOCKS.min(first + rng.one_of([1, 16]));
+        if rng.random_bool(0.8) { disk.write(blocks) } else { disk.trim(blocks) }
+    }
+}
+
+fn settle_despite_restarts(cluster: &Cluster, nodes: &[usize], rng: &mut SmallRng) {
+    cluster.world.run_for(cluster.shape.rebuild_after * rng.one_of([0, 1]));
+    for _ in 0..rng.random_range(0..4) {
+        cluster.world.run_for(rng.duration_up_to(5 * SECOND));
+        let node = Machine::Node(nodes[rng.random_range(0..nodes.len())]);
+        cluster.restart(rng.one_of([node, Machine::Controller(0), Machine::Gateway(0), Machine::Gateway(1)]));
+    }
+    cluster.world.run_for(3 * SECOND);
+    cluster.wait_until("all else to be repaired", || cluster.status().degraded_bytes == 0);
+}

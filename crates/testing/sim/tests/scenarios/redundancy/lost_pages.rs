@@ -1,0 +1,108 @@
+//! A page of the map is lost with all of its copies.
+
+use std::ops::Range;
+
+use weir_core::ExtentId;
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Ledger, Shape};
+use weir_wire::admin::GrowVolume;
+
+use super::lost_slots::{NONE, until_whole, warns_of_loss};
+use crate::{SECOND, copies};
+
+/// The volume ends within its second leaf.
+const BLOCKS: u64 = 400;
+const FIRST_LEAF: Range<u64> = 0..256;
+
+fn cell(map_cache_bytes: u64) -> Cluster {
+    Cluster::new(1, Shape { map_cache_bytes, ..Shape::roomy(8) })
+}
+
+/// The cell's first extent has blocks 0 to 39 and their leaf. The index page and the checkpoint are in a later one.
+fn settled(cluster: &Cluster) -> (Ledger<'_>, ExtentId) {
+    cluster.create_volume("disk", BLOCKS as u32, copies(2), false);
+    let mut disk = Ledger::new(cluster, "disk", BLOCKS);
+    for blocks in [0..40, 300..340] {
+        disk.unreadable();
+        disk.write(blocks);
+        cluster.close_volumes();
+    }
+    (disk, cluster.extents()[0].id)
+}
+
+/// Rots the slot that lies so many after the one with this block, wherever the node has that.
+fn rot_after(cluster: &Cluster, disk: &Ledger, node: usize, (block, slots): (u64, u64)) {
+    cluster.world.run_for(30 * SECOND);
+    for drive in cluster.drives_of(node, "slow") {
+        drive.find(&disk.contents(block)[..30]).into_iter().for_each(|at| drive.flip_bit(at + slots * 4112));
+    }
+}
+
+/// One copy of the first leaf rots, and the node with the other dies. Returns that node.
+fn lose_first_leaf(cluster: &Cluster, disk: &Ledger) -> usize {
+    let nodes = cluster.first_extent_nodes();
+    rot_after(cluster, disk, nodes[0], (39, 1));
+    cluster.process(Node(nodes[1])).crash();
+    until_whole(cluster);
+    assert_eq!(disk.lost(), Vec::from_iter(FIRST_LEAF));
+    nodes[1]
+}
+
+#[test]
+fn the_blocks_of_a_lost_leaf_are_written_and_trimmed_for_good_and_its_garbage_is_freed() {
+    let cluster = cell(1 << 20);
+    let (mut disk, extent) = settled(&cluster);
+    lose_first_leaf(&cluster, &disk);
+    disk.write(0..10);
+    disk.trim(20..256);
+    (0..2).for_each(|gateway| cluster.restart(Gateway(gateway)));
+    cluster.world.run_for(SECOND);
+    assert_eq!(disk.lost(), Vec::from_iter(10..20));
+
+    disk.trim(10..20);
+    cluster.wait_until("the garbage to be freed", || {
+        disk.write(300..302);
+        cluster.extents()[0].id != extent && !warns_of_loss(&cluster)
+    });
+    cluster.close_volumes();
+    assert_eq!((disk.lost(), cluster.volumes()[0].stored_bytes), (vec![], 50 * 4096));
+}
+
+#[test]
+fn a_lost_leaf_that_returns_brings_back_only_the_blocks_that_have_not_been_changed() {
+    let cluster = cell(1 << 20);
+    let (mut disk, extent) = settled(&cluster);
+    let dead = lose_first_leaf(&cluster, &disk);
+    disk.write(0..10);
+    disk.trim(12..100);
+    cluster.world.run_for(100 * SECOND);
+    cluster.close_volumes();
+    cluster.ensure_running(Node(dead));
+    cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
+    assert_eq!(disk.lost(), NONE);
+    cluster.wait_until("the extent to be cleaned", || cluster.extents()[0].id != extent);
+    assert_eq!(disk.lost(), NONE);
+}
+
+#[test]
+fn a_lost_index_page_takes_no_block_beyond_the_end_and_comes_back_with_its_leaves() {
+    let cluster = cell(1);
+    cluster.create_volume("disk", 700, copies(2), false);
+    let mut disk = Ledger::new(&cluster, "disk", 1000);
+    disk.write(0..40);
+    cluster.close_volumes();
+    let nodes = cluster.first_extent_nodes();
+    rot_after(&cluster, &disk, nodes[0], (39, 2));
+    cluster.process(Node(nodes[1])).crash();
+    until_whole(&cluster);
+    disk.trim(0..5);
+    disk.write(300..301);
+    cluster
+        .ask(&GrowVolume { name: "disk".into(), size_bytes: 1000 * 4096, seen: Default::default() })
+        .unwrap();
+    cluster.close_volumes();
+    assert_eq!(disk.lost(), Vec::from_iter((5..300).chain(301..700)));
+    cluster.ensure_running(Node(nodes[1]));
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+    assert_eq!(disk.lost(), NONE);
+}

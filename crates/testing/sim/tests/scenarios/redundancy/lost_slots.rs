@@ -1,0 +1,332 @@
+//! Damage beyond the policy costs only the blocks that are really gone.
+
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Ledger, Shape};
+use weir_wire::WarningCode;
+use weir_wire::admin::ForgetNode;
+use weir_wire::snapshots::CloneSnapshot;
+
+use crate::{SECOND, copies, give_up};
+
+const BLOCKS: u64 = 48;
+pub const NONE: [u64; 0] = [];
+
+pub fn cell(checks_jobs: bool) -> Cluster {
+    Cluster::new(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(10) })
+}
+
+/// Runs the test with each policy, both with credentials and without.
+fn with_each_policy(test: impl Fn(&Cluster, Policy)) {
+    let striped = |copies| Policy::with_usual_stripe(copies).unwrap();
+    for policy in [copies(2), copies(3), striped(2), striped(3)] {
+        for checks_jobs in [false, true] {
+            println!("{policy}, {checks_jobs}");
+            test(&cell(checks_jobs), policy);
+        }
+    }
+}
+
+/// All of its blocks are in the cell's first extent, and nobody has it open.
+fn settled(cluster: &Cluster, policy: Policy) -> Ledger<'_> {
+    cluster.create_volume("disk", BLOCKS as u32, policy, false);
+    let mut disk = Ledger::new(cluster, "disk", BLOCKS);
+    disk.write(0..BLOCKS);
+    cluster.close_volumes();
+    cluster.world.run_for(30 * SECOND);
+    disk
+}
+
+/// Rots block 0 in the first piece, and stops as many of the extent's other nodes as the policy survives. Returns those.
+fn damage(cluster: &Cluster, disk: &Ledger, policy: Policy) -> Vec<usize> {
+    let nodes = cluster.first_extent_nodes();
+    disk.rot(nodes[0], 0);
+    let dead = nodes[1..policy.copies().into()].to_vec();
+    dead.iter().for_each(|&node| cluster.process(Node(node)).crash());
+    dead
+}
+
+pub fn until_whole(cluster: &Cluster) {
+    cluster.world.run_for(3 * SECOND);
+    cluster.wait_until("a repair", || cluster.status().degraded_bytes == 0);
+}
+
+/// Returns the room that nodes which are up spend on other pieces than those of the extents.
+fn spare_bytes(cluster: &Cluster) -> u64 {
+    let (extents, mut nodes) = (cluster.extents(), cluster.status().nodes);
+    nodes.retain(|node| node.state == weir_wire::status::NodeState::Up);
+    let needed: u64 = extents.iter().map(|extent| extent.piece_bytes * extent.nodes.len() as u64).sum();
+    nodes.iter().map(|node| node.used_bytes).sum::<u64>().abs_diff(needed)
+}
+
+#[test]
+fn all_but_a_lost_slot_is_repaired_and_survives_the_next_loss() {
+    with_each_policy(|cluster, policy| {
+        let mut disk = settled(cluster, policy);
+        damage(cluster, &disk, policy);
+        until_whole(cluster);
+        let lost = disk.lost();
+        // A stripe also loses what the dead nodes had in the same row.
+        assert_eq!((lost[0], lost.len()), (0, policy.stripe().map_or(1, |stripe| stripe.parity() + 1)));
+
+        let sound_piece = policy.stripe().map_or(0, |stripe| stripe.data() - 1);
+        cluster.process(Node(cluster.first_extent_nodes()[sound_piece])).crash();
+        until_whole(cluster);
+        assert_eq!(disk.unreadable(), lost);
+        cluster.scrub();
+        assert_eq!(cluster.status().scrub.damaged_pieces, 0);
+
+        disk.trim(0..1);
+        lost[1..].iter().for_each(|&block| disk.write(block..block + 1));
+        assert_eq!(disk.lost(), NONE);
+    });
+}
+
+#[test]
+fn a_lost_slot_comes_back_with_a_lost_node_even_after_a_failover() {
+    with_each_policy(|cluster, policy| {
+        let disk = settled(cluster, policy);
+        let dead = damage(cluster, &disk, policy);
+        until_whole(cluster);
+        assert_ne!(disk.unreadable(), NONE);
+        cluster.restart(Controller(0));
+        cluster.world.run_for(30 * SECOND);
+        cluster.ensure_running(Node(dead[0]));
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+        cluster.wait_until("the former pieces to go", || spare_bytes(cluster) == 0);
+        cluster.process(Node(dead[0])).crash();
+        assert_eq!(disk.unreadable(), NONE);
+    });
+}
+
+#[test]
+fn no_slot_is_given_up_while_a_node_that_may_have_it_is_only_away() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(6) });
+    let disk = settled(&cluster, copies(2));
+    let (nodes, away) = (cluster.first_extent_nodes(), damage(&cluster, &disk, copies(2)));
+    let client = disk.connect();
+    let mut read = Box::pin(client.read(0, 4096));
+    assert!(cluster.world.try_block_on(100 * SECOND, &mut read).is_none());
+    assert_eq!(cluster.first_extent_nodes(), nodes);
+    cluster.ensure_running(Node(away[0]));
+    assert_eq!(cluster.wait("a read", read).unwrap(), disk.contents(0));
+}
+
+#[test]
+fn a_slot_that_has_rotted_in_every_copy_keeps_no_old_piece() {
+    let cluster = cell(true);
+    let disk = settled(&cluster, copies(3));
+    cluster.first_extent_nodes().into_iter().for_each(|node| disk.rot(node, 7));
+    cluster.scrub();
+    until_whole(&cluster);
+    assert_eq!(disk.unreadable(), [7]);
+    cluster.wait_until("the old pieces to go", || spare_bytes(&cluster) == 0);
+}
+
+fn may_forget(cluster: &Cluster, node: usize) -> bool {
+    cluster
+        .ask(&ForgetNode { name: Node(node).to_string(), even_with_last_copies: Default::default() })
+        .is_ok()
+}
+
+pub fn warns_of_loss(cluster: &Cluster) -> bool {
+    let codes = [WarningCode::BlocksLost, WarningCode::BlocksMayBeLost, WarningCode::TooFewPieces];
+    cluster.status().warnings.iter().any(|warning| codes.contains(&warning.code))
+}
+
+#[test]
+fn status_names_the_lost_blocks_of_a_volume_and_a_snapshot_that_nobody_has_open() {
+    let cluster = cell(false);
+    let volume = cluster.create_volume("disk", BLOCKS as u32, copies(2), false);
+    let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+    disk.write(0..BLOCKS);
+    let (snapshot, old) = (cluster.snapshot(&volume, "old"), disk.copied_as("disk@old"));
+    cluster.close_volumes();
+    let dead = damage(&cluster, &disk, copies(2))[0];
+    for _ in 0..2 {
+        cluster
+            .wait_until("both to be named", || disk.named_by_status() == [0] && old.named_by_status() == [0]);
+        cluster.close_volumes();
+        cluster.restart(Controller(0));
+    }
+
+    disk.write(0..1);
+    assert_eq!((disk.lost(), old.lost()), (vec![], vec![0]));
+    assert!(!may_forget(&cluster, dead), "the snapshot still needs the node");
+    cluster.delete_snapshot(&snapshot);
+    cluster.wait_until("the loss to cost nothing", || !warns_of_loss(&cluster) && spare_bytes(&cluster) == 0);
+    assert!(may_forget(&cluster, dead));
+}
+
+#[test]
+fn a_lost_slot_that_is_garbage_costs_nothing_and_does_not_stop_its_extent_from_being_cleaned() {
+    for checks_jobs in [false, true] {
+        let cluster = cell(checks_jobs);
+        let (mut disk, extent) = (settled(&cluster, copies(3)), cluster.extents()[0].id);
+        let before = disk.clone();
+        disk.write(0..1);
+        cluster.close_volumes();
+        damage(&cluster, &before, copies(3));
+        until_whole(&cluster);
+        cluster.wait_until("the loss to cost nothing", || {
+            !warns_of_loss(&cluster) && spare_bytes(&cluster) == 0
+        });
+        cluster.close_volumes();
+        disk.trim(2..BLOCKS);
+        cluster.wait_until("the extent to be cleaned", || cluster.extents()[0].id != extent);
+        assert_eq!(disk.lost(), NONE);
+    }
+}
+
+#[test]
+fn a_lost_block_keeps_its_extent_from_being_cleaned_only_while_it_may_come_back() {
+    for returns in [true, false] {
+        let cluster = cell(false);
+        let (mut disk, extent) = (settled(&cluster, copies(2)), cluster.extents()[0].id);
+        let dead = damage(&cluster, &disk, copies(2))[0];
+        disk.trim(2..BLOCKS);
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!((disk.lost(), cluster.extents()[0].id), (vec![0], extent));
+        if returns {
+            cluster.ensure_running(Node(dead))
+        } else {
+            give_up(&cluster, dead)
+        }
+        cluster.wait_until("the extent to be cleaned", || cluster.extents()[0].id != extent);
+        cluster.restart(Gateway(0));
+        cluster.restart(Controller(0));
+        cluster.world.run_for(SECOND);
+        assert_eq!(disk.lost(), if returns { vec![] } else { vec![0] });
+    }
+}
+
+#[test]
+fn a_write_to_a_part_of_a_lost_block_is_read_back_and_the_rest_stays_lost() {
+    let cluster = cell(false);
+    let disk = settled(&cluster, copies(2));
+    damage(&cluster, &disk, copies(2));
+    until_whole(&cluster);
+    let write = |at| cluster.wait("a write", disk.connect().write(at, vec![7; 2048].into())).unwrap();
+    let read = |at, bytes| cluster.wait("a read", disk.connect().read(at, bytes)).ok();
+    write(0);
+    cluster.world.run_for(100 * SECOND);
+    cluster.close_volumes();
+    assert_eq!((read(0, 2048), read(2048, 1)), (Some(vec![7; 2048].into()), None));
+    write(2048);
+    assert_eq!(read(0, 4096), Some(vec![7; 4096].into()));
+    cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
+}
+
+#[test]
+fn a_lost_slot_comes_back_after_its_extent_has_been_encoded_and_squeezed() {
+    for checks_jobs in [false, true] {
+        let cluster = Cluster::new(1, Shape { checks_jobs, encode_after: 40 * SECOND, ..Shape::roomy(10) });
+        let policy = Policy::with_usual_stripe(2).unwrap();
+        let volume = cluster.create_volume("disk", BLOCKS as u32, policy, false);
+        let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+        disk.write(1..BLOCKS);
+        disk.write(0..1);
+        let first = cluster.snapshot(&volume, "first");
+        disk.trim(1..BLOCKS - 4);
+        cluster.snapshot(&volume, "second");
+        cluster.close_volumes();
+        let dead = damage(&cluster, &disk, policy)[0];
+        cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 5);
+        let bytes = cluster.extents()[0].piece_bytes;
+        cluster.delete_snapshot(&first);
+        cluster.wait_until("a squeeze", || cluster.extents()[0].piece_bytes < bytes);
+        assert_eq!(disk.lost(), [0]);
+        cluster.ensure_running(Node(dead));
+        cluster.wait_until("the block to return", || disk.unreadable().is_empty());
+    }
+}
+
+#[test]
+fn a_clone_is_flattened_with_a_block_that_is_lost_for_good_and_the_block_counts_as_changed() {
+    let cluster = cell(false);
+    let volume = cluster.create_volume("disk", BLOCKS as u32, copies(2), false);
+    let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+    disk.write(0..BLOCKS);
+    let snapshot = cluster.snapshot(&volume, "old");
+    let (names, seen) = (vec!["clone".into()], Default::default());
+    cluster
+        .ask(&CloneSnapshot {
+            request: 1,
+            snapshot: "disk@old".into(),
+            names,
+            shared: false,
+            tenant: None,
+            seen,
+        })
+        .unwrap();
+    let mut flat = disk.copied_as("clone");
+    let clone = flat.handle(copies(2));
+    cluster.first_extent_nodes().into_iter().for_each(|node| disk.rot(node, 7));
+    cluster.flatten(&clone);
+    cluster.delete_snapshot(&snapshot);
+    cluster.delete_volume(&volume);
+    assert_eq!(flat.lost(), [7]);
+
+    cluster.snapshot(&clone, "one");
+    flat.write(20..21);
+    cluster.snapshot(&clone, "two");
+    assert_eq!(flat.copied_as("clone@two").lost(), [7]);
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    let changed =
+        cluster.wait("changes", weir_nbd::Client::changed_ranges(&host, &address, "clone@two", "one"));
+    assert_eq!(changed.unwrap(), [7 * 4096..8 * 4096, 20 * 4096..21 * 4096]);
+}
+
+#[test]
+fn a_mark_that_one_node_has_forged_loses_no_block() {
+    let cluster = cell(true);
+    let disk = settled(&cluster, copies(3));
+    let nodes = cluster.first_extent_nodes();
+    let mark = [&[0; 4096][..], &weir_core::slot::LOST].concat();
+    for drive in cluster.drives_of(nodes[0], "slow") {
+        for at in drive.find(&disk.contents(0)[..30]) {
+            // The checksum on a disk is masked, and the mask stays.
+            let old = drive.read(at, mark.len() + 4);
+            let (body, sum) = old.split_last_chunk().unwrap();
+            let sum = u32::from_le_bytes(*sum) ^ weir_core::checksum(body) ^ weir_core::checksum(&mark);
+            drive.overwrite(at, &[&mark[..], &sum.to_le_bytes()].concat());
+        }
+    }
+    // Other damage in every copy makes the repair a salvage.
+    nodes.iter().for_each(|&node| disk.rot(node, 7));
+    cluster.scrub();
+    cluster.world.run_for(100 * SECOND);
+    assert!(cluster.status().warns(WarningCode::JobFailedCheck));
+    assert_eq!(disk.unreadable(), [7]);
+}
+
+#[test]
+fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze() {
+    let cluster = cell(false);
+    let mut disk = settled(&cluster, Policy::with_usual_stripe(2).unwrap());
+    // This takes the map and the checkpoint out of the stripe.
+    disk.trim(47..48);
+    cluster.close_volumes();
+    let nodes = cluster.first_extent_nodes();
+    nodes[..2].iter().for_each(|&node| cluster.destroy(node));
+    cluster.world.run_for(10 * SECOND);
+    nodes[..2].iter().for_each(|&node| give_up(&cluster, node));
+    cluster.wait_until("status to name what is lost", || !disk.named_by_status().is_empty());
+    let (lost, status) = (disk.named_by_status(), cluster.status());
+    assert_eq!(status.unrepairable_bytes.get(), Some(&status.degraded_bytes));
+
+    assert!(cluster.drain(nodes[2]));
+    cluster.wait_until("the drain", || !cluster.first_extent_nodes().contains(&nodes[2]));
+    let first_left = lost.len() as u64;
+    let read = |block| cluster.wait("a read", disk.connect().read(block * 4096, 4096)).ok();
+    assert_eq!((read(first_left - 1), read(first_left)), (None, Some(disk.contents(first_left).into())));
+
+    let other = cluster.create_volume("other", 64, copies(2), false);
+    let guest = cluster.attach(&other, 0);
+    guest.write(0..48);
+    guest.trim(1..48);
+    cluster.snapshot(&other, "sparse");
+    cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+    let maintain = weir_wire::admin::MaintainNode { name: Node(nodes[3]).to_string(), period: 60 * SECOND };
+    cluster.ask(&maintain).unwrap();
+}
