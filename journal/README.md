@@ -69,6 +69,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [codec](codec.md): the choice of a Reed-Solomon library
 - [repair](repair.md): planning a rebuild so that no piece is stranded
 - [narrowing](narrowing.md): turning stripes back into copies when too few failure domains are left
+- [lost-slots](lost-slots.md): one bad slot stopped the repair of its extent, and a lost page of the map could never be mended
 - [repair-dead-links](repair-dead-links.md): repair that goes around a dead link, and a bound that is kept or withdrawn
 - [repair-pace](repair-pace.md): pacing repair by what clients feel, and a bound of under six hours
 - [jobs](jobs.md): which piece a job reads, and how it keeps out of clients' way

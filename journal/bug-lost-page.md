@@ -47,7 +47,9 @@ That gives nothing up. A page that is only slow is still waited for, and so is a
 
 **The cost.** A page that takes over half a second is read once more. A sound volume whose page has been out of reach has its victims read twice until its owner changes, and its deferred blocks may be merged 10 s later.
 
-## What is left
+## What was left
+
+[Stand-ins for lost pages](lost-slots.md) have since ended all of this.
 
 Extents that hold blocks of a lost page keep their garbage.
 

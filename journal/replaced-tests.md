@@ -156,3 +156,9 @@ This release runs in no cell of version 8, and every rig now starts at the curre
 | `a_full_file_system_stops_writes_until_there_is_room` writes to each spindle | It had passed only because every spindle happened to get a write. A full spindle fails alone, like one that is read-only |
 | `a_page_that_is_torn_while_an_overfull_journal_has_no_copy_loses_no_slot` compares a damaged piece with a run that has no tear | With the current journal, the tables that one seed puts back cost the piece its last slot by themselves. The torn page's slots were all there |
 | `a_node_that_is_slow_to_take_a_long_tail_is_not_waited_for_at_each_part_of_it` picks a rogue that has no part in the full extent | It had depended on the draw of a placement. A rogue that denies acknowledged slots makes the volume wait for an operator, as the manual says |
+## Lost pages of the map
+
+| Change | Why |
+|---|---|
+| `a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_that_leaf` wants zeros from two trimmed blocks, where it wanted errors | A trim now [mends the blocks of a lost leaf](lost-slots.md), and zeros are what the guest left there |
+| `later_writes_to_a_lost_leaf_hang_no_takeover_once_the_acceptance_is_used_up` wants zeros from a trimmed block, and the error from one that was not trimmed | The same |

@@ -63,6 +63,20 @@ tests:
             exp_annotations:
               summary: Data lacks its redundancy, and nothing is being rebuilt. `weir status` says why.
 
+  - name: lost blocks are an alarm, although nothing is degraded
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_blocks_lost{instance="c0"}', values: "0 1x3" }
+      - { series: 'weir_cell_degraded_bytes{instance="c0"}', values: "0x4" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirBlocksLost }
+      - eval_time: 1m
+        alertname: WeirBlocksLost
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations:
+              summary: Blocks are lost, or may be. `weir status` says which, and what could bring them back.
+
   - name: repair is meant to stand still during maintenance
     interval: 1m
     input_series:

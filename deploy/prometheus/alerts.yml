@@ -39,6 +39,12 @@ groups:
         annotations:
           summary: "Disk {{ $labels.disk }} of {{ $labels.node }} keeps having errors. Drain it before it fails."
 
+      - alert: WeirBlocksLost
+        expr: max without (instance) (weir_cell_blocks_lost) == 1
+        labels: { severity: page }
+        annotations:
+          summary: Blocks are lost, or may be. `weir status` says which, and what could bring them back.
+
       - alert: WeirRepairStalled
         expr: |
           max without (instance) (weir_cell_degraded_bytes) > 0

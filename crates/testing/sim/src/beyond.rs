@@ -7,6 +7,7 @@ use rand::seq::IteratorRandom;
 use rand::{Rng, SeedableRng};
 use weir_core::{Policy, Stripe};
 
+use crate::check::damage::Damage;
 use crate::random_choices::RandomChoices;
 use crate::{Cluster, Ledger, Machine, Shape};
 
@@ -29,11 +30,13 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
     let cluster = Cluster::new(rng.random(), shape);
     let volume = cluster.create_volume("disk", BLOCKS as u32, policy, false);
     let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+    let mut damage = Damage::new(&cluster);
     // Each checkpoint leaves pages in another extent.
     for first in (0..BLOCKS).step_by(32) {
         disk.write(first..first + 32);
         if rng.random() {
             cluster.close_volumes();
+            damage.note_pages(&disk);
         }
     }
     let snapshot = rng.random::<bool>().then(|| disk.copied_as(&cluster.snapshot(&volume, "old").name));
@@ -51,20 +54,24 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
     };
     let rotten = (0..100).map(|_| rng.random_range(0..BLOCKS)).find(is_exposed);
     let rotten_pages = rng.one_of([None, Some(0), Some(1)]).filter(|_| stripe.is_none());
-    dead.iter().for_each(|&node| cluster.process(Machine::Node(node)).crash());
-    let live = Vec::from_iter(nodes.filter(|node| !dead.contains(node)));
-    for (&node, block) in live.iter().zip(rotten.into_iter().cycle()) {
-        match rotten_pages {
-            Some(nth) => disk.rot_pages_after(node, block, nth),
-            None => disk.rot(node, block),
-        }
+    dead.iter().for_each(|&node| damage.kill(node));
+    match (rotten, rotten_pages) {
+        (Some(block), Some(nth)) => damage.rot_pages_after(&disk, block, nth),
+        (Some(block), None) => damage.rot_block(&disk, block, stripe.is_some()),
+        (None, _) => {}
     }
+    let (live, gone) = (damage.live_nodes(), damage.cost_to(&disk));
+    let gone_from_snapshot = snapshot.as_ref().map(|snapshot| damage.cost_to(snapshot));
 
     settle_despite_restarts(&cluster, &live, rng);
-    let lost = disk.lost();
-    let most = stripe.map_or(1, |stripe| stripe.parity() + 1);
-    assert!(lost.len() <= most || rotten_pages.is_some(), "{lost:?} are lost for {rotten:?}");
-    snapshot.iter().for_each(|snapshot| _ = snapshot.lost());
+    let lost_of = |version: &Ledger, gone: &[u64]| {
+        let (lost, most) = (version.lost(), stripe.map_or(1, |stripe| stripe.parity() + 1));
+        assert!(lost.iter().all(|block| gone.contains(block)), "{lost:?} give errors, and only {gone:?} may");
+        assert!(lost.len() <= most || rotten_pages.is_some(), "{lost:?} are lost for {rotten:?}");
+        lost
+    };
+    let lost = lost_of(&disk, &gone);
+    snapshot.iter().zip(gone_from_snapshot).for_each(|(snapshot, gone)| _ = lost_of(snapshot, &gone));
     change_some(&mut disk, rng);
     cluster.world.run_for(SECOND * rng.one_of([1, 60]));
     assert!(disk.lost().iter().all(|block| lost.contains(block)), "more has been lost since");

@@ -1,5 +1,6 @@
 //! A cell's status, as metrics.
 
+use weir_wire::WarningCode;
 use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::upgrade::UpgradeReport;
 
@@ -26,6 +27,11 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
             "scrub_damaged_pieces",
             "Damaged pieces that the latest scrub has found.",
             status.scrub.damaged_pieces,
+        ),
+        (
+            "blocks_lost",
+            "1 while status says that blocks are lost, or may be.",
+            (status.warns(WarningCode::BlocksLost) || status.warns(WarningCode::BlocksMayBeLost)).into(),
         ),
         ("warnings", "Warnings that weir status shows.", status.warnings.len() as u64),
         ("volumes", "Volumes.", status.volumes),

@@ -8,6 +8,7 @@ use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_nbd::Client;
 use weir_wire::lost_slots::Surveyed;
 use weir_wire::{Subject, WarningCode};
+use weir_world::Drive;
 
 use crate::{Cluster, Machine, Volume};
 
@@ -36,6 +37,10 @@ impl<'a> Ledger<'a> {
     /// Returns what the cluster's commands take for a volume. It knows nothing of the contents.
     pub fn handle(&self, policy: Policy) -> Rc<Volume> {
         Rc::new(Volume::new(&self.cluster.timeline, &self.name, self.blocks.len() as u32, policy, false))
+    }
+
+    pub(super) fn blocks(&self) -> Range<u64> {
+        0..self.blocks.len() as u64
     }
 
     pub fn connect(&self) -> Client {
@@ -69,7 +74,7 @@ impl<'a> Ledger<'a> {
             let read = self.cluster.wait("a read", client.read(block * BLOCK, BLOCK as u32));
             read.inspect(|it| assert!(**it == self.contents(block), "block {block} has wrong bytes")).is_err()
         };
-        (0..self.blocks.len() as u64).filter(fails).collect()
+        self.blocks().filter(fails).collect()
     }
 
     /// Returns the blocks of which status says that they are lost.
@@ -105,19 +110,20 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Flips a bit in the `nth` slot of map pages that follows the block on the node's spindles, if one does closely.
-    pub fn rot_pages_after(&self, node: usize, block: u64, nth: usize) {
-        for drive in self.cluster.drives_of(node, "slow") {
-            for first in drive.find(&self.label(block)) {
-                let slots = (1..64).map(|slots| first + slots * SLOT_BYTES as u64);
-                let mut pages = slots.filter(|at| drive.read(at + BLOCK, 5) == [3, 0, 0, 0, 0]);
-                pages.nth(nth).inspect(|&at| drive.flip_bit(at));
-            }
-        }
+    /// Returns where the block's last version is on the node's spindles.
+    pub(super) fn places(&self, node: usize, block: u64) -> Vec<(Drive, u64)> {
+        let on = |drive: Drive| drive.find(&self.label(block)).into_iter().map(move |at| (drive.clone(), at));
+        self.cluster.drives_of(node, "slow").into_iter().flat_map(on).collect()
     }
 
     pub fn is_on(&self, node: usize, block: u64) -> bool {
-        self.cluster.drives_of(node, "slow").iter().any(|drive| !drive.find(&self.label(block)).is_empty())
+        !self.places(node, block).is_empty()
+    }
+
+    /// Whether any of these blocks has been written since the ledger was the `earlier` one.
+    pub(super) fn has_written_since(&self, earlier: &Self, blocks: Range<u64>) -> bool {
+        let mut pairs = (0..).zip(self.blocks.iter().zip(&earlier.blocks));
+        pairs.any(|(block, (now, then))| blocks.contains(&block) && now.0 > then.0)
     }
 
     pub fn contents(&self, block: u64) -> Vec<u8> {

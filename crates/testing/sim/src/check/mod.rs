@@ -1,6 +1,7 @@
 //! A checker for each promise. They see only what a client or an operator could.
 
 pub mod cut;
+pub mod damage;
 pub mod history;
 pub(crate) mod liveness;
 pub mod losses;

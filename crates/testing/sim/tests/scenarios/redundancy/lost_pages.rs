@@ -106,3 +106,40 @@ fn a_lost_index_page_takes_no_block_beyond_the_end_and_comes_back_with_its_leave
     cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
     assert_eq!(disk.lost(), NONE);
 }
+
+#[test]
+fn a_volume_with_a_lost_leaf_takes_snapshots_and_their_deletion_frees_its_extent() {
+    let cluster = cell(1 << 20);
+    let (mut disk, extent) = settled(&cluster);
+    let volume = disk.handle(copies(2));
+    let before = cluster.snapshot(&volume, "before");
+    cluster.close_volumes();
+    lose_first_leaf(&cluster, &disk);
+    disk.write(0..10);
+    let (after, old) = (cluster.snapshot(&volume, "after"), disk.copied_as("disk@after"));
+    disk.trim(FIRST_LEAF);
+    cluster.delete_snapshot(&before);
+    cluster.world.run_for(100 * SECOND);
+    assert_eq!((disk.lost(), old.lost()), (vec![], Vec::from_iter(10..256)));
+    cluster.delete_snapshot(&after);
+    cluster.wait_until("the extent to go", || cluster.extents()[0].id != extent && !warns_of_loss(&cluster));
+    assert_eq!(disk.lost(), NONE);
+}
+
+#[test]
+fn a_snapshot_that_was_taken_while_a_leaf_was_lost_gets_its_blocks_back_too() {
+    let cluster = cell(1 << 20);
+    let (mut disk, _) = settled(&cluster);
+    let dead = lose_first_leaf(&cluster, &disk);
+    disk.write(0..10);
+    let old = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "old").name);
+    disk.trim(FIRST_LEAF);
+    cluster.world.run_for(100 * SECOND);
+    cluster.ensure_running(Node(dead));
+    cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
+    for _ in 0..3 {
+        assert_eq!((disk.lost(), old.lost()), (vec![], vec![]));
+        cluster.world.run_for(300 * SECOND);
+        cluster.close_volumes();
+    }
+}

@@ -5,6 +5,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::WarningCode;
 use weir_wire::admin::ForgetNode;
+use weir_wire::names::UndeleteVolume;
 use weir_wire::snapshots::CloneSnapshot;
 
 use crate::{SECOND, copies, give_up};
@@ -329,4 +330,91 @@ fn a_stripe_with_too_few_pieces_holds_up_no_drain_no_maintenance_and_no_squeeze(
     cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
     let maintain = weir_wire::admin::MaintainNode { name: Node(nodes[3]).to_string(), period: 60 * SECOND };
     cluster.ask(&maintain).unwrap();
+}
+
+#[test]
+fn a_stripe_with_a_lost_slot_is_narrowed_when_too_few_domains_are_left() {
+    for checks_jobs in [false, true] {
+        let cluster = Cluster::new(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(7) });
+        let policy = Policy::with_usual_stripe(3).unwrap();
+        let disk = settled(&cluster, policy);
+        let dead = damage(&cluster, &disk, policy);
+        until_whole(&cluster);
+        assert_eq!((cluster.first_extent_nodes().len(), disk.lost().len()), (3, 3));
+        cluster.ensure_running(Node(dead[0]));
+        cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+    }
+}
+
+#[test]
+fn a_deleted_volume_that_is_kept_gets_its_lost_block_back() {
+    let cluster = Cluster::new(1, Shape { keep_deleted: 3600 * SECOND, ..Shape::roomy(10) });
+    let disk = settled(&cluster, copies(2));
+    let volume = cluster.volumes()[0].info.id;
+    cluster.delete_volume(&disk.handle(copies(2)));
+    let dead = damage(&cluster, &disk, copies(2))[0];
+    until_whole(&cluster);
+    cluster.world.run_for(100 * SECOND);
+    assert!(!may_forget(&cluster, dead));
+    cluster.ensure_running(Node(dead));
+    cluster.wait_until("the warning to end", || !warns_of_loss(&cluster));
+    cluster.ask(&UndeleteVolume { request: 1, volume, name: "disk".into() }).unwrap();
+    assert_eq!(disk.lost(), NONE);
+}
+
+/// Flips a bit in each slot on the node's spindles whose tag begins so.
+fn rot_slots_tagged(cluster: &Cluster, node: usize, tag: &[u8]) {
+    for drive in cluster.drives_of(node, "slow") {
+        let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
+        drive.find(tag).into_iter().filter(is_of_a_slot).for_each(|at| drive.flip_bit(at - 1));
+    }
+}
+
+/// The cell's first extent, of 2 copies, loses the slots whose tags begin so.
+fn lose_slots_tagged(cluster: &Cluster, tag: &[u8]) {
+    cluster.world.run_for(30 * SECOND);
+    let nodes = cluster.first_extent_nodes();
+    rot_slots_tagged(cluster, nodes[0], tag);
+    cluster.process(Node(nodes[1])).crash();
+    cluster.world.run_for(100 * SECOND);
+}
+
+const SUMMARY_TAG: [u8; 5] = [4, 0, 0, 0, 0];
+
+#[test]
+fn an_owner_replaces_a_summary_that_is_lost() {
+    let cluster = cell(false);
+    let disk = settled(&cluster, copies(2));
+    let client = disk.connect();
+    cluster.wait("a read", client.read(0, 4096)).unwrap();
+    lose_slots_tagged(&cluster, &SUMMARY_TAG);
+    cluster.restart(Gateway(0));
+    cluster.world.run_for(SECOND);
+    assert_eq!(disk.lost(), NONE);
+}
+
+// P65: only the summary says where the pages of the map are.
+#[test]
+#[should_panic(expected = "intact blocks give errors")]
+fn a_lost_summary_of_a_closed_volume_costs_no_block() {
+    let cluster = cell(false);
+    let disk = settled(&cluster, copies(2));
+    lose_slots_tagged(&cluster, &SUMMARY_TAG);
+    assert!(cluster.wait("a read", disk.connect().read(0, 4096)).is_ok(), "intact blocks give errors");
+}
+
+// P65: only the bitmap says which slots a squeezed extent has.
+#[test]
+#[should_panic(expected = "the extent is not repaired")]
+fn a_lost_bitmap_does_not_stop_the_repair_of_a_squeezed_extent() {
+    let cluster = cell(false);
+    let volume = cluster.create_volume("disk", BLOCKS as u32, copies(2), false);
+    let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
+    disk.write(0..BLOCKS);
+    disk.trim(4..BLOCKS);
+    cluster.snapshot(&volume, "sparse");
+    cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+    cluster.close_volumes();
+    lose_slots_tagged(&cluster, &[15, 0, 0, 0]);
+    assert_eq!(cluster.status().degraded_bytes, 0, "the extent is not repaired");
 }
