@@ -9,7 +9,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use weir_core::compat::Gate;
-use weir_core::{ExtentId, NodeId, Piece, slot};
+use weir_core::{ExtentId, Layout, NodeId, Piece, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
@@ -76,9 +76,15 @@ pub(super) struct Rank {
 }
 
 impl PendingRepair {
-    /// Whether its next job just copies the good pieces that must move, since the others may never be rebuilt.
-    pub(super) fn only_moves(&self, nodes: &Membership) -> bool {
-        self.redundancy < 0 && self.moves.iter().any(|planned| nodes.is_good(planned.piece))
+    /// Returns the moves of good pieces that go ahead alone, since the extent's other pieces may never be rebuilt. Those
+    /// others stay in the layout, so no such move may lead into the failure domain of one.
+    pub(super) fn lone_moves(&self, nodes: &Membership, layout: &Layout) -> Moves {
+        let is_apart = |planned: &Move| {
+            let mut others = layout.nodes().filter(|&node| node != planned.piece.node);
+            others.all(|node| nodes[node].domain != nodes[planned.to].domain)
+        };
+        let moves = self.moves.iter().copied().filter(|_| self.redundancy < 0);
+        moves.filter(|planned| nodes.is_good(planned.piece) && is_apart(planned)).collect()
     }
 
     pub(super) fn rank(&self) -> Rank {

@@ -254,7 +254,7 @@ impl Repairs {
         let layout = &env.extents[&id].layout;
         let readable =
             layout.pieces().iter().filter(|&&piece| env.nodes.may_be_readable(env.cx.now, piece)).count();
-        let only_moves = self.pending.get(&id).is_some_and(|repair| repair.only_moves(env.nodes));
+        let only_moves = self.pending.get(&id).is_some_and(|it| !it.lone_moves(env.nodes, layout).is_empty());
         if readable < layout.scheme().data_pieces() && !only_moves {
             Some("because too few of its pieces are in reach".into())
         } else {
@@ -280,9 +280,9 @@ impl Repairs {
     pub(super) fn repaired_layout(&self, env: &mut Resources, id: ExtentId) -> Layout {
         let (layout, moves) = (&env.extents[&id].layout, &self.pending[&id].moves);
         let is_salvage = env.jobs.must_salvage(env.nodes, id, &env.extents[&id]);
-        let only_moves = !is_salvage && self.pending[&id].only_moves(env.nodes);
+        let lone_moves = self.pending[&id].lone_moves(env.nodes, layout);
+        let moves = if is_salvage || lone_moves.is_empty() { moves } else { &lone_moves };
         let mut replace = |&old: &Piece| match moves.iter().find(|planned| planned.piece == old) {
-            Some(_) if only_moves && !env.nodes.is_good(old) => old,
             Some(planned) => env.space.issue_piece(planned.to),
             None if is_salvage => env.space.issue_piece(old.node),
             None => old,

@@ -362,9 +362,9 @@ fn a_deleted_volume_that_is_kept_gets_its_lost_block_back() {
     assert_eq!(disk.lost(), NONE);
 }
 
-/// Flips a bit in each slot on the node's spindles whose tag begins so.
+/// Flips a bit in each slot on the node's disks whose tag begins so.
 fn rot_slots_tagged(cluster: &Cluster, node: usize, tag: &[u8]) {
-    for drive in cluster.drives_of(node, "slow") {
+    for drive in cluster.drives_of(node, "") {
         let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
         drive.find(tag).into_iter().filter(is_of_a_slot).for_each(|at| drive.flip_bit(at - 1));
     }
@@ -395,12 +395,13 @@ fn an_owner_replaces_a_summary_that_is_lost() {
 
 // P65: only the summary says where the pages of the map are.
 #[test]
-#[should_panic(expected = "intact blocks give errors")]
+#[should_panic(expected = "intact blocks are not served")]
 fn a_lost_summary_of_a_closed_volume_costs_no_block() {
     let cluster = cell(false);
     let disk = settled(&cluster, copies(2));
     lose_slots_tagged(&cluster, &SUMMARY_TAG);
-    assert!(cluster.wait("a read", disk.connect().read(0, 4096)).is_ok(), "intact blocks give errors");
+    let read = cluster.world.try_block_on(100 * SECOND, disk.connect().read(0, 4096));
+    assert!(matches!(read, Some(Ok(_))), "intact blocks are not served");
 }
 
 // P65: only the bitmap says which slots a squeezed extent has.
