@@ -1,0 +1,55 @@
+# One bad slot stopped the repair of its extent
+
+An independent review found this on real processes, with all four policies. As many nodes died as the policy survives, and one bit had rotted on a survivor, in a block that was overwritten long ago.
+The extent then stayed without redundancy for good, and the next loss took all of it: 2 MiB there, and up to 1 GiB at true size. Meanwhile changes of policy, squeezes and drains waited for nothing to be degraded.
+By the review's estimate, a rebuild of 33.5 TB meets 0.3 such sectors with 2 copies, and one with 4+1.
+
+A job failed at the first slot that no piece supplied, and was only tried again. The blocks under [a lost page of the map](bug-lost-page.md) could likewise never be trimmed.
+
+## Options
+
+Only the last was built. The others were argued.
+
+| Option | For | Against |
+|---|---|---|
+| The owner cleans the extent by its map, a slot at a time | It needs no new format | A snapshot's map never changes, so its extents cannot be cleaned. Repair would also need a gateway |
+| Rebuild only the missing pieces, with a mark in them | It writes the least | The survivor stays damaged, and a stripe's old parity does not fit a mark. A dead node that returns has its good copy deleted as an orphan |
+| **Salvage: replace every piece, and keep the old layout while an absent piece may return** | Afterwards the extent is like any other to scrub, encoding and squeezing. Nothing is destroyed, so no operator has to agree | It writes the whole extent twice, and the old pieces take room |
+
+## Decisions
+
+- **A salvage runs twice.** The first run fails with the list of lost slots, and the second must mark exactly those. So the controller's record is covered by the job's check, and a mark that a node forges loses no block.
+- **Only a bad checksum gives a slot up.** Silence and other errors do not, unless the piece is missing or its node is lost.
+- **The controller cannot read a map, so owners survey theirs.** The answers name the ranges, or show that the slots were garbage, which frees the old pieces. They are not recorded, so each term asks again.
+- **A lost page gets a stand-in whose entries say "lost".** It had been thought that this needs an operator's word, since the page may return. It does not if the summary remembers where the page was, and all that it referred to stays counted as live.
+  Once nothing needs the page, the owner counts its whole map afresh.
+- **Other work waits only for repairs that can succeed.** The good pieces of an extent with too few of them are moved alone, so that drains end.
+
+## Results on real processes
+
+Nine nodes, a volume of 32 MiB, one rotten slot of garbage, and one more node killed after the repair. Before, none of the four was repaired.
+
+| Policy | Degraded afterwards | Blocks that give errors, of 8,192 |
+|---|---|---|
+| 2 copies, 3 copies | Nothing | 0 |
+| 4+1 | Nothing | 1 |
+| 4+2 | Nothing | 2 |
+
+Those are exactly the blocks that the dead nodes had in the rotten row, which has three of the four slots that it takes. Status named them, and an overwrite mended them.
+A search for a flipped bit that makes the checksum fit would have saved them in this trial. It was rejected: it is a guess, and a bad sector is not one bit.
+
+## What went wrong on the way
+
+- **The review's script passed with 4+2, which it should not have.** It rots the first node on whose disk it finds the block, and that was often a deleted copy from before the encoding. The figures above rot the piece that the stripe's geometry names.
+- **Moving good pieces alone made the controller panic.** A plan may send a good piece to the node of a bad one that is leaving too. With the bad one staying, the layout had a node twice. Random seed 66 and the controller's random histories found it.
+- **The first checker only counted errors,** and excused any number of them once a page had rotted. It now works out from the disks which blocks are gone: the rotten one, those of dead nodes in its row, and those under a rotten page that no later write has replaced.
+- **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
+
+## What is left
+
+Two kinds of slot still cost more than their own blocks, until the lost node returns.
+
+- **The summary of a checkpoint.** An owner that has it in memory writes another. Without one the volume is not served, and a map that is rebuilt from tags [gives older bytes](bug-restore-hangs-the-volume.md#what-is-left). Storing each summary in two extents would end it.
+- **The bitmap of a squeezed extent,** which is 8 of 262,144 slots. Lost slots are recorded by the numbers that only the bitmap gives, so the extent is not salvaged, and drains and rolling restarts wait for it. Storing the bitmap at both ends of the extent would end it.
+
+Nor is an extent salvaged whose lost slots form more than 4,096 runs, since its record would be too large.
