@@ -4,7 +4,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use weir_core::Policy;
-use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
+use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_wire::lost_slots::Surveyed;
 use weir_wire::{Subject, WarningCode};
