@@ -93,6 +93,8 @@ impl Site {
 
         let gateway = json!([{ "name": "g0", "nbd": format!("{}:10809", site.address("h1")) }]);
         fs::write(site.cluster.path("cluster/processes.json"), gateway.to_string()).unwrap();
+        fs::write(site.cluster.path("cluster/cluster.name"), &site.settings("s1")["WEIR_CLUSTER_NAME"])
+            .unwrap();
         site.cluster.aim_at(&site.settings("s1")["CONTROLLERS"]);
         site.cluster.await_status("all have joined", |status| {
             items(&status["nodes"]).iter().filter(|node| node["state"] == "up").count() == STORAGE.len()
