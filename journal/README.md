@@ -215,6 +215,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-removed-during-check](bug-removed-during-check.md): a disk was removed with its pieces while it was being checked
 - [bug-end-beyond-size](bug-end-beyond-size.md): with `--size`, a disk with a signature at its end was formatted
 - [bug-idle-owner-leaves](bug-idle-owner-leaves.md): a gateway that left an idle cell disconnected the clients of a shared volume
+- [bug-restore-in-silence](bug-restore-in-silence.md): after a restore, writes from after the backup read as older bytes, with no error
 - [bug-restored-size](bug-restored-size.md): after a restore, snapshots hid writes beyond their size
 - [bug-put-without-journal](bug-put-without-journal.md): a node whose journal was late overwrote pieces that only the journal knew
 - [bug-undelete-needs-every-cell](bug-undelete-needs-every-cell.md): a deleted volume was purged on time although nobody could bring it back

@@ -162,3 +162,15 @@ This release runs in no cell of version 8, and every rig now starts at the curre
 |---|---|
 | `a_trim_whose_leaf_has_been_cleaned_since_the_backup_costs_only_the_blocks_of_that_leaf` wants zeros from two trimmed blocks, where it wanted errors | A trim now [mends the blocks of a lost leaf](lost-slots.md), and zeros are what the guest left there |
 | `later_writes_to_a_lost_leaf_hang_no_takeover_once_the_acceptance_is_used_up` wants zeros from a trimmed block, and the error from one that was not trimmed | The same |
+## Restores, in version 10
+
+A backup that the nodes cannot bring up to date now puts every volume in doubt: see [the entry](bug-restore-in-silence.md).
+
+| Gone or changed | In its place | Verdict |
+|---|---|---|
+| The scenarios of found stripes, and the node's tests of provenances and of its account of deletions | Nothing | What they tested is gone. The two of drains and the three of a lost checkpoint are in `doubted_restores.rs` |
+| writes beyond the size in the backup are kept for their volume and hide in no snapshot | `writes_beyond_the_size_in_the_backup_are_lost_with_the_rest_and_show_in_no_space_that_is_gained` | Those writes are part of the loss that has been accepted. As strict about where they may show |
+| trying an older backup does not cut off the end of a log, and its expected failure after a blackout | `trying_an_older_backup_waits_for_a_missing_copy_of_a_log_and_does_not_cut_off_its_end` | As strict on data. **Weaker** on availability: it waits for the node even without a blackout |
+| writes whose open extent has been encoded since the backup do not read as older bytes | The same, without the read of those writes after the acceptance | That read needed a found stripe |
+| The tests that read from an old backup | The same, after `accept-loss` | They asserted the bug: an answer from a store that might lack writes |
+| the last writes to a lost leaf do not hang the volume while one of their copies is away | The same, once that node is back | **Weaker** on availability, for the same wait |

@@ -27,10 +27,11 @@ fuzz_target!(|damages: Vec<(u8, bool, Splice)>| {
         let (key, value) = &mut records[usize::from(record) % count];
         splice.apply(if in_key { key } else { value });
     }
-    let mut records = Records::from_iter(records);
-    if weir_controller::restore(&mut records).is_ok() {
+    let (records, metadata_version) = (Records::from_iter(records), weir_fuzz::node::METADATA_VERSION);
+    let mut backup = weir_metastore::Backup { metadata_version, term: weir_core::Term(1), records };
+    if weir_controller::restore(&mut backup).is_ok() {
         // Each restore moves the counters on, so one that was forged near its limit rightly stops the second.
-        let again = weir_controller::restore(&mut records);
+        let again = weir_controller::restore(&mut backup);
         assert!(
             matches!(again, Ok(()) | Err(RecordError::Exhausted(_))),
             "what was restored is refused: {again:?}"

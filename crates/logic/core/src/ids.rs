@@ -78,11 +78,6 @@ impl ExtentNumber {
     pub fn precedes_restore(self, next: Self) -> bool {
         next.0.saturating_sub(self.0) >= Self::SKIPPED_BY_RESTORE
     }
-
-    /// Whether it has been through one restore and no more.
-    pub fn precedes_only_last_restore(self, next: Self) -> bool {
-        next.0.saturating_sub(self.0) / Self::SKIPPED_BY_RESTORE == 1
-    }
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]

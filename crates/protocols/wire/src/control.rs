@@ -183,6 +183,7 @@ pub struct HeartbeatReply {
     /// The store has not been validated, and may be the wrong one. The node keeps nothing of this reply, but sends its
     /// version back as the next heartbeat's [`echo`](Heartbeat::echo).
     pub is_provisional: Added<9, ()>,
+    /// Only version 9 uses this.
     pub restoration: Added<9, Restoration>,
     /// The blank files in the heartbeat lie on the mounts that the node's record has for their paths.
     pub confirms_blank_files: Added<9, ()>,
@@ -610,6 +611,7 @@ pub struct Grant {
     pub next_extent: ExtentNumber,
     /// A store that has reached this metadata version has recorded the epoch.
     pub metadata_version: MetadataVersion,
+    /// Only version 9 uses this.
     pub restoration: Added<9, Restoration>,
     /// Every epoch from this one on has been granted to the claim's session and `claimant`. A claim that is repeated is
     /// granted each time, so the caller may not have heard of them all.

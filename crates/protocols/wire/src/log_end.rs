@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::log_end::{AfterRestore, Answer, FencedCopy, Trust};
+use weir_core::log_end::{Answer, FencedCopy, Trust};
 use weir_core::{Incarnation, PieceId};
 use weir_host::Instant;
 
@@ -26,15 +26,8 @@ impl From<Fenced> for FencedCopy {
             (true, false) => Trust::Intact,
             (true, true) => Trust::Authoritative,
         };
-        let after_restore = if slots == 0 && fenced.recalls_deletion.get() != Some(&true) {
-            AfterRestore::Never
-        } else if trust == Trust::Authoritative || slots > 0 && fenced.is_sealed.get() == Some(&true) {
-            AfterRestore::Alone
-        } else {
-            AfterRestore::WithAllOthers
-        };
         let asked_for = fenced.asked_for.get().copied().unwrap_or_default();
-        Self { slots, acknowledged_slots, trust, after_restore, asked_for }
+        Self { slots, acknowledged_slots, trust, asked_for }
     }
 }
 
@@ -71,36 +64,5 @@ impl Awaited {
         let first = earlier.map_or(now, |&(first, _)| first);
         self.copies.insert(piece, (first, now));
         now - first
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use weir_core::compat::Added;
-    use weir_core::log_end::{Decision, End, OpenIn, decide};
-
-    use super::*;
-
-    #[test]
-    fn after_a_restore_one_restarted_node_proves_where_an_extent_ends_only_if_its_piece_is_sealed() {
-        let is_ended = |is_sealed| {
-            let restarted = Fenced {
-                slots: 8,
-                acknowledged_slots: 0,
-                is_authoritative: false,
-                intact: true,
-                recalls_deletion: Added::default(),
-                asked_for: Added::default(),
-                is_sealed,
-            };
-            let copies = [restarted, Fenced { slots: 0, intact: false, ..restarted }];
-            let decision =
-                decide(&copies.map(|copy| Answer::Fenced(copy.into())), OpenIn::Backup { spares: 0 });
-            matches!(decision, Decision::End(End { slots: 8, .. }))
-        };
-        assert_eq!(
-            [Added::default(), Added::always(false), Added::always(true)].map(is_ended),
-            [false, false, true]
-        );
     }
 }

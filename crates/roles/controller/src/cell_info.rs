@@ -8,7 +8,7 @@ mod directory;
 
 use std::time::Duration;
 
-use weir_core::compat::{Added, ClusterVersion, Software};
+use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{CellId, MetadataVersion, PieceId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
@@ -33,6 +33,10 @@ pub type History = Box<dyn Fn(MetadataVersion) -> bool>;
 pub struct CellInfo {
     record: CellRecord,
     history: History,
+    /// The backup's version, for as long as its restore is unfinished and nobody in this term has seen more.
+    backup: Option<MetadataVersion>,
+    has_been_shown_a_version: bool,
+    has_given_up_pieces: bool,
     /// The last caller that knew another store, and when it called.
     foreign_caller: Option<(Instant, String)>,
     /// That store, as an operator would name it to dismiss the word of all who know it.
@@ -54,7 +58,12 @@ pub struct CellInfo {
 
 impl CellInfo {
     /// Begins a term. If the store is empty, this creates the cell.
-    pub fn new(cx: &mut Context, stored: Option<CellRecord>, history: History) -> Self {
+    pub fn new(
+        cx: &mut Context,
+        stored: Option<CellRecord>,
+        history: History,
+        backup: Option<MetadataVersion>,
+    ) -> Self {
         let is_new = stored.is_none();
         let mut record = stored.unwrap_or(CellRecord {
             id: cx.config.cell,
@@ -65,8 +74,11 @@ impl CellInfo {
         // term's nonce is random, so this skips over them.
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
         let mut cell = Self {
+            backup: backup.filter(|_| record.has_unfinished_restore()),
             record,
             history,
+            has_been_shown_a_version: false,
+            has_given_up_pieces: false,
             foreign_caller: None,
             foreign_store: String::new(),
             outdated_caller: None,
@@ -111,15 +123,23 @@ impl CellInfo {
 
     /// Pieces below this are from before a restore that has not been finished, so another backup may name them.
     pub fn kept_below(&self) -> PieceId {
-        if self.record.given_up_below.get().is_some() { PieceId(0) } else { self.record.piece_floor }
+        if self.record.has_unfinished_restore() { self.record.piece_floor } else { PieceId(0) }
     }
 
-    /// Pieces below this are deleted if nothing refers to them, whoever issued them.
+    /// Returns whether the backup has all that anybody has shown, and never says so again.
+    pub fn take_faith_in_backup(&mut self) -> bool {
+        self.backup.take().is_some() && self.has_been_shown_a_version
+    }
+
+    /// Pieces below this are deleted if nothing refers to them, whoever issued them. The word that was given to a controller
+    /// of version 9 spared some, so an earlier term's counts only once the cell cannot go back to that.
     pub fn given_up_below(&self) -> PieceId {
-        self.record.given_up_below.get().copied().unwrap_or_default()
+        let counts = self.has_given_up_pieces || Gate::<10>::open(self.cluster_version()).is_ok();
+        self.record.given_up_below.get().copied().filter(|_| counts).unwrap_or_default()
     }
 
     pub fn give_up_pieces(&mut self, cx: &mut Context, below: PieceId) {
+        self.has_given_up_pieces = true;
         (self.record.piece_floor, self.record.given_up_below) = (below, Added::always(below));
         self.save(cx);
     }
@@ -157,6 +177,11 @@ impl CellInfo {
         caller: &str,
         seen: Option<MetadataVersion>,
     ) -> Result<(), Refusal> {
+        if let Some(seen) = seen.filter(|seen| seen.store == cx.metadata_version.store) {
+            self.has_been_shown_a_version = true;
+            // Revisions can be compared only within a term, since a store that goes back repeats them.
+            self.backup.take_if(|it| it.term_nonce != seen.term_nonce || it.revision < seen.revision);
+        }
         let Some(seen) = seen.filter(|&seen| !(self.history)(seen)) else { return Ok(()) };
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
         if seen.store != cx.metadata_version.store {

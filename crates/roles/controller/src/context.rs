@@ -31,7 +31,7 @@ pub enum NodeCommand {
     CheckIsolation,
     Inventory { serial: u64 },
     SealAndDelete(SealDeleteBatch),
-    Fence { extent: ExtentId, round: u64, call: Fence, is_from_last_backup: bool },
+    Fence { extent: ExtentId, round: u64, call: Fence },
     Build(JobId, Build),
     DryRun(JobId, DryRun),
     DigestPiece(JobId, DigestPiece),

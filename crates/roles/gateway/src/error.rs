@@ -16,4 +16,7 @@ pub enum IoError {
     /// The caller should tell the client that the data is lost. Trying again will not help.
     #[error("the data has been lost with more pieces than its policy survives")]
     Unreadable,
+    /// The caller should tell the client. The volume is given to no gateway until an operator accepts its loss.
+    #[error("the volume may have lost writes in a restore of the metadata; see `weir status`")]
+    InDoubt,
 }

@@ -6,7 +6,7 @@
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, VERSION};
-use weir_core::{MetadataVersion, Restoration, TermNonce};
+use weir_core::{MetadataVersion, TermNonce};
 use weir_wire::node::NodeError;
 
 /// To exceed this, as many failovers would have to pass without one heartbeat being answered.
@@ -24,13 +24,11 @@ pub struct MetadataVersions {
     pub deletions: Added<9, Deletions>,
 }
 
-/// How late the node may have deleted a piece. After a restore this tells a piece that it never had from one that has gone.
+/// How late a node of version 9 may have deleted a piece. A start drops this, since nothing keeps it up to date.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Deletions {
-    /// A store that had come this far knew of every deletion since the last restore.
     term_nonce: TermNonce,
     revision: u64,
-    /// The nonce of the last restore, if the node deleted nothing between that and its backup.
     harmless_restore: Option<TermNonce>,
 }
 
@@ -83,8 +81,7 @@ impl MetadataVersions {
                 |it: &MetadataVersion| self.seen.is_none_or(|seen| it.follows(seen) && *it != seen);
             let mut earlier = other.seen;
             if let Some(later) = other.seen.filter(is_later) {
-                // That device may know of later deletions too.
-                (earlier, self.deletions) = (self.seen.replace(later), Added::default());
+                earlier = self.seen.replace(later);
             }
             other.relayed().chain(earlier).for_each(|version| _ = self.relay(version));
         }
@@ -102,43 +99,6 @@ impl MetadataVersions {
             return Err(NodeError::StaleStore);
         }
         self.relay(metadata_version)
-    }
-
-    /// Whether every deletion that the node made before the restore was known to the backup. A revision proves that only
-    /// within its term, since the backup may be of a store that had been rolled back.
-    pub fn has_deleted_nothing_since_backup(&self, Restoration { backup, first }: Restoration) -> bool {
-        let Some(deletions) = self.deletions.get() else { return false };
-        let mut earlier = self.seen.into_iter().chain(self.relayed()).filter(|known| !known.follows(first));
-        deletions.harmless_restore == Some(first.term_nonce)
-            || deletions.term_nonce == backup.term_nonce
-                && deletions.revision <= backup.revision
-                && earlier.all(|known| known.term_nonce == backup.term_nonce)
-    }
-
-    /// Notes that a store which has come to `version`, after that restore, knows of every deletion so far.
-    pub fn note_deletions(&mut self, version: MetadataVersion, restoration: Added<9, Restoration>) {
-        let harmless = restoration.get().filter(|&&it| self.has_deleted_nothing_since_backup(it));
-        let deletions = Deletions {
-            term_nonce: version.term_nonce,
-            revision: version.revision,
-            harmless_restore: harmless.map(|it| it.first.term_nonce),
-        };
-        self.deletions = Added::always(deletions);
-    }
-
-    /// Carries the deletions over to a new term, which has validated its store against what the node had seen.
-    pub fn carry_deletions_over(
-        &mut self,
-        validated: Option<MetadataVersion>,
-        version: MetadataVersion,
-        restoration: Added<9, Restoration>,
-    ) {
-        let is_due = |it: &Deletions| {
-            it.term_nonce != version.term_nonce && validated.is_some_and(|seen| seen.revision >= it.revision)
-        };
-        if self.seen.is_none_or(|seen| version.follows(seen)) && self.deletions.get().is_none_or(is_due) {
-            self.note_deletions(version, restoration);
-        }
     }
 
     /// Drops the relayed versions that a controller has validated, and those that `seen` covers in its own
@@ -198,25 +158,6 @@ mod tests {
         assert_eq!(metadata_versions.record(metadata_version(2, 10)), Err(NodeError::StaleStore));
         metadata_versions.forget_validated(&[metadata_version(1, 5)]);
         assert_eq!(metadata_versions.record(metadata_version(2, 10)), Ok(()));
-    }
-
-    #[test]
-    fn a_restore_is_harmless_only_if_its_backup_knew_of_every_deletion() {
-        let of = |backup, nonce| Restoration { backup, first: metadata_version(nonce, 1000 * nonce) };
-        let cluster_version = ClusterVersion::OF_THIS_RELEASE;
-        let mut versions = MetadataVersions { cluster_version, ..MetadataVersions::default() };
-        let (backup, restoration) = (metadata_version(1, 5), of(metadata_version(1, 5), 7));
-        assert!(!versions.has_deleted_nothing_since_backup(restoration), "version 8 kept no account");
-
-        versions.note_deletions(backup, Added::default());
-        // The last is of a store that was rolled back and went on.
-        let backups = [backup, metadata_version(1, 4), metadata_version(2, 9)];
-        let verdicts = backups.map(|backup| versions.has_deleted_nothing_since_backup(of(backup, 7)));
-        assert_eq!(verdicts, [true, false, false]);
-
-        versions.note_deletions(restoration.first, Added::always(restoration));
-        assert!(versions.has_deleted_nothing_since_backup(restoration));
-        assert!(!versions.has_deleted_nothing_since_backup(of(backup, 8)));
     }
 
     #[test]

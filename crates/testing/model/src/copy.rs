@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_core::log_end::{AfterRestore, Answer, FencedCopy, Trust};
+use weir_core::log_end::{Answer, FencedCopy, Trust};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Copy {
@@ -50,7 +50,6 @@ impl Copy {
                 slots: slots.into(),
                 acknowledged_slots: 0,
                 trust,
-                after_restore: AfterRestore::Never,
                 asked_for: Duration::ZERO,
             }),
             _ if self.written_off => Answer::MarkedLost,

@@ -1,7 +1,7 @@
 //! The states of the extent, and the steps between them.
 
 use stateright::{Model, Property};
-use weir_core::log_end::{Answer, Decision, OpenIn, Trust, decide};
+use weir_core::log_end::{Answer, Decision, Trust, decide};
 
 use crate::copy::{Copy, Response};
 use crate::promise;
@@ -203,7 +203,7 @@ impl Takeover {
         // With two rollbacks that nobody has noticed, a node that is lost would be a third fault.
         let may_lose_a_node = state.copies.iter().filter(|copy| copy.rolled_back).count() < 2
             || self.has(Bug::PassOverASlowNode);
-        let end = match (step, decide(&answers, OpenIn::LiveStore)) {
+        let end = match (step, decide(&answers)) {
             (Step::FindEnd, Decision::End(_)) if self.has(Bug::SealAtShortestCopy) => {
                 answers.iter().filter_map(Answer::fenced).map(|copy| copy.slots).min()?
             }
@@ -273,7 +273,7 @@ impl State {
     }
 
     fn decision(&self) -> Decision {
-        decide(&self.answers(), OpenIn::LiveStore)
+        decide(&self.answers())
     }
 
     fn is_taken_over(&self) -> bool {

@@ -1,10 +1,10 @@
-//! Every combination of what may have become of an extent's copies, for the two cases that `Takeover` leaves out: a
-//! restored backup, and a node that lies. The answers are made as nodes send them, so their conversion is checked too.
+//! Every combination of what may have become of an extent's copies, for the case that `Takeover` leaves out: a
+//! node that lies. The answers are made as nodes send them, so their conversion is checked too.
 
 use std::collections::BTreeSet;
 
 use weir_core::compat::Added;
-use weir_core::log_end::{Answer, Decision, End, OpenIn, Trust, decide};
+use weir_core::log_end::{Answer, Decision, End, Trust, decide};
 use weir_wire::node::Fenced;
 
 /// One more slot was sent, and may have reached any of the copies.
@@ -19,9 +19,9 @@ fn said(slots: u32, trust: Trust) -> Fenced {
         acknowledged_slots: 0,
         is_authoritative: trust == Trust::Authoritative,
         intact: trust >= Trust::Intact,
-        recalls_deletion: Added::always(true),
+        recalls_deletion: Added::default(),
         asked_for: Added::default(),
-        is_sealed: Added::always(false),
+        is_sealed: Added::default(),
     }
 }
 
@@ -42,7 +42,7 @@ fn usual_fates() -> Vec<Fate> {
 }
 
 /// Returns every length that is `kept` in some combination with fewer faults than copies.
-fn lengths(fates: &[Fate], open_in: OpenIn, kept: fn(End) -> u32) -> BTreeSet<u32> {
+fn lengths(fates: &[Fate], kept: fn(End) -> u32) -> BTreeSet<u32> {
     let mut lengths = BTreeSet::new();
     for copies in [2, 3] {
         for number in 0..fates.len().pow(copies) {
@@ -51,32 +51,14 @@ fn lengths(fates: &[Fate], open_in: OpenIn, kept: fn(End) -> u32) -> BTreeSet<u3
             if chosen.iter().all(|&(_, is_fault)| is_fault) {
                 continue;
             }
-            lengths.extend(
-                match decide(&Vec::from_iter(chosen.iter().map(|&(answer, _)| answer)), open_in) {
-                    Decision::End(end) => Some(kept(end)),
-                    Decision::Wait(end) => {
-                        end.filter(|_| !chosen.contains(&(Answer::Silent, false))).map(kept)
-                    }
-                    Decision::NeedsOperator(_) => None,
-                },
-            );
+            lengths.extend(match decide(&Vec::from_iter(chosen.iter().map(|&(answer, _)| answer))) {
+                Decision::End(end) => Some(kept(end)),
+                Decision::Wait(end) => end.filter(|_| !chosen.contains(&(Answer::Silent, false))).map(kept),
+                Decision::NeedsOperator(_) => None,
+            });
         }
     }
     lengths
-}
-
-#[test]
-fn no_extent_from_a_backup_is_ended_short_though_it_may_have_been_sealed_and_its_copies_deleted() {
-    let mut fates = usual_fates();
-    let sealed = Fenced { is_sealed: Added::always(true), ..said(ACKNOWLEDGED, Trust::Intact) };
-    let deleted = |trust| Fenced { recalls_deletion: Added::always(false), ..said(0, trust) };
-    let faultless = [sealed, said(0, Trust::Harmed), deleted(Trust::Intact), deleted(Trust::Authoritative)];
-    fates.extend(faultless.map(|fenced| fate(fenced, false)));
-    fates.push((Answer::Silent, false));
-
-    let lengths = |open_in| lengths(&fates, open_in, |end| end.slots);
-    assert_eq!(lengths(OpenIn::Backup { spares: 0 }), [ACKNOWLEDGED, ACKNOWLEDGED + 1].into());
-    assert!(lengths(OpenIn::LiveStore).contains(&0), "the usual rule would have done");
 }
 
 #[test]
@@ -87,7 +69,7 @@ fn no_lie_of_a_node_shortens_a_signed_log() {
             fates.push(fate(Fenced { acknowledged_slots, ..said(slots, Trust::Authoritative) }, true));
         }
     }
-    let lengths = |kept| lengths(&fates, OpenIn::LiveStore, kept);
+    let lengths = |kept| lengths(&fates, kept);
     assert_eq!(lengths(|end| end.longest_slots), [ACKNOWLEDGED, ACKNOWLEDGED + 1].into());
     assert!(lengths(|end| end.slots).contains(&0), "the longest copy need not have been kept");
 }

@@ -88,7 +88,7 @@ fn a_rolled_back_store_is_refused_and_deletes_nothing() {
     cluster.verify("g0", "late");
 }
 
-/// Stops the cluster, erases the store of these `holders`, and starts it again on the backup. No loss is accepted.
+/// Stops the cluster, erases the store of these `holders`, and starts it again on the backup.
 fn restore_lost_store(cluster: &Cluster, holders: &[&str], backup: &str) {
     cluster.run("down");
     holders.iter().for_each(|name| fs::remove_dir_all(cluster.directory(name)).unwrap());
@@ -102,6 +102,13 @@ fn restore_lost_store(cluster: &Cluster, holders: &[&str], backup: &str) {
         refuse(&mut cluster.command(&format!("metadata restore {backup} --yes"))).contains("--overwrite")
     );
     cluster.ensure_running();
+    cluster.await_status("status names the loss", |status| {
+        status["warnings"].to_string().contains("accept-loss")
+    });
+    assert_not_served(cluster);
+    let volumes = cluster.json("volume list");
+    let names = Vec::from_iter(items(&volumes).iter().map(|volume| volume["name"].as_str().unwrap()));
+    cluster.run(&format!("volume accept-loss {} --yes", names.join(" ")));
     cluster.await_redundancy(&[]);
 }
 
@@ -263,6 +270,7 @@ fn a_backup_does_not_replace_a_later_one_while_an_older_one_is_being_tried() {
     assert_eq!(fs::read(&latest).unwrap(), good);
     (0..2).for_each(|_| _ = cluster.run(&format!("metadata backup {older}")));
 
+    cluster.run("volume accept-loss early --yes");
     cluster.await_redundancy(&[]);
     cluster.run("metadata finish-restore --yes");
     succeed(&mut back_up());

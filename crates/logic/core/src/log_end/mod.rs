@@ -32,7 +32,6 @@ pub struct FencedCopy {
     /// The node knows that at least this many were acknowledged.
     pub acknowledged_slots: u32,
     pub trust: Trust,
-    pub after_restore: AfterRestore,
     /// For how long the node has kept getting fences for this copy.
     pub asked_for: Duration,
 }
@@ -46,29 +45,6 @@ pub enum Trust {
     Intact,
     /// The node has been up since the extent was opened, and has lost nothing. The copy has every acknowledged slot.
     Authoritative,
-}
-
-/// When a copy is believed if its extent is open only in a backup. The extent may have been sealed and encoded since, and
-/// a copy that has been deleted looks like one that was never written.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum AfterRestore {
-    /// It is empty, and its node may have deleted it.
-    Never,
-    /// Its disks may have been rolled back, and a deleted copy would not show that. So every copy must be intact, and
-    /// none may have been deleted.
-    WithAllOthers,
-    /// It is sealed or authoritative.
-    Alone,
-}
-
-/// Why the extent is taken to be open.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum OpenIn {
-    LiveStore,
-    /// The last `spares` of the answers are from copies that were made of the others, and have no say.
-    Backup {
-        spares: usize,
-    },
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -94,18 +70,15 @@ pub struct End {
 
 impl FencedCopy {
     /// Whether the copy is believed whatever the others say, so that there is no use in asking it again.
-    pub fn is_believed(&self, open_in: OpenIn) -> bool {
+    pub fn is_believed(&self) -> bool {
         self.trust >= Trust::Intact
-            && (open_in == OpenIn::LiveStore || self.after_restore == AfterRestore::Alone)
     }
 }
 
 /// Decides the end from one answer for each copy, in the order of the layout.
-pub fn decide(answers: &[Answer], open_in: OpenIn) -> Decision {
+pub fn decide(answers: &[Answer]) -> Decision {
     let copies = || answers.iter().filter_map(Answer::fenced);
-    let are_all_sure = are_all_sure(answers, open_in);
-    let believed =
-        || copies().filter(|copy| copy.is_believed(open_in) || are_all_sure && copy.trust >= Trust::Intact);
+    let believed = || copies().filter(FencedCopy::is_believed);
 
     let acknowledged_slots = copies().map(|copy| copy.acknowledged_slots).max().unwrap_or(0);
     let longest_slots = copies().map(|copy| copy.slots).max().unwrap_or(0);
@@ -124,12 +97,4 @@ pub fn decide(answers: &[Answer], open_in: OpenIn) -> Decision {
         (_, _, true) => Decision::Wait(None),
         (_, _, false) => Decision::NeedsOperator(longest),
     }
-}
-
-/// Whether no copy of an extent from a backup can have been deleted. A silent one can: its node may have been drained
-/// since, and switched off.
-fn are_all_sure(answers: &[Answer], open_in: OpenIn) -> bool {
-    let OpenIn::Backup { spares } = open_in else { return false };
-    let is_sure = |copy: FencedCopy| copy.trust >= Trust::Intact && copy.after_restore != AfterRestore::Never;
-    answers.iter().rev().skip(spares).all(|answer| answer.fenced().is_some_and(is_sure))
 }

@@ -2,22 +2,8 @@ use super::Answer::{MarkedLost, Silent};
 use super::Trust::{Authoritative, Harmed, Intact};
 use super::*;
 
-fn restored(slots: u32, trust: Trust, after_restore: AfterRestore) -> Answer {
-    Answer::Fenced(FencedCopy {
-        slots,
-        acknowledged_slots: 0,
-        trust,
-        after_restore,
-        asked_for: Duration::ZERO,
-    })
-}
-
 fn copy(slots: u32, trust: Trust) -> Answer {
-    restored(slots, trust, AfterRestore::Never)
-}
-
-fn live(answers: &[Answer]) -> Decision {
-    decide(answers, OpenIn::LiveStore)
+    Answer::Fenced(FencedCopy { slots, acknowledged_slots: 0, trust, asked_for: Duration::ZERO })
 }
 
 fn end(slots: u32, longest_slots: u32, may_cut_from: impl Into<Option<u32>>) -> End {
@@ -26,20 +12,20 @@ fn end(slots: u32, longest_slots: u32, may_cut_from: impl Into<Option<u32>>) -> 
 
 #[test]
 fn one_authoritative_copy_is_enough_to_end_a_log() {
-    assert_eq!(live(&[Silent, copy(2, Intact), copy(9, Authoritative)]), Decision::End(end(9, 9, 2)));
+    assert_eq!(decide(&[Silent, copy(2, Intact), copy(9, Authoritative)]), Decision::End(end(9, 9, 2)));
 }
 
 // A node hears that an append was acknowledged only with the next.
 #[test]
 fn one_node_s_word_does_not_cut_off_the_last_append() {
-    assert_eq!(live(&[0, 9, 9].map(|slots| copy(slots, Authoritative))), Decision::End(end(0, 9, 0)));
+    assert_eq!(decide(&[0, 9, 9].map(|slots| copy(slots, Authoritative))), Decision::End(end(0, 9, 0)));
 }
 
 // S2: what is left of it. Without signatures only `slots` are kept.
 #[test]
 #[should_panic(expected = "one node has cut off the last append")]
 fn one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9() {
-    let decision = live(&[0, 9, 9].map(|slots| copy(slots, Authoritative)));
+    let decision = decide(&[0, 9, 9].map(|slots| copy(slots, Authoritative)));
     assert!(
         !matches!(decision, Decision::End(End { slots: ..9, .. })),
         "one node has cut off the last append"
@@ -48,13 +34,13 @@ fn one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9()
 
 #[test]
 fn a_rolled_back_copy_does_not_shorten_the_log() {
-    assert_eq!(live(&[0, 9, 4].map(|slots| copy(slots, Intact))), Decision::End(end(9, 9, 0)));
+    assert_eq!(decide(&[0, 9, 4].map(|slots| copy(slots, Intact))), Decision::End(end(9, 9, 0)));
 }
 
 #[test]
 fn without_an_authoritative_copy_a_silent_one_is_waited_for_until_it_is_marked_lost() {
-    assert_eq!(live(&[copy(4, Intact), Silent]), Decision::Wait(None));
-    assert_eq!(live(&[copy(4, Intact), MarkedLost]), Decision::End(end(4, 4, 4)));
+    assert_eq!(decide(&[copy(4, Intact), Silent]), Decision::Wait(None));
+    assert_eq!(decide(&[copy(4, Intact), MarkedLost]), Decision::End(end(4, 4, 4)));
 }
 
 #[test]
@@ -62,32 +48,13 @@ fn no_log_is_ended_or_cut_without_an_intact_copy() {
     for (answers, left) in
         [([copy(0, Harmed); 2], 0), ([copy(4, Harmed), MarkedLost], 4), ([MarkedLost; 2], 0)]
     {
-        assert_eq!(live(&answers), Decision::NeedsOperator(end(left, left, None)));
+        assert_eq!(decide(&answers), Decision::NeedsOperator(end(left, left, None)));
     }
-    assert_eq!(live(&[copy(9, Harmed), copy(2, Harmed), copy(4, Intact)]), Decision::End(end(9, 9, 4)));
-}
-
-#[test]
-fn after_a_restore_one_restarted_node_does_not_prove_that_an_extent_is_empty() {
-    let (sure, unsure) = (restored(0, Intact, AfterRestore::WithAllOthers), copy(0, Intact));
-    let (empty, unknown) = (Decision::End(end(0, 0, 0)), Decision::NeedsOperator(end(0, 0, None)));
-    for (answers, spares, expected) in [
-        (&[sure, unsure, unsure][..], 0, unknown),
-        (&[sure, MarkedLost], 0, unknown),
-        // Both may have been rolled back, and the third emptied.
-        (&[sure, sure, unsure], 0, unknown),
-        (&[sure, sure, MarkedLost], 0, unknown),
-        (&[sure, sure, Silent], 0, Decision::Wait(None)),
-        (&[sure, sure, copy(0, Harmed)], 1, empty),
-        (&[sure; 3], 0, empty),
-        (&[sure], 0, empty),
-    ] {
-        assert_eq!(decide(answers, OpenIn::Backup { spares }), expected, "{answers:?}");
-    }
+    assert_eq!(decide(&[copy(9, Harmed), copy(2, Harmed), copy(4, Intact)]), Decision::End(end(9, 9, 4)));
 }
 
 #[test]
 fn two_intact_copies_stand_in_for_a_silent_one_but_an_emptied_copy_does_not_count() {
-    assert_eq!(live(&[copy(4, Intact), copy(5, Intact), Silent]), Decision::Wait(Some(end(5, 5, 4))));
-    assert_eq!(live(&[copy(4, Intact), copy(0, Harmed), Silent]), Decision::Wait(None));
+    assert_eq!(decide(&[copy(4, Intact), copy(5, Intact), Silent]), Decision::Wait(Some(end(5, 5, 4))));
+    assert_eq!(decide(&[copy(4, Intact), copy(0, Harmed), Silent]), Decision::Wait(None));
 }

@@ -95,8 +95,6 @@ codes! {
         ReadsWait = "reads_wait",
         /// A gateway cannot recover a volume, so it cannot be attached.
         VolumeCannotOpen = "volume_cannot_open",
-        /// A restored volume has been written beyond its recorded size, and must be grown.
-        VolumeTooSmall = "volume_too_small",
         /// A volume cannot be flattened until there is more free space.
         FlatteningAwaitsSpace = "flattening_awaits_space",
         /// A gateway waits for what the message says. Until `weir upgrade finish`, all that gateways report has this code.
@@ -135,8 +133,6 @@ codes! {
         RestoreUnfinished = "restore_unfinished",
         /// A node holds pieces of which the metadata store has no record.
         UnrecordedPieces = "unrecorded_pieces",
-        /// A node holds stripes from after the backup that cannot be used yet.
-        FoundStripesUnusable = "found_stripes_unusable",
         /// What is left on a draining node cannot be moved.
         NodeDrainStuck = "node_drain_stuck",
         /// What is left on a node's draining disks cannot be moved.

@@ -10,7 +10,7 @@
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use weir_core::log_end::{Answer, Decision, End, OpenIn, decide};
+use weir_core::log_end::{Answer, Decision, End, decide};
 use weir_core::{Epoch, ExtentId, Layout, Piece, PieceId, Scheme};
 use weir_host::Instant;
 use weir_placement::{Damage, Nodes};
@@ -100,7 +100,9 @@ impl Repairs {
             let extent = &env.extents[&id];
             let ExtentState::Open { incarnations, .. } = &extent.state else { continue };
             // The extents of a large volume outlast its record, since they are deleted in slices.
-            let Some(volume) = env.volumes.get(id.volume) else { continue };
+            let Some(volume) = env.volumes.get(id.volume).filter(|it| !it.record.is_in_doubt()) else {
+                continue;
+            };
             let has_owner = env.volumes.live_owner_of(now, env.sessions, id.volume).is_some();
             if has_owner && (extent.origin != Origin::Log || self.pending[&id].degraded_bytes == 0) {
                 self.rescues.forget(id);
@@ -113,7 +115,6 @@ impl Repairs {
             self.rescues.rounds += 1;
             rescue.round = self.rescues.rounds;
             rescue.ownerless_in = (!has_owner).then_some(volume.record.epoch);
-            let is_from_last_backup = id.number.precedes_only_last_restore(volume.record.next_extent);
             let ask = |(piece, &incarnation): (&Piece, _)| {
                 let node = &env.nodes[piece.node];
                 if !node.answers(now) {
@@ -122,7 +123,7 @@ impl Repairs {
                 }
                 let call = Fence { piece: piece.id, incarnation, restoration: Default::default() };
                 let round = rescue.round;
-                env.cx.send(piece.node, NodeCommand::Fence { extent: id, round, call, is_from_last_backup });
+                env.cx.send(piece.node, NodeCommand::Fence { extent: id, round, call });
                 None
             };
             rescue.replies = extent.layout.pieces().iter().zip(incarnations).map(ask).collect();
@@ -167,10 +168,6 @@ impl Repairs {
         }
 
         let answers: Vec<Answer> = replies.iter().map(|reply| reply.answer).collect();
-        let open_in = match id.number.precedes_restore(record.next_extent) {
-            true => OpenIn::Backup { spares: spares(extent) },
-            false => OpenIn::LiveStore,
-        };
         let are_silent: Vec<bool> = answers.iter().map(|&answer| answer == Answer::Silent).collect();
         let silent = || (0..pieces.len()).filter(|&index| are_silent[index]);
         let earlier = rescue.doubt.take().filter(|(were_silent, _)| *were_silent == are_silent);
@@ -193,7 +190,7 @@ impl Repairs {
                 .filter(is_rotten)
                 .unwrap_or(longest)
         };
-        let decision = decide(&answers, open_in);
+        let decision = decide(&answers);
         let end = match decision {
             Decision::End(end) => Some(end),
             Decision::Wait(once_lost) => once_lost.filter(|_| has_waited),

@@ -9,11 +9,12 @@ use weir_core::compat::Added;
 use weir_core::{ExtentNumber, VolumeId};
 use weir_host::Instant;
 use weir_wire::loss::{AcceptLoss, ReportLoss};
+use weir_wire::snapshots::volume_name_of;
 use weir_wire::{AdminError, refusal};
 
 use super::Volumes;
 use crate::context::Context;
-use crate::records::AcceptedLoss;
+use crate::records::{AcceptedLoss, VolumeRecord};
 
 /// An owner that waits reports twice a second. This also bridges a change of owner.
 const REPORT_COUNTS_FOR: Duration = Duration::from_secs(15);
@@ -41,7 +42,28 @@ impl Volumes {
     }
 
     pub fn awaits_acceptance(&self, now: Instant, id: VolumeId) -> bool {
-        self[id].loss_reported_at.is_some_and(|reported_at| now - reported_at <= REPORT_COUNTS_FOR)
+        self[id].record.is_in_doubt()
+            || self[id].loss_reported_at.is_some_and(|reported_at| now - reported_at <= REPORT_COUNTS_FOR)
+    }
+
+    /// A snapshot shares its volume's doubt, since another may have taken its name.
+    pub fn is_in_doubt(&self, id: VolumeId) -> bool {
+        let Some(VolumeRecord { info, is_listed, .. }) = self.get(id).map(|it| &it.record) else {
+            return false;
+        };
+        let head = if info.is_snapshot && *is_listed {
+            self.named(volume_name_of(&info.name))
+        } else {
+            self.get(id)
+        };
+        head.is_some_and(|head| head.record.is_in_doubt())
+    }
+
+    pub fn end_all_doubts(&mut self, cx: &mut Context) {
+        for id in Vec::from_iter(self.all.keys().copied().filter(|&id| self[id].record.is_in_doubt())) {
+            self.volume_mut(id).record.accepted_loss = Added::always(AcceptedLoss::NEEDLESS);
+            self.save_volume(cx, id);
+        }
     }
 
     pub fn accept_loss(&mut self, cx: &mut Context, call: AcceptLoss) -> Result<(), AdminError> {

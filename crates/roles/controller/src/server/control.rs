@@ -233,7 +233,6 @@ fn heartbeat(
         // A node command may have carried a later metadata version to the node meanwhile.
         Ok(reply?.map(|heartbeat_reply| HeartbeatReply {
             metadata_version: leader.leadership.metadata_version(),
-            restoration: leader.restoration(),
             ..heartbeat_reply
         }))
     }
@@ -324,7 +323,6 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
                 return Ok(Ok(Claimed::Wait));
             }
             attachment.metadata_version = leader.leadership.metadata_version();
-            attachment.restoration = leader.restoration();
         }
         Ok(reply)
     }

@@ -7,7 +7,7 @@ use futures::future::try_join_all;
 use weir_core::NodeId;
 use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Announce, Inventory, JobError, PieceList, RecordMetadataVersion, SealAndDelete};
+use weir_wire::node::{Announce, Inventory, JobError, RecordMetadataVersion, SealAndDelete};
 use weir_wire::rpc::Call;
 
 use super::isolation::is_isolated;
@@ -15,7 +15,6 @@ use super::leader::Leader;
 use crate::background::{Evidence, JobId};
 use crate::context::NodeCommand;
 use crate::space::SealDeleteBatch;
-use crate::state::Provenances;
 
 /// A link notices a dead node in seconds. The limits here are for a live one whose work is stuck.
 const LIMIT: Duration = Duration::from_secs(60);
@@ -50,8 +49,7 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         NodeCommand::Inventory { serial } => {
             let answer = ask(&leader, node, &Inventory { metadata_version }, 0).await;
             leader.decide(|state| state.note_call(node, answer.is_some()));
-            let (list, provenances) =
-                with_provenances(&leader, node, answer.and_then(Result::ok)).await.unzip();
+            let list = answer.and_then(Result::ok);
             let mut answer = list.map(|list| {
                 let comparison = leader.look(|state| state.nodes().begin_comparison(node, &list.pieces));
                 (list, comparison)
@@ -61,30 +59,21 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             {
                 leader.host.yield_now().await;
             }
-            leader.decide(|state| {
-                state.inventory_sifted(node, serial, answer, provenances.unwrap_or_default())
-            });
+            leader.decide(|state| state.inventory_sifted(node, serial, answer));
         }
         NodeCommand::SealAndDelete(batch) => {
-            let SealDeleteBatch { seal, delete, provenances } = batch.clone();
-            let provenances = match provenances.is_empty() {
-                true => Added::default(),
-                false => Added::always(provenances),
-            };
+            let SealDeleteBatch { seal, delete } = batch.clone();
             let call = SealAndDelete {
                 metadata_version,
                 seal,
                 delete,
-                restoration: leader.restoration(),
-                provenances,
+                restoration: Added::default(),
+                provenances: Added::default(),
             };
             let faulty = ask(&leader, node, &call, 0).await.and_then(Result::ok);
             leader.decide(|state| state.batch_finished(node, batch, faulty));
         }
-        NodeCommand::Fence { extent, round, mut call, is_from_last_backup } => {
-            if is_from_last_backup {
-                call.restoration = leader.restoration();
-            }
+        NodeCommand::Fence { extent, round, call } => {
             let outcome = ask(&leader, node, &call, 0).await;
             leader.decide(|state| state.fenced(extent, round, call.piece, outcome));
         }
@@ -117,19 +106,6 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             }
         }
     }
-}
-
-/// An inventory is of no use without these, since a stripe that is the only copy of an extent could be deleted.
-async fn with_provenances(
-    leader: &Rc<Leader>,
-    node: NodeId,
-    list: Option<PieceList>,
-) -> Option<(PieceList, Provenances)> {
-    let (list, mut provenances) = (list?, Provenances::default());
-    for call in leader.look(|state| state.questions_about(node, &list.pieces)) {
-        provenances.extend(ask(leader, node, &call, 0).await?);
-    }
-    Some((list, provenances))
 }
 
 /// Tells the nodes that a job will write to, other than its worker, to expect its pieces.

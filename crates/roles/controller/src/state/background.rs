@@ -237,9 +237,6 @@ impl ControllerState {
         if is_open(&old) && !is_open(&new) {
             self.seal_pieces(id, &old, &new);
         }
-        if job.kind != Kind::Squeeze && job.kind.is_rewrite() {
-            self.send_provenances(&old, &new);
-        }
         self.put_extent(id, new);
         match job.kind {
             _ if is_open(&old) => {}

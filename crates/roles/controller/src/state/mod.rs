@@ -9,7 +9,6 @@ mod calls;
 mod directory;
 mod evictions;
 mod extents;
-mod found_stripes;
 mod log;
 mod lost_slots;
 mod new_policy;
@@ -29,8 +28,6 @@ mod volumes;
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use found_stripes::FoundStripes;
-pub use found_stripes::Provenances;
 use rand::rngs::{SmallRng, StdRng};
 use status::Expiries;
 pub use validation::WriteTicket;
@@ -57,6 +54,8 @@ pub struct TermStart {
     pub term: Term,
     pub metadata_version: MetadataVersion,
     pub history: History,
+    /// The version of the backup that was last restored.
+    pub backup: Option<MetadataVersion>,
     /// For how long, at least, the last term had committed and confirmed nothing.
     pub leaderless_interval: Duration,
     /// The source of extents' keys, if they are to get any.
@@ -80,7 +79,6 @@ pub struct ControllerState {
     trash: Trash,
 
     extents: Extents,
-    found_stripes: FoundStripes,
     space: SpaceAccounts,
 
     jobs: Jobs,
@@ -108,7 +106,7 @@ impl ControllerState {
         rng: SmallRng,
     ) -> Self {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
-        let TermStart { term, metadata_version, history, leaderless_interval, secrets } = start;
+        let TermStart { term, metadata_version, history, backup, leaderless_interval, secrets } = start;
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
         let mut cx = Context::new(config, failure_domain, term, now, metadata_version, rng);
@@ -117,7 +115,7 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history);
+        let cell = CellInfo::new(&mut cx, records.cell, history, backup);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let mut state = Self {
             cell,
@@ -136,7 +134,6 @@ impl ControllerState {
             tenants,
             trash: Trash::new(records.trash_clock, &records.volumes, now),
             extents: Extents::new(records.extents),
-            found_stripes: FoundStripes::default(),
             space,
             jobs: Jobs::default(),
             repairs: Repairs::with_disputes(records.disputes.into_keys().collect()),
@@ -165,6 +162,7 @@ impl ControllerState {
         self.versions.work_out_shared_policies(&self.volumes);
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
+        self.distrust_extents_of_earlier_restores();
         self.review_doubts();
         self.measure_members();
         self.space.note_fault(self.cx.now);
@@ -195,7 +193,6 @@ impl ControllerState {
         self.nodes.watch_quorum(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
-        self.take_found_stripes();
         self.close_outdated_extents();
         self.watch_evictions();
         self.volumes.enforce_fences(&mut self.cx, &mut self.sessions);

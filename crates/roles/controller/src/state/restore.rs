@@ -1,29 +1,38 @@
-//! Pieces from before a restore that the store has no use for. A later backup may name them, so only an operator gives
-//! them up.
+//! A store that comes from a backup.
+//!
+//! If the nodes that validate it have seen nothing that the backup lacks, it is as good as the store that it replaces, and
+//! the restore finishes itself. Otherwise each volume stays in doubt until an operator accepts its loss. And a later backup
+//! may name any piece from before the restore, so only an operator gives those up.
 //!
 //! That word covers a range of identifiers, and the store issues none in it afterwards. So it holds for a node that
 //! returns at any time, but not for what this store goes on to write and might forget in turn.
 
-use weir_core::{ExtentId, NodeId, PieceId};
+use weir_core::{ExtentId, ExtentNumber, Incarnation, NodeId, PieceId, VolumeId};
 use weir_wire::admin::FinishRestore;
-use weir_wire::control::Extent;
+use weir_wire::control::{Extent, ExtentState};
 use weir_wire::disk::{stuck_drain, stuck_node_drain};
+use weir_wire::log_end::SPARE;
+use weir_wire::loss::AcceptLoss;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::ControllerState;
 use crate::extents::is_open;
 use crate::membership::PieceFault;
-use crate::records::{MAX_NUMBER, SKIPPED_PIECES};
+use crate::records::{AcceptedLoss, MAX_NUMBER, SKIPPED_PIECES};
 
 /// Nodes that are away may have newer pieces than any that has been seen. This covers at least 256 terms of them.
 const MARGIN: u64 = 1 << 48;
 /// A node must not be able to use up the identifiers by listing a high one.
 const MAX_SKIPPED: u64 = 16 * SKIPPED_PIECES;
 
+/// Incarnations are random, so no node has had this one.
+const UNKNOWN: Incarnation = Incarnation(1);
+const MAX_SUBJECTS: usize = 16;
+
 impl ControllerState {
     pub fn finish_restore(
         &mut self,
-        FinishRestore { gate: _, cell, term, no_more_nodes }: FinishRestore,
+        FinishRestore { gate: _, cell, term, no_more_nodes: _ }: FinishRestore,
     ) -> Result<(), AdminError> {
         self.cell.check_store(self.cx.now)?;
         if cell != self.cell.id() {
@@ -40,9 +49,75 @@ impl ControllerState {
                 "another controller has taken over: see `weir status`, and repeat this command"
             ));
         }
-        if no_more_nodes && self.cell.has_been_restored() {
-            self.expect_no_more_nodes();
+        self.give_up_unrecorded_pieces()
+    }
+
+    /// Call this when the store has just been validated. Nodes then learn its versions, so no later term finds the same.
+    pub(super) fn finish_restore_if_nothing_is_lost(&mut self) {
+        if self.cell.take_faith_in_backup()
+            && self.nodes.unheard_nodes().next().is_none()
+            && self.give_up_unrecorded_pieces().is_ok()
+        {
+            tracing::info!("the backup that was restored lacks nothing");
+            self.volumes.end_all_doubts(&mut self.cx);
         }
+    }
+
+    pub fn accept_loss(&mut self, call: AcceptLoss) -> Result<(), AdminError> {
+        self.cell.check_store(self.cx.now)?;
+        let was_in_doubt = self.volumes.is_in_doubt(call.volume);
+        self.volumes.accept_loss(&mut self.cx, call)?;
+        if was_in_doubt {
+            self.distrust_extents_of_backup(call.volume);
+        }
+        Ok(())
+    }
+
+    /// Version 9 put no volume in doubt, and relied on its gateways to distrust these extents.
+    pub(super) fn distrust_extents_of_earlier_restores(&mut self) {
+        let marks = [Some(&AcceptedLoss::AWAITED), Some(&AcceptedLoss::NEEDLESS)];
+        let records = self.volumes.iter().map(|(_, volume)| &volume.record);
+        let restored = records.filter(|record| ExtentNumber(0).precedes_restore(record.next_extent));
+        let unmarked = restored.filter(|record| !marks.contains(&record.accepted_loss.get()));
+        Vec::from_iter(unmarked.map(|it| it.info.id))
+            .into_iter()
+            .for_each(|id| self.distrust_extents_of_backup(id));
+    }
+
+    /// A copy that is open in an old backup may have been cut or deleted since, and then looks as if it had never been longer.
+    /// No node vouches for a copy under an incarnation that it has never had, so the log ends with the longest that is left.
+    fn distrust_extents_of_backup(&mut self, volume: VolumeId) {
+        let next = self.volumes[volume].record.next_extent;
+        let open = self
+            .extents
+            .of(volume)
+            .filter(|(id, extent)| is_open(extent) && id.number.precedes_restore(next));
+        for id in Vec::from_iter(open.map(|(&id, _)| id)) {
+            let mut extent = self.take_extent(id);
+            if let ExtentState::Open { incarnations, .. } = &mut extent.state {
+                incarnations.iter_mut().filter(|it| **it != SPARE).for_each(|it| *it = UNKNOWN);
+            }
+            self.put_extent(id, extent);
+        }
+    }
+
+    pub(super) fn doubted_volumes_warning(&self) -> Option<Warning> {
+        let records = self.volumes.iter().map(|(_, volume)| &volume.record);
+        let names =
+            Vec::from_iter(records.filter(|it| it.is_listed && it.is_in_doubt()).map(|it| &*it.info.name));
+        let first = names.first().filter(|_| self.is_validated())?;
+        let which =
+            if names.len() > 1 { format!("{first} and {} more", names.len() - 1) } else { (*first).into() };
+        let warning = warning!(
+            LossAwaitsAcceptance,
+            "The cell may have gone on after the backup that was restored, so {which} may have lost writes, and every \
+             request gets an error. Restore a later backup, or go on without those writes: run \
+             `weir volume accept-loss {first}`, which takes several names."
+        );
+        Some(names.iter().take(MAX_SUBJECTS).fold(warning, |warning, name| warning.volume(name)))
+    }
+
+    fn give_up_unrecorded_pieces(&mut self) -> Result<(), AdminError> {
         let next = self.space.next_piece_id();
         let seen =
             self.space.newest_foreign_pieces().filter(|&piece| self.space.is_foreign(&self.cell, piece));
@@ -57,7 +132,7 @@ impl ControllerState {
         let below = newest.0.checked_add(MARGIN).filter(|&below| below <= MAX_NUMBER - MARGIN);
         let below =
             PieceId(below.ok_or(refusal!(LimitReached, "the cell has run out of piece identifiers"))?);
-        tracing::warn!("the pieces of which the store has no record have been given up");
+        tracing::info!("the pieces of which the store has no record have been given up");
         self.cell.give_up_pieces(&mut self.cx, below);
         self.space.give_up_pieces(&mut self.cx, below);
         self.nodes.retake_inventories();
@@ -80,27 +155,12 @@ impl ControllerState {
         })
     }
 
-    fn how_to_finish(&self, flags: &str) -> String {
-        let cell =
-            if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
-        format!("run `weir metadata finish-restore{cell}{flags}`")
-    }
-
     /// Returns what to do about pieces of which the store has no record.
     pub(super) fn advice_on_foreign_pieces(&self) -> String {
+        let cell =
+            if self.cx.config.has_directory { format!(" --cell {}", self.cell.id()) } else { String::new() };
         format!(
-            "A later backup may need it. If none will be restored, {} to delete it",
-            self.how_to_finish("")
-        )
-    }
-
-    /// Returns what to do about pieces of stripes that have been found and not taken.
-    pub(super) fn advice_on_found_pieces(&self) -> String {
-        format!(
-            "It may be all that is left of extents of the backup. Start any nodes that were added after the backup, \
-             which status does not list until then. Accept any loss that status names, and bring back or give up the \
-             nodes and disks that are away. To delete what is still of no use after that, {}",
-            self.how_to_finish(" --no-more-nodes")
+            "A later backup may need it. If none will be restored, run `weir metadata finish-restore{cell}` to delete it"
         )
     }
 
@@ -110,12 +170,8 @@ impl ControllerState {
         if left.is_empty() || left.iter().any(|piece| node.pieces.contains_key(piece)) {
             return None;
         }
-        let waiting = self.waiting_pieces_on(id);
-        let advice = match left.iter().any(|piece| waiting.contains(piece)) {
-            true => self.advice_on_found_pieces(),
-            false => self.advice_on_foreign_pieces(),
-        };
-        let stays = |piece: &PieceId| waiting.contains(piece) || self.space.is_foreign(&self.cell, *piece);
+        let advice = self.advice_on_foreign_pieces();
+        let stays = |piece: &PieceId| self.space.is_foreign(&self.cell, *piece);
         let start = stuck_drain(node.name());
         left.iter().all(stays).then(|| {
             warning!(DiskDrainStuck, "{start}, since this metadata store has no record of it. {advice}")
@@ -133,19 +189,11 @@ impl ControllerState {
                     && self.repairs.critical().contains(extent)
             }
         };
-        let may_be_stuck =
-            node.record.draining && self.cell.has_been_restored() && !self.is_finding_stripes();
+        let may_be_stuck = node.record.draining && self.cell.has_been_restored();
         if !may_be_stuck || !node.pieces.iter().all(stays) {
             return None;
         }
         let start = stuck_node_drain(node.name());
-        if !self.waiting_pieces_on(id).is_empty() {
-            let advice = self.advice_on_found_pieces();
-            return Some(
-                warning!(NodeDrainStuck, "{start}, which is of stripes from after the backup. {advice}.")
-                    .node(node.name()),
-            );
-        }
         (!node.pieces.is_empty()).then(|| {
             warning!(NodeDrainStuck, "{start}. The node is listed for pieces that cannot be rebuilt. Bring back any nodes and disks that \
                  are away, and accept any loss that status names. Otherwise delete the volumes that have lost data, or \

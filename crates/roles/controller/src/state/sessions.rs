@@ -128,6 +128,11 @@ impl ControllerState {
         if !self.is_validated() {
             return Ok(Claimed::Wait);
         }
+        if self.volumes.is_in_doubt(claim.volume) {
+            return Err(Refusal::Invalid(
+                "it may have been written after the backup that was restored".into(),
+            ));
+        }
         let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
             ClaimDecision::Answer(answer) => return Ok(answer),
             ClaimDecision::Grant(new_writers) => new_writers,

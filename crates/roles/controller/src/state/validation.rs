@@ -113,6 +113,7 @@ impl ControllerState {
         let was_validated = self.is_validated();
         self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
         if !was_validated && self.is_validated() {
+            self.finish_restore_if_nothing_is_lost();
             self.nodes.start_inventories(&mut self.cx, &self.cell);
         }
     }

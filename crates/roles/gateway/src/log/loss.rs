@@ -4,8 +4,9 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::compat::{Added, Gate};
-use weir_core::{ExtentNumber, Restoration};
+use futures::lock::Mutex;
+use weir_core::ExtentNumber;
+use weir_core::compat::Gate;
 use weir_host::Instant;
 use weir_wire::loss::ReportLoss;
 use weir_wire::warning;
@@ -17,10 +18,9 @@ use crate::ownership::Ownership;
 pub struct Loss {
     /// The volume's next extent number when it was granted.
     next_extent: ExtentNumber,
-    restoration: Added<9, Restoration>,
     accepted_below: Cell<ExtentNumber>,
     /// Many slices may be waiting at once, and one question does for all.
-    next_asking: Cell<Instant>,
+    next_asking: Mutex<Instant>,
     occurred: Cell<bool>,
     /// The slots with pages of the map that the recovery has gone on without.
     pub pages: RefCell<BTreeSet<Location>>,
@@ -31,12 +31,11 @@ impl Loss {
     /// A controller that is away must not keep the recovery from noticing that a disk has returned.
     pub const ANSWERED_WITHIN: Duration = Duration::from_secs(3);
 
-    pub fn new(next_extent: ExtentNumber, restoration: Added<9, Restoration>) -> Self {
+    pub fn new(next_extent: ExtentNumber) -> Self {
         Self {
             next_extent,
-            restoration,
             accepted_below: Cell::default(),
-            next_asking: Cell::default(),
+            next_asking: Mutex::default(),
             occurred: Cell::new(false),
             pages: RefCell::default(),
         }
@@ -48,16 +47,10 @@ impl Loss {
         extent.precedes_restore(self.next_extent)
     }
 
-    /// Returns the restore that has brought the extent back. Nodes can speak only for the last, so an extent that has been
-    /// through two has none.
-    pub fn restoration_of(&self, extent: ExtentNumber) -> Added<9, Restoration> {
-        if extent.precedes_only_last_restore(self.next_extent) { self.restoration } else { Added::default() }
-    }
-
     /// Returns whether the recovery may go on without what `extent` has lost. If not, status shows `why` it waits.
     pub async fn is_accepted(&self, ownership: &Ownership, extent: ExtentNumber, why: &str) -> bool {
-        if extent >= self.accepted_below.get() && ownership.host.now() >= self.next_asking.get() {
-            self.next_asking.set(ownership.host.now() + Self::ASK_EVERY);
+        let mut next_asking = self.next_asking.lock().await;
+        if extent >= self.accepted_below.get() && ownership.host.now() >= *next_asking {
             let report =
                 ReportLoss { gate: Gate::ALWAYS, volume: ownership.info.id, epoch: ownership.epoch, extent };
             if let Ok(Ok(below)) =
@@ -65,7 +58,9 @@ impl Loss {
             {
                 self.accepted_below.set(below);
             }
+            *next_asking = ownership.host.now() + Self::ASK_EVERY;
         }
+        drop(next_asking);
         let (is_accepted, volume) = (extent < self.accepted_below.get(), &ownership.info.name);
         if is_accepted {
             tracing::warn!(volume, %extent, "going on with what is left of the log, as the operator has allowed");

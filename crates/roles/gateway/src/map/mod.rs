@@ -208,23 +208,6 @@ impl BlockMap {
             .collect()
     }
 
-    /// Returns the last block that has been written, wholly or in part, if it is no lower than `first`.
-    pub fn last_allocated_from(&self, first: u64) -> Result<Option<u64>, Missing> {
-        let deferred = self.summary.deferred.keys().next_back().copied();
-        let mut last = deferred.max(self.partial().last_block());
-        let mut indexes = BTreeSet::from_iter(self.summary.directory.pages().map(|(index, _)| index));
-        indexes.extend(self.leaves_in_memory().into_iter().map(|leaf| leaf / FANOUT));
-        let leaves = indexes.into_iter().flat_map(|index| index * FANOUT..(index + 1) * FANOUT);
-        for leaf in leaves.rev().take_while(|&leaf| leaf >= first / FANOUT) {
-            let entries = self.page(PageKey::Leaf(leaf))?;
-            if let Some(at) = entries.and_then(|entries| entries.iter().rposition(Option::is_some)) {
-                last = last.max(Some(leaf * FANOUT + at as u64));
-                break;
-            }
-        }
-        Ok(last.filter(|&last| last >= first))
-    }
-
     /// Takes in a page that was read from `location`, unless the map has moved on since.
     pub fn install(&mut self, page: &StoredPage, location: Location) -> Result<(), Malformed> {
         if self.page(page.key).err() == Some(Missing { key: page.key, location }) {

@@ -35,7 +35,7 @@ pub use transfer::Transfer;
 use weir_core::compat::Added;
 use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
 use weir_host::{Backoff, Host, Instant, Signal};
-use weir_wire::control::{Claim, Claimed, PollId, Release, VolumeInfo};
+use weir_wire::control::{Claim, Claimed, PollId, Refusal, Release, VolumeInfo};
 use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
 use weir_wire::writers::{AttachmentId, ConnectionId, OpenClient, ShutOuts, Whom, WriteRefusal};
@@ -58,6 +58,14 @@ enum ClaimError {
     /// The volume has been deleted or has moved to another thread, or the gateway is stopping.
     Closed,
     Refused(WriteRefusal),
+    /// The controller gives the volume to nobody, since it may have lost writes.
+    InDoubt,
+}
+
+impl From<ClaimError> for IoError {
+    fn from(error: ClaimError) -> Self {
+        if matches!(error, ClaimError::InDoubt) { Self::InDoubt } else { Self::Closed }
+    }
 }
 
 #[derive(Clone)]
@@ -361,7 +369,7 @@ impl Route {
     async fn find_owner(&self, client: &dyn Caller) -> Result<Owner, IoError> {
         let _claiming = self.claiming.lock().await;
         if self.may_ask_for(client)? && matches!(self.usable_owner(), Owner::Unknown) {
-            self.claim_for_request(None).await.map_err(|_| IoError::Closed)?;
+            self.claim_for_request(None).await?;
         }
         Ok(self.usable_owner())
     }
@@ -435,6 +443,7 @@ impl Route {
         }
         let owner = match claimed {
             _ if cell.session() != Some(session) => return Ok(None),
+            Err(Refusal::Invalid(_)) => return Err(ClaimError::InDoubt),
             Ok(Claimed::Wait) | Err(_) => return Ok(None),
             Ok(Claimed::Kept) => return Ok(Some(session)),
             Ok(Claimed::Refused(reason)) => return Err(ClaimError::Refused(reason)),

@@ -9,7 +9,6 @@ use std::time::Duration;
 use bytes::BytesMut;
 use futures::channel::oneshot;
 use futures::future::{join_all, select};
-use weir_core::ExtentNumber;
 use weir_wire::control::{ExtentState, Grant};
 use weir_wire::warning;
 
@@ -65,7 +64,6 @@ pub async fn recover_and_serve(
     let follows_a_failure =
         grant.extents.iter().any(|extent| matches!(extent.state, ExtentState::Open { .. }));
     volume.backpressure.awaits_first_write.set(follows_a_failure);
-    let is_restored = ExtentNumber(0).precedes_restore(grant.next_extent);
     let recovery = recover(&volume, grant, warm);
     let recovered = match follows_a_failure {
         true => volume.scheduler.run_first(Class::Recovery, recovery).await,
@@ -83,7 +81,7 @@ pub async fn recover_and_serve(
     recovered?;
     if !ownership.info.is_snapshot {
         ownership.spawn(tasks::collect_garbage(volume.clone()));
-        ownership.spawn(tasks::take_snapshots(volume.clone(), is_restored));
+        ownership.spawn(tasks::take_snapshots(volume.clone()));
         ownership.spawn(tasks::fill_out_blocks(volume.clone()));
     }
     ownership.spawn(tasks::merge_deferred(volume));
@@ -96,7 +94,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
-    let loss = Loss::new(grant.next_extent, grant.restoration);
+    let loss = Loss::new(grant.next_extent);
     let mut ended = end_open_extents(volume, &loss, &grant).await;
     let fencing = lap();
     ownership.note_progress();

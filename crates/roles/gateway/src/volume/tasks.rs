@@ -47,10 +47,7 @@ pub async fn squeeze(volume: Rc<Volume>, map: SnapshotMap) -> Result<(), IoError
     volume.squeezer.run(map).await
 }
 
-pub async fn take_snapshots(volume: Rc<Volume>, is_restored: bool) -> Result<(), IoError> {
-    if is_restored {
-        Box::pin(volume.until_size_covers_writes()).await?;
-    }
+pub async fn take_snapshots(volume: Rc<Volume>) -> Result<(), IoError> {
     volume.cutter.run().await
 }
 

@@ -37,7 +37,7 @@ use unsaved::Unsaved;
 use weir_core::PieceId;
 use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
-use weir_wire::node::{Append, CatchUp, Holding, NodeError, Provenance, Put};
+use weir_wire::node::{Append, CatchUp, Holding, NodeError, Put};
 
 use crate::format::{Change, DeviceId, Span};
 
@@ -125,15 +125,6 @@ impl Catalog {
         let may_be_cut =
             self.pieces.get(&id).is_some_and(|piece| piece.state == State::Sealed && piece.uncut.is_none());
         !may_be_cut && !self.damaged.contains(&id) && !self.deleted.has(id) && !self.lost.contains(&id)
-    }
-
-    pub fn has_or_has_lost(&self, id: PieceId) -> bool {
-        self.pieces.contains_key(&id) || self.lost.contains(&id)
-    }
-
-    /// Whether this incarnation would know if it had deleted the piece.
-    pub fn recalls_deletion(&self, id: PieceId) -> bool {
-        !self.deleted.may_have_forgotten(id)
     }
 
     /// Whether a piece has been lost of which no record is left, and which a takeover may still ask about.
@@ -249,15 +240,6 @@ impl Catalog {
         self.available_slots(&self.pieces[&id]) == slots && !self.damaged.contains(&id)
     }
 
-    pub fn note_provenance(&mut self, id: PieceId, provenance: Added<9, Provenance>) {
-        let is_changeable =
-            |piece: &Piece| piece.state == State::Sealed && !self.is_on_unloaded_spindle(piece);
-        if self.pieces.get(&id).is_some_and(is_changeable) {
-            self.pieces.entry(id).and_modify(|piece| piece.provenance = provenance);
-            self.record(id);
-        }
-    }
-
     pub fn delete(&mut self, id: PieceId, deferred_frees: &mut DeferredFrees) {
         self.deleted.add(id);
         self.lost.remove(&id);
@@ -283,10 +265,7 @@ impl Catalog {
             self.pieces.remove(&id);
             self.damaged.remove(&id);
             self.release_after_commit(spindle, |backlog| backlog.truncate(id, 0));
-            if state == State::Sealed {
-                // Its deletion may never come, and it must not look like one that was never written.
-                self.deleted.note_forgotten(id);
-            } else {
+            if state != State::Sealed {
                 self.lost.insert(id);
             }
             if matches!(state, State::Open | State::Closed) {
@@ -318,18 +297,9 @@ impl Catalog {
         }
     }
 
-    /// A table's size does not allow for provenances, so they are kept only in the room of the entries that are spare.
     pub fn snapshot_of(&self, spindle: DeviceId) -> Vec<Change> {
-        let mut room = self.space.spare_spans(spindle);
-        let change = |(id, piece): (PieceId, &Piece)| {
-            let mut record = piece.record(id, self.damaged.contains(&id));
-            match room.checked_sub(record.provenance.get().is_some().into()) {
-                Some(left) => room = left,
-                None => record.provenance = Added::default(),
-            }
-            Change::Set(record)
-        };
-        self.entries_on(spindle).filter(|(_, piece)| piece.has_record()).map(change).collect()
+        let recorded = self.entries_on(spindle).filter(|(_, piece)| piece.has_record());
+        recorded.map(|(id, piece)| Change::Set(piece.record(id, self.damaged.contains(&id)))).collect()
     }
 
     fn create_if_new(&mut self, id: PieceId, at: u32, capacity: u32, state: State) -> Result<(), NodeError> {

@@ -12,7 +12,6 @@ use std::ops::Range;
 use weir_core::PieceId;
 use weir_core::compat::Added;
 use weir_core::slot::{bytes_of, piece_bytes};
-use weir_wire::node::Provenance;
 
 use crate::format::{DeviceId, PAGE, Record, Span, Spans};
 
@@ -44,7 +43,6 @@ pub struct Piece {
     pub capacity: u32,
     /// How many slots the writer has said to be durable on every copy.
     pub acknowledged: u32,
-    pub provenance: Added<9, Provenance>,
     /// If its seal is known to have cut off no slot, this is what its record can say of that.
     pub uncut: Option<Added<9, ()>>,
 }
@@ -73,8 +71,7 @@ pub fn locate(spans: impl Iterator<Item = Span>, bytes: Range<u64>) -> impl Iter
 
 impl Piece {
     pub fn new(spindle: DeviceId, spans: Spans, capacity: u32, state: State) -> Self {
-        let (version, rewriting, destaged, length, accepted, acknowledged, provenance, uncut) =
-            Default::default();
+        let (version, rewriting, destaged, length, accepted, acknowledged, uncut) = Default::default();
         Self {
             spindle,
             spans,
@@ -86,7 +83,6 @@ impl Piece {
             accepted,
             capacity,
             acknowledged,
-            provenance,
             uncut,
         }
     }
@@ -101,7 +97,7 @@ impl Piece {
             damaged,
             rewriting: self.rewriting,
             spans: self.spans.clone(),
-            provenance: self.provenance,
+            provenance: Added::default(),
             uncut: self.uncut.unwrap_or_default(),
         }
     }

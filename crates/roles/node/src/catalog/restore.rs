@@ -223,7 +223,6 @@ impl Catalog {
             destaged: record.destaged_slots,
             length,
             accepted: length,
-            provenance: record.provenance,
             uncut: record.uncut.get().map(|()| record.uncut),
             ..Piece::new(spindle, record.spans.clone(), record.capacity_slots, state)
         };

@@ -68,10 +68,6 @@ impl Space {
         self.writable_spindles() == self.0.len()
     }
 
-    pub fn spare_spans(&self, id: DeviceId) -> u64 {
-        self.0.get(&id).map_or(0, |spindle| spindle.spare_spans)
-    }
-
     pub fn used_pages(&self, id: DeviceId) -> u64 {
         self.0.get(&id).map_or(0, |spindle| spindle.data_pages - spindle.free.total())
     }

@@ -12,7 +12,6 @@ const KEPT: usize = 28_000;
 pub struct Tombstones {
     order: VecDeque<PieceId>,
     pieces: FxHashSet<PieceId>,
-    highest_forgotten: Option<PieceId>,
 }
 
 impl Tombstones {
@@ -24,17 +23,7 @@ impl Tombstones {
             && let Some(oldest) = self.order.pop_front()
         {
             self.pieces.remove(&oldest);
-            self.note_forgotten(oldest);
         }
-    }
-
-    /// The piece has gone, and no record of that is kept.
-    pub fn note_forgotten(&mut self, piece: PieceId) {
-        self.highest_forgotten = self.highest_forgotten.max(Some(piece));
-    }
-
-    pub fn may_have_forgotten(&self, piece: PieceId) -> bool {
-        Some(piece) <= self.highest_forgotten
     }
 
     pub fn has(&self, piece: PieceId) -> bool {

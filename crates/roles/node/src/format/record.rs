@@ -38,6 +38,7 @@ pub struct Record {
     /// journal then holds a copy of that slot.
     pub rewriting: bool,
     pub spans: Spans,
+    /// Only version 9 uses this.
     pub provenance: Added<9, Provenance>,
     /// The controller has sealed it, and that has cut off no slot.
     pub uncut: Added<9, ()>,

@@ -3,8 +3,7 @@
 use std::rc::Rc;
 
 use weir_core::PieceId;
-use weir_core::compat::Added;
-use weir_wire::node::{Inventory, NodeError, PieceList, Provenance, SealAndDelete};
+use weir_wire::node::{Inventory, NodeError, PieceList, SealAndDelete};
 
 use super::Store;
 use crate::catalog::DeferredFrees;
@@ -20,11 +19,6 @@ impl Store {
         })
     }
 
-    pub fn provenances(&self, pieces: &[PieceId]) -> Vec<(PieceId, Provenance)> {
-        let catalog = self.catalog.borrow();
-        pieces.iter().filter_map(|&id| Some((id, *catalog.piece(id)?.provenance.get()?))).collect()
-    }
-
     /// Seals and deletes pieces, and returns those that could not be sealed whole. The metadata version is
     /// checked on arrival, before a later call can bring a newer one.
     pub fn seal_and_delete(
@@ -33,9 +27,6 @@ impl Store {
     ) -> impl Future<Output = Result<Vec<PieceId>, NodeError>> + use<> {
         let (store, allowed) =
             (self.clone(), self.see(call.metadata_version).and_then(|()| self.check_recovered()));
-        if allowed.is_ok() && call.delete.iter().any(|&piece| self.may_have_had(piece)) {
-            self.change_metadata_versions(|it| it.note_deletions(call.metadata_version, call.restoration));
-        }
         async move {
             allowed?;
             if !call.delete.is_empty() && !store.metadata_versions_are_saved() {
@@ -45,12 +36,6 @@ impl Store {
             }
             store.apply_seals_and_deletions(call).await
         }
-    }
-
-    /// If not, to delete the piece changes nothing that a restore could miss, just as if the call had never come.
-    fn may_have_had(&self, piece: PieceId) -> bool {
-        let is_member_away = self.disks().iter().any(|disk| self.is_member(disk) && !disk.is_loaded());
-        is_member_away || self.catalog.borrow().has_or_has_lost(piece)
     }
 
     /// Drops what is kept in memory for a piece that has gone.
@@ -74,10 +59,6 @@ impl Store {
             if catalog.backlog.range_of(id).is_none() {
                 self.last_destaged_slots.borrow_mut().remove(&id);
             }
-        }
-        for &(id, provenance) in call.provenances.get().into_iter().flatten() {
-            let provenance = Added::always(provenance);
-            self.catalog.borrow_mut().note_provenance(id, provenance);
         }
         for id in call.delete {
             self.catalog.borrow_mut().delete(id, &mut deferred_frees);

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use weir_core::compat::{Added, Gate};
-use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, Restoration, StoreId, slot};
-use weir_wire::disk::DiskAction;
+use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, slot};
 use weir_wire::node::*;
 
-use crate::disks::{SPINDLE, command};
 use crate::rig::*;
 
 #[test]
@@ -59,7 +57,7 @@ fn a_fence_waits_for_appends_under_way_and_stops_the_rest() {
             acknowledged_slots: 200,
             is_authoritative: true,
             intact: true,
-            recalls_deletion: Added::always(true),
+            recalls_deletion: Added::default(),
             asked_for: Default::default(),
             is_sealed: Added::always(false),
         })
@@ -78,7 +76,7 @@ fn a_late_first_append_finds_its_piece_fenced_or_deleted() {
             acknowledged_slots: 0,
             is_authoritative: true,
             intact: true,
-            recalls_deletion: Added::always(true),
+            recalls_deletion: Added::default(),
             asked_for: Default::default(),
             is_sealed: Added::always(false),
         })
@@ -110,7 +108,7 @@ fn a_restarted_node_is_not_authoritative_and_reports_no_piece_absent_until_recon
             acknowledged_slots: 0,
             is_authoritative: false,
             intact: true,
-            recalls_deletion: Added::always(false),
+            recalls_deletion: Added::default(),
             asked_for: Default::default(),
             is_sealed: Added::always(false),
         })
@@ -259,92 +257,6 @@ fn numbers_out_of_range_get_errors() {
 }
 
 #[test]
-fn a_node_does_not_claim_to_recall_a_deletion_that_later_ones_have_pushed_out() {
-    let rig = Rig::small(1);
-    rig.world.run_for(SECOND);
-    rig.seal_and_delete(&[], &Vec::from_iter(1..30_000));
-    let recalls_deletion =
-        |piece| rig.fence(piece, rig.incarnation()).unwrap().recalls_deletion.get().copied();
-    assert_eq!([1, 30_000].map(recalls_deletion), [Some(false), Some(true)]);
-}
-
-/// Only the journal knows of the deletion, and the node meets the restored store without it.
-#[test]
-fn a_node_does_not_deny_a_deletion_since_the_backup_because_its_flash_was_late() {
-    let mut rig = Rig::small(1);
-    let incarnation = rig.incarnation();
-    rig.append(1, 10, 0..4).unwrap();
-    rig.world.run_for(10 * SECOND);
-    let (seal, delete, restoration) = (vec![], vec![PieceId(1)], Added::default());
-    rig.call(&SealAndDelete {
-        metadata_version: metadata_version(2),
-        seal,
-        delete,
-        restoration,
-        provenances: Added::default(),
-    })
-    .unwrap();
-    rig.process.lose_power();
-
-    rig.flash().unmount();
-    rig.start();
-    for changes in 100..110 {
-        rig.controller.changes.set(changes);
-        rig.next_heartbeat();
-    }
-    rig.flash().revive();
-    rig.world.run_for(30 * SECOND);
-    let restoration = Restoration { backup: metadata_version(1), first: metadata_version(100) };
-    let restoration = Added::always(restoration);
-    let fenced = rig.call(&Fence { piece: PieceId(1), incarnation, restoration }).unwrap();
-    assert_eq!((fenced.slots, fenced.intact, fenced.recalls_deletion.get()), (0, true, Some(&false)));
-}
-
-/// Returns whether a restarted node vouches that the piece has not gone since a backup of the first revision.
-fn vouches_for_absence(rig: &mut Rig, piece: u64, incarnation: Incarnation) -> bool {
-    rig.restart();
-    let restoration = Restoration { backup: metadata_version(1), first: metadata_version(100) };
-    let restoration = Added::always(restoration);
-    let fenced = rig.call(&Fence { piece: PieceId(piece), incarnation, restoration }).unwrap();
-    fenced.slots == 0 && fenced.intact && fenced.recalls_deletion.get() == Some(&true)
-}
-
-#[test]
-fn only_the_deletion_of_a_piece_that_a_node_had_ends_its_vouching() {
-    for (deleted, vouches) in [([2, 2], true), ([1, 1], false), ([1, 2], false)] {
-        let mut rig = Rig::small(1);
-        let incarnation = rig.incarnation();
-        rig.append(1, 10, 0..4).unwrap();
-        for piece in deleted {
-            let (seal, restoration, provenances) = Default::default();
-            let (metadata_version, delete) = (metadata_version(2), vec![PieceId(piece)]);
-            rig.call(&SealAndDelete { metadata_version, seal, delete, restoration, provenances }).unwrap();
-        }
-        rig.controller.changes.set(5);
-        assert_eq!(vouches_for_absence(&mut rig, deleted[0], incarnation), vouches, "{deleted:?}");
-    }
-}
-
-#[test]
-fn the_loss_of_a_disk_with_sealed_pieces_ends_a_node_s_vouching() {
-    let mut rig = Rig::small(1);
-    let incarnation = rig.incarnation();
-    (0..9).for_each(|piece| rig.append(piece, 10, 0..4).unwrap());
-    rig.seal_and_delete(&Vec::from_iter((0..9).map(|piece| (piece, 4))), &[]);
-    rig.controller.changes.set(5);
-    rig.world.run_for(10 * SECOND);
-    rig.drives(SPINDLE)[0].unplug();
-    rig.world.run_for(20 * SECOND);
-    command(&rig, SPINDLE, DiskAction::Remove).unwrap();
-    rig.world.run_for(10 * SECOND);
-    for piece in 0..9 {
-        let fenced = rig.fence(piece, incarnation).unwrap();
-        assert!(fenced.slots == 4 || fenced.recalls_deletion.get() == Some(&false), "before any restart");
-    }
-    assert!((0..9).all(|piece| !vouches_for_absence(&mut rig, piece, incarnation)));
-}
-
-#[test]
 fn a_copy_that_is_shorter_than_its_seal_is_not_intact() {
     let mut rig = Rig::small(1);
     let incarnation = rig.incarnation();
@@ -364,27 +276,4 @@ fn a_sealed_copy_is_intact_only_if_the_node_knows_that_the_seal_cut_nothing_off(
     assert_eq!(are_intact(&rig), [true, false]);
     rig.restart();
     assert_eq!(are_intact(&rig), [true, false]);
-}
-
-#[test]
-fn provenances_outlast_restarts_but_give_way_to_the_records_of_a_full_table() {
-    let mut rig = Rig::new(1, config(64, 4096, false));
-    let gate = Gate::ALWAYS;
-    let provenance = Provenance { source: PieceId(7), slots: 4, stripe: "4+2".parse().unwrap(), index: 5 };
-    rig.put(1, 1).unwrap();
-    let (seal, delete, restoration) = Default::default();
-    let provenances = Added::new(gate, vec![(PieceId(1), provenance)]);
-    let metadata_version = metadata_version(1);
-    rig.call(&SealAndDelete { metadata_version, seal, delete, restoration, provenances }).unwrap();
-    let after_restarts = |rig: &mut Rig| {
-        for _ in 0..2 {
-            rig.restart();
-            rig.world.run_for(10 * SECOND);
-        }
-        rig.call(&ListProvenances { gate, pieces: vec![PieceId(1), PieceId(2)] })
-    };
-    assert_eq!(after_restarts(&mut rig), [(PieceId(1), provenance)]);
-
-    let pieces = 1 + (2..).take_while(|&piece| rig.put(piece, 1).is_ok()).count();
-    assert_eq!((after_restarts(&mut rig), rig.piece_list().len()), (vec![], pieces));
 }

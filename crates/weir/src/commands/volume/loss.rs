@@ -8,21 +8,33 @@ use crate::terminal::{Consent, Output};
 
 #[derive(clap::Args)]
 pub struct Accept {
-    #[arg(value_parser = volume_name)]
-    name: String,
+    #[arg(value_parser = volume_name, required = true, value_name = "NAME")]
+    names: Vec<String>,
     #[command(flatten)]
     consent: Consent,
 }
 
 impl Accept {
     pub async fn run(self, client: &Client, output: Output) -> Result<()> {
-        let Self { name, consent } = self;
-        let volume = client.volume(&(&name).into()).await?;
+        let Self { names, consent } = self;
+        let (mut volumes, mut accepted, all) = (Vec::new(), Vec::new(), names.join(", "));
+        for name in &names {
+            volumes.push(client.volume(&name.into()).await?);
+        }
         consent.obtain(&format!(
-            "give up the writes to {name} that no node can supply, so that their blocks read as they were before"
+            "give up the writes to {all} that no node can supply, so that their blocks read as they were before"
         ))?;
-        output.show(&client.accept_loss(&client.new_request(), &volume).await?, || {
-            format!("{name} goes on in a moment, without those writes. Restart its guest, and check its file systems.")
-        })
+        for volume in &volumes {
+            accepted.push(client.accept_loss(&client.new_request(), volume).await?);
+        }
+        let text = || {
+            format!(
+                "{all} will go on in a moment, without those writes. Restart each guest, and check its file systems."
+            )
+        };
+        match &accepted[..] {
+            [only] => output.show(only, text),
+            _ => output.show(&accepted, text),
+        }
     }
 }

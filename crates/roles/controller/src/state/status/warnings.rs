@@ -53,6 +53,7 @@ impl ControllerState {
             ));
         }
         warnings.extend(self.rewrites.conversion_warning(self.cx.now));
+        warnings.extend(self.doubted_volumes_warning());
         warnings.extend(self.unfinished_restore_warning());
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
@@ -348,18 +349,6 @@ impl ControllerState {
                         node.name(),
                         Size(self.space.foreign_bytes_on(id)),
                         self.advice_on_foreign_pieces()
-                    )
-                    .node(node.name()),
-                );
-            }
-            if self.space.found_bytes_on(id) > 0 {
-                warnings.push(
-                    warning!(
-                        FoundStripesUnusable,
-                        "{} holds {} of stripes from after the backup that cannot be used yet. {}.",
-                        node.name(),
-                        Size(self.space.found_bytes_on(id)),
-                        self.advice_on_found_pieces()
                     )
                     .node(node.name()),
                 );

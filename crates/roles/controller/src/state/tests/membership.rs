@@ -303,15 +303,15 @@ fn a_restore_reuses_no_identifier_and_leaves_later_pieces_alone() {
     let mut rig = Rig::new(&[64; 4]);
     let (session, owned) = rig.attach(copies(2));
     rig.write(owned, 3);
-    let mut backup = rig.store.records.clone();
+    let backup = rig.store.records.clone();
     let owned = rig.take_over(session, owned.volume, None);
     let last = rig.write(owned, 3).pop().unwrap();
     let later_volume = rig.create("w", copies(2)).unwrap();
 
-    crate::restore(&mut backup).unwrap();
-    rig.store.records = backup;
+    rig.restore(backup);
     rig.fail_over();
     rig.run(30.0);
+    rig.accept_loss(owned.volume);
     assert_eq!(rig.pieces_on_disks(), 12);
     assert_eq!(rig.renew(session), Err(Refusal::SessionEnded));
     let successor = rig.join("g1");

@@ -99,7 +99,14 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
     ControllerState::new(
         config,
         standby_state,
-        TermStart { term, metadata_version, history, leaderless_interval: Duration::ZERO, secrets },
+        TermStart {
+            term,
+            metadata_version,
+            history,
+            backup: None,
+            leaderless_interval: Duration::ZERO,
+            secrets,
+        },
         now,
         SmallRng::seed_from_u64(term.0),
     )
@@ -206,6 +213,19 @@ impl Rig {
         let term = Term(self.cell.cx.term.0 + 1);
         self.cell = begin_term(self.cell.cx.config.clone(), &self.store, term, self.cell.cx.now);
         self.store.metadata_version.term_nonce = TermNonce(term.0);
+    }
+
+    /// Puts the records of an old backup into the store.
+    pub fn restore(&mut self, records: weir_metastore::Records) {
+        let (metadata_version, term) = (self.cell.cx.metadata_version, self.cell.cx.term);
+        let mut backup = weir_metastore::Backup { metadata_version, term, records };
+        crate::restore(&mut backup).unwrap();
+        self.store.records = backup.records;
+    }
+
+    pub fn accept_loss(&mut self, volume: VolumeId) {
+        let gate = weir_core::compat::Gate::ALWAYS;
+        self.cell.accept_loss(weir_wire::loss::AcceptLoss { gate, request: 1, volume }).unwrap();
     }
 
     /// This is for tests of what else a new term must wait for.

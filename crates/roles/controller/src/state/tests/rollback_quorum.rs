@@ -59,9 +59,10 @@ fn a_heartbeat_from_before_the_term_validates_nothing() {
 #[test]
 fn a_restored_store_waits_a_whole_lease_whatever_the_nodes_say() {
     let (mut rig, _, volume) = mature(4);
-    crate::records::restore(&mut rig.store.records).unwrap();
+    rig.restore(rig.store.records.clone());
     rig.gateways.clear();
     rig.fail_over();
+    rig.accept_loss(volume);
     let session = rig.join("g1");
     assert_eq!(seconds_until_granted(&mut rig, session, volume), 6.5);
 }

@@ -1,15 +1,13 @@
 //! No piece from before a restore goes until an operator says that the restore is final, and then the needless ones do.
 
-use std::time::Duration;
-
 use weir_core::Policy;
 use weir_core::compat::Gate;
 use weir_metastore::Backup;
 use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
-use weir_wire::ErrorCode;
 use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
 use weir_wire::disk::DiskAction;
+use weir_wire::{ErrorCode, Warning, WarningCode};
 
 use super::restores::*;
 use crate::{SECOND, replicated};
@@ -27,6 +25,18 @@ fn restored_from_before_its_volume() -> (Cluster, usize) {
     cluster.heal();
     cluster.world.run_for(30 * SECOND);
     (cluster, node)
+}
+
+/// Takes a backup, and has the nodes see a later state.
+fn outdated_backup(cluster: &Cluster) -> Backup {
+    let backup = back_up(cluster);
+    cluster.create_volume(
+        &format!("after-{}", backup.metadata_version.revision),
+        1,
+        Policy::new(3, None).unwrap(),
+        false,
+    );
+    backup
 }
 
 #[test]
@@ -151,6 +161,7 @@ fn the_word_covers_no_later_restore_even_if_it_is_repeated() {
     }
     restore(&cluster, latest);
     run_all_for(&cluster, 10 * SECOND);
+    accept_loss(&cluster);
     cluster.attach(&volume, 0).verify(0..1024);
 }
 
@@ -161,8 +172,9 @@ fn the_word_deletes_nothing_that_is_on_record_or_is_being_written() {
     let volume = replicated(&cluster, 3, 1024);
     cluster.attach(&volume, 0).write(0..512);
     cluster.stop_gateway(0);
-    restore(&cluster, back_up(&cluster));
+    restore(&cluster, outdated_backup(&cluster));
     run_all_for(&cluster, 10 * SECOND);
+    accept_loss(&cluster);
     let guest = cluster.attach(&volume, 0);
     guest.write(512..520);
     (0..2).for_each(|_| cluster.ask(&word(&cluster)).unwrap());
@@ -189,6 +201,7 @@ fn lose_open_pieces_during_a_trial(cluster: &Cluster, restarts_nodes: bool, is_n
     });
     cluster.world.run_for(10 * SECOND);
     if is_named {
+        accept_loss(cluster);
         assert_eq!(read(cluster, 0), Some(NEW));
     }
     for node in 0..cluster.shape.nodes() {
@@ -231,10 +244,7 @@ fn a_later_backup_does_not_take_what_went_with_those_spindles_for_unwritten() {
             run_all_for(&cluster, 60 * SECOND);
             assert_eq!(read(&cluster, 0), None);
             let warnings = cluster.status().warnings;
-            assert!(
-                warnings.iter().any(|it| it.message.contains("may have lost its last writes")),
-                "{warnings:?}"
-            );
+            assert!(warnings.iter().any(|it| it.code == WarningCode::LossAwaitsAcceptance), "{warnings:?}");
             restore(&cluster, back_up(&cluster));
         }
     }
@@ -256,12 +266,14 @@ fn check_that_a_later_backup_outlasts(cluster: Cluster, trial: impl FnOnce(&Clus
 
     restore(&cluster, older);
     run_all_for(&cluster, 10 * SECOND);
+    accept_loss(&cluster);
     trial(&cluster);
     // A new term must not take those pieces for orphans.
     cluster.black_out();
     run_all_for(&cluster, 60 * SECOND);
     restore(&cluster, later);
     run_all_for(&cluster, 10 * SECOND);
+    accept_loss(&cluster);
     assert_eq!([0, 48, 107].map(|block| read(&cluster, block)), [OLD, NEW, NEW].map(Some));
     assert_eq!(cluster.status().counters.pieces_rebuilt, 0);
 }
@@ -281,7 +293,7 @@ fn trying_an_older_backup_deletes_nothing_of_a_later_one_that_a_drain_moves() {
     });
 }
 
-fn delete_the_volume(cluster: &Cluster) {
+pub fn delete_the_volume(cluster: &Cluster) {
     cluster
         .ask(&DeleteVolumes { names: vec!["disk".into()], force: true, seen: Default::default() })
         .unwrap();
@@ -293,65 +305,12 @@ fn trying_an_older_backup_keeps_the_pieces_of_a_deleted_volume_for_a_later_one()
     check_that_a_later_backup_outlasts(settled_volume(1), delete_the_volume);
 }
 
-/// The stripe was made after an earlier restore, so its identifiers are above all that the older backup skips.
-fn tried_with_a_stripe_of_another_restore(trial: impl FnOnce(&Cluster)) -> (Cluster, Backup) {
-    let cluster = settled_volume(1);
-    write(&cluster, 48..104, NEW);
-    restart_gateway(&cluster);
-    let older = back_up(&cluster);
-    for _ in 0..2 {
-        restore(&cluster, back_up(&cluster));
-        run_all_for(&cluster, SECOND);
-    }
-    cluster.ask(&word(&cluster)).unwrap();
-    cluster.world.run_for(5 * ENCODE_AFTER);
-    let (stripe, later) = (cluster.extents()[1].nodes.clone(), back_up(&cluster));
-    assert_eq!(stripe.len(), 6);
-
-    restore(&cluster, older);
-    run_all_for(&cluster, 10 * SECOND);
-    assert_eq!(cluster.extents()[1].nodes, stripe);
-    trial(&cluster);
-    (cluster, later)
-}
-
-#[test]
-fn trying_an_older_backup_deletes_no_found_stripe_that_was_made_after_another_restore() {
-    for trial in [delete_the_volume, |cluster: &Cluster| clean_away(cluster, 0..104)] {
-        let (cluster, later) = tried_with_a_stripe_of_another_restore(trial);
-        restore(&cluster, later);
-        run_all_for(&cluster, 10 * SECOND);
-        assert_eq!([0, 48, 103].map(|block| read(&cluster, block)), [OLD, NEW, NEW].map(Some));
-    }
-}
-
-#[test]
-fn a_found_stripe_that_was_kept_for_a_later_backup_goes_when_the_restore_is_finished() {
-    let (cluster, _) = tried_with_a_stripe_of_another_restore(delete_the_volume);
-    cluster.ask(&word(&cluster)).unwrap();
-    cluster.world.run_for(10 * SECOND);
-    assert_nothing_is_in_use(&cluster);
-}
-
-/// Without one copy, the takeover writes the last block again elsewhere, and seals the extent without it.
-#[test]
-fn trying_an_older_backup_does_not_cut_off_the_end_of_a_log() {
-    try_an_older_backup_without_a_node(false);
-}
-
-// P49: two restarted nodes may both have been rolled back, and the third may have been drained since the backup.
-#[test]
-#[should_panic(expected = "cannot tell where its log ends without")]
-fn trying_an_older_backup_does_not_wait_for_a_missing_copy_of_a_log_after_a_blackout() {
-    try_an_older_backup_without_a_node(true);
-}
-
 #[test]
 fn trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_is_then_forgotten() {
     for seed in 0..4 {
         let cluster = settled_volume(seed);
         write(&cluster, 0..1, NEW);
-        let older = back_up(&cluster);
+        let older = outdated_backup(&cluster);
         (1..4).for_each(|block| write(&cluster, block..block + 1, NEW));
         let later = back_up(&cluster);
         let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
@@ -368,11 +327,13 @@ fn trying_an_older_backup_does_not_cut_off_the_end_of_a_log_if_its_missing_node_
     }
 }
 
-fn try_an_older_backup_without_a_node(restarts_nodes: bool) {
-    for seed in 0..4 {
+/// The other copies may have been cut or deleted since the backup.
+#[test]
+fn trying_an_older_backup_waits_for_a_missing_copy_of_a_log_and_does_not_cut_off_its_end() {
+    for (seed, restarts_nodes) in (0..4).flat_map(|seed| [(seed, false), (seed, true)]) {
         let cluster = settled_volume(seed);
         write(&cluster, 0..1, NEW);
-        let older = back_up(&cluster);
+        let older = outdated_backup(&cluster);
         (1..4).for_each(|block| write(&cluster, block..block + 1, NEW));
         let later = back_up(&cluster);
         let away = cluster.extents()[1].nodes[0][1..].parse().unwrap();
@@ -384,10 +345,17 @@ fn try_an_older_backup_without_a_node(restarts_nodes: bool) {
         cluster.heal();
         cluster.process(Node(away)).crash();
         cluster.world.run_for(60 * SECOND);
-        assert_eq!(read(&cluster, 3), Some(NEW));
+        accept_loss(&cluster);
+        let client = connect(&cluster);
+        let reading = client.read(3 * 4096, 4096);
+        let name = Node(away).to_string();
+        let says_so = |it: &Warning| it.message.contains("where its log ends") && it.message.contains(&name);
+        cluster.wait_until("status to name the node", || cluster.status().warnings.iter().any(says_so));
         run_all_for(&cluster, 30 * SECOND);
+        assert_eq!(cluster.wait("the read", reading).unwrap()[0], NEW);
         restore(&cluster, later);
         run_all_for(&cluster, 10 * SECOND);
+        accept_loss(&cluster);
         assert_eq!(read(&cluster, 3), Some(NEW), "seed {seed}");
     }
 }
@@ -396,7 +364,9 @@ fn try_an_older_backup_without_a_node(restarts_nodes: bool) {
 fn what_the_restored_store_has_let_go_of_is_warned_of_and_goes_with_the_word() {
     let cluster = settled_volume(1);
     write(&cluster, 0..4, NEW);
-    restore_after(&cluster, Duration::ZERO, true);
+    restore(&cluster, outdated_backup(&cluster));
+    run_all_for(&cluster, SECOND);
+    accept_loss(&cluster);
     assert_eq!(read(&cluster, 0), Some(NEW));
     delete_the_volume(&cluster);
     assert!(warns_of_kept_pieces(&cluster));
@@ -408,24 +378,6 @@ fn what_the_restored_store_has_let_go_of_is_warned_of_and_goes_with_the_word() {
     assert_nothing_is_in_use(&cluster);
 }
 
-// P20: the price of keeping every piece that another backup may need.
-#[test]
-#[should_panic(expected = "an overwrite was refused")]
-fn a_full_cell_takes_every_overwrite_before_the_word_is_given() {
-    let cluster =
-        Cluster::new(0, Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[8; 5]) });
-    let volume = replicated(&cluster, 3, 4096);
-    let blocks = cluster.attach(&volume, 0).fill(4096);
-    cluster.stop_gateway(0);
-    restore(&cluster, back_up(&cluster));
-    run_all_for(&cluster, 30 * SECOND);
-    let guest = cluster.attach(&volume, 0);
-    for block in (0..blocks).map(|nth| nth * 37 % blocks) {
-        let outcome = cluster.world.try_block_on(300 * SECOND, guest.begin_write(block..block + 1));
-        assert_eq!(outcome, Some(Outcome::Done), "an overwrite was refused");
-    }
-}
-
 #[test]
 fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_given() {
     for seed in 0..6 {
@@ -435,8 +387,9 @@ fn a_full_cell_refuses_the_overwrites_that_it_has_no_room_for_until_the_word_is_
         let volume = replicated(&cluster, 3, 4096);
         let blocks = cluster.attach(&volume, 0).fill(4096);
         cluster.stop_gateway(0);
-        restore(&cluster, back_up(&cluster));
+        restore(&cluster, outdated_backup(&cluster));
         run_all_for(&cluster, 30 * SECOND);
+        accept_loss(&cluster);
 
         let (guest, host) = (cluster.attach(&volume, 0), cluster.world.host());
         let overwrite = |nth: u32| {
@@ -466,8 +419,9 @@ fn cleaning_that_frees_nothing_leaves_the_room_for_a_rebuild() {
         let volume = replicated(&cluster, 3, 4096);
         let blocks = cluster.attach(&volume, 0).fill(4096);
         cluster.stop_gateway(0);
-        restore(&cluster, back_up(&cluster));
+        restore(&cluster, outdated_backup(&cluster));
         run_all_for(&cluster, 30 * SECOND);
+        accept_loss(&cluster);
         let guest = cluster.attach(&volume, 0);
         (0..blocks / 16).for_each(|nth| guest.trim(nth * 16..nth * 16 + 4));
         cluster.world.run_for(60 * SECOND);
@@ -475,5 +429,21 @@ fn cleaning_that_frees_nothing_leaves_the_room_for_a_rebuild() {
         cluster.world.run_for(300 * SECOND);
         assert_eq!(cluster.status().degraded_bytes, 0, "seed {seed}");
         guest.verify(0..blocks);
+    }
+}
+
+#[test]
+fn a_full_cell_takes_every_overwrite_after_a_restore_that_lacks_nothing() {
+    let cluster =
+        Cluster::new(0, Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[8; 5]) });
+    let volume = replicated(&cluster, 3, 4096);
+    let blocks = cluster.attach(&volume, 0).fill(4096);
+    cluster.stop_gateway(0);
+    restore(&cluster, back_up(&cluster));
+    run_all_for(&cluster, 30 * SECOND);
+    let guest = cluster.attach(&volume, 0);
+    for block in (0..blocks).map(|nth| nth * 37 % blocks) {
+        let outcome = cluster.world.try_block_on(300 * SECOND, guest.begin_write(block..block + 1));
+        assert_eq!(outcome, Some(Outcome::Done), "an overwrite was refused");
     }
 }

@@ -1,10 +1,10 @@
 //! Controllers that fail, and metadata stores that are slow, are lost or go back.
 
 mod confirmed_changes;
+mod doubted_restores;
 mod failed_witnesses;
 mod failover;
 mod finished_restores;
-mod found_stripes;
 mod giving_way;
 mod late_witnesses;
 mod restores;

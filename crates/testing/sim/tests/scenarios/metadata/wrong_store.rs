@@ -1,5 +1,6 @@
 //! An old or empty store is put in by mistake. It gives out nothing, so putting the right one back is all that it takes.
 
+use weir_core::compat::Gate;
 use weir_core::{Epoch, VolumeId};
 use weir_metastore::MemoryStore;
 use weir_metastore::store::Image;
@@ -7,6 +8,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Shape};
 use weir_wire::admin::{DrainNode, ListVolumes};
 use weir_wire::control::Release;
+use weir_wire::loss::AcceptLoss;
 use weir_wire::rpc::Link;
 
 use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
@@ -177,6 +179,8 @@ fn no_write_is_acknowledged_in_an_extent_that_a_validated_store_lacks() {
         cluster.black_out();
         cluster.restore_store_from_itself();
         cluster.heal();
+        let _unless_needless =
+            cluster.ask(&AcceptLoss { gate: Gate::ALWAYS, request: 1, volume: cluster.volumes()[0].info.id });
         assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND), "seed {seed}");
     }
 }

@@ -1,0 +1,113 @@
+//! A backup that the nodes cannot bring up to date: each volume gives errors until its loss is accepted.
+
+use std::ops::Range;
+
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_sim::{Cluster, Shape};
+use weir_wire::admin::{DrainNode, GrowVolume};
+use weir_wire::{Warning, WarningCode};
+
+use super::finished_restores::word;
+use super::restores::*;
+use crate::SECOND;
+
+fn warns(cluster: &Cluster, code: WarningCode) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.code == code)
+}
+
+/// Every piece that the backup names is still there, so only the nodes' versions show that it is old.
+#[test]
+fn a_write_to_an_extent_that_the_backup_does_not_know_reads_as_older_bytes_only_once_its_loss_is_accepted() {
+    for restarts_nodes in [false, true] {
+        let cluster = settled_volume(1);
+        restore_after_doing(&cluster, restarts_nodes, || write(&cluster, 0..1, NEW));
+        for _ in 0..2 {
+            assert_eq!(read(&cluster, 0), None);
+            let written = connect(&cluster).write(0, vec![NEW; BLOCK_BYTES].into());
+            assert!(cluster.wait("a write", written).is_err());
+            cluster.black_out();
+            run_all_for(&cluster, SECOND);
+        }
+        accept_loss(&cluster);
+        assert_eq!(read(&cluster, 0), Some(OLD));
+    }
+}
+
+#[test]
+fn a_restore_that_lacks_nothing_finishes_itself() {
+    let cluster = settled_volume(1);
+    restore(&cluster, back_up(&cluster));
+    run_all_for(&cluster, SECOND);
+    assert_eq!(read(&cluster, 0), Some(OLD));
+    super::finished_restores::delete_the_volume(&cluster);
+    super::finished_restores::assert_nothing_is_in_use(&cluster);
+}
+
+#[test]
+fn writes_beyond_the_size_in_the_backup_are_lost_with_the_rest_and_show_in_no_space_that_is_gained() {
+    for (block, bytes) in [(300, BLOCK_BYTES), (300, 512), (200_000, BLOCK_BYTES)] {
+        let cluster = Cluster::new(1, Shape::roomy(5));
+        let size_bytes = (BLOCK_BYTES as u64) << 20;
+        let growth = GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() };
+        let volume = cluster.create_volume("disk", 256, Policy::new(3, None).unwrap(), false);
+        write(&cluster, 0..1, OLD);
+        restore_after_doing(&cluster, false, || {
+            cluster.ask(&growth).unwrap();
+            let client = connect(&cluster);
+            let written = client.write(block * BLOCK_BYTES as u64, vec![NEW; bytes].into());
+            cluster.wait("a write", written).unwrap();
+        });
+        accept_loss(&cluster);
+        assert_eq!(read(&cluster, 0), Some(OLD));
+        cluster.snapshot(&volume, "a");
+        restart_gateway(&cluster);
+        cluster.ask(&growth).unwrap();
+        assert_eq!(read(&cluster, block), Some(0));
+    }
+}
+
+/// The old blocks stay where they were. These blocks and the checkpoint are in another extent, which goes.
+fn restored_after_cleaning(blocks: Range<u64>) -> Cluster {
+    let cluster = settled_volume(1);
+    write(&cluster, blocks.clone(), NEW);
+    restart_gateway(&cluster);
+    restore_after_doing(&cluster, true, || clean_away(&cluster, blocks));
+    cluster
+}
+
+/// The same pieces are left whether or not block 48 was overwritten, so nothing can say whether they are current.
+#[test]
+fn a_volume_whose_checkpoint_is_gone_gives_errors_even_after_its_loss_is_accepted_and_says_why() {
+    for blocks in [64..120, 48..104] {
+        let cluster = restored_after_cleaning(blocks);
+        assert_eq!(read(&cluster, 48), None);
+        accept_loss(&cluster);
+        assert_eq!(read(&cluster, 48), None);
+        let says_so = |warning: &Warning| warning.message.contains("checkpoint is on no node");
+        cluster.wait_until("status to say so", || cluster.status().warnings.iter().any(says_so));
+    }
+}
+
+#[test]
+fn the_drain_of_a_node_that_is_listed_for_an_extent_that_has_gone_says_so() {
+    let cluster = restored_after_cleaning(64..120);
+    cluster.ask(&word(&cluster)).unwrap();
+    cluster.ask(&DrainNode { name: cluster.extents()[1].nodes[0].clone() }).unwrap();
+    cluster.world.run_for(120 * SECOND);
+    assert!(warns(&cluster, WarningCode::NodeDrainStuck));
+}
+
+#[test]
+fn the_drain_of_a_node_with_an_open_extent_that_waits_for_a_loss_to_be_accepted_says_so() {
+    let cluster = settled_volume(1);
+    write(&cluster, 48..104, NEW);
+    restore_after_doing(&cluster, true, || clean_away(&cluster, 48..104));
+    assert_eq!(read(&cluster, 48), None);
+    let name = cluster.extents()[1].nodes[0].clone();
+    cluster.ask(&DrainNode { name: name.clone() }).unwrap();
+    cluster.wait_until("status to say why", || warns(&cluster, WarningCode::NodeDrainStuck));
+    accept_loss(&cluster);
+    let is_empty = || cluster.status().nodes.iter().any(|it| it.name == name && it.used_bytes == 0);
+    cluster.wait_until("the drain to end", is_empty);
+}
