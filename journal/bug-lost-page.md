@@ -49,7 +49,7 @@ That gives nothing up. A page that is only slow is still waited for, and so is a
 
 ## What was left
 
-[Stand-ins for lost pages](lost-slots.md) have since ended all of this.
+[Placeholders for lost pages](lost-slots.md) have since ended all of this.
 
 Extents that hold blocks of a lost page keep their garbage.
 

@@ -19,9 +19,9 @@ Only the last was built. The others were argued.
 ## Decisions
 
 - **A salvage runs twice.** The first run fails with the list of lost slots, and the second must mark exactly those. So the controller's record is covered by the job's check, and a mark that a node forges loses no block.
-- **Only a bad checksum gives a slot up.** Silence and other errors do not, unless the piece is missing or its node is lost.
+- **Only a bad checksum gives a slot up.** Silence and other errors do not, unless the piece's node or disk is lost.
 - **The controller cannot read a map, so owners survey theirs.** The answers name the ranges, or show that the slots were garbage, which frees the old pieces. They are not recorded, so each term asks again.
-- **A lost page gets a stand-in whose entries say "lost".** It had been thought that this needs an operator's word, since the page may return. It does not if the summary remembers where the page was, and all that it referred to stays counted as live.
+- **A lost page gets a placeholder whose entries say "lost".** It had been thought that this needs an operator's word, since the page may return. It does not if the summary remembers where the page was, and all that it referred to stays counted as live.
   Once nothing needs the page, the owner counts its whole map afresh.
 - **Other work waits only for repairs that can succeed.** The good pieces of an extent with too few of them are moved alone, so that drains end.
 
@@ -42,6 +42,7 @@ A search for a flipped bit that makes the checksum fit would have saved them in 
 
 - **The review's script passed with 4+2, which it should not have.** It rots the first node on whose disk it finds the block, and that was often a deleted copy from before the encoding. The figures above rot the piece that the stripe's geometry names.
 - **Moving good pieces alone made the controller panic.** A plan may send a good piece to the node of a bad one that is leaving too. With the bad one staying, the layout had a node twice. Random seed 66 and the controller's random histories found it.
+- **A late disk turned a wait into an error.** Its pieces count as missing at once, so that repair begins, and a salvage did without them too. In random seed 188 the other copy had rotted, and a read got EIO 2.6 s after its node had started without the disk. A salvage now waits `rebuild_after` for a disk, as for a node.
 - **The first checker only counted errors,** and excused any number of them once a page had rotted. It now works out from the disks which blocks are gone: the rotten one, those of dead nodes in its row, and those under a rotten page that no later write has replaced.
 - **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
 

@@ -1,21 +1,23 @@
 //! Decides when an extent is [salvaged](weir_wire::lost_slots), and keeps the pieces of its former layouts.
 //!
 //! A salvage is a repair that replaces every piece. One is due when an ordinary repair has met a slot that it cannot read,
-//! and again when a piece has returned that the last salvage had to do without. It never goes without a node that is
-//! merely away.
+//! and again when a piece has returned that the last salvage had to do without. It never goes without a node or a disk
+//! that is merely away.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
 use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
+use weir_host::Instant;
 use weir_wire::control::Extent;
 use weir_wire::lost_slots::{Former, Losses, LostSlots, Remnant, Salvage};
 use weir_wire::node::{Holding, JobError, Source};
 use weir_wire::status::NodeState;
 
+use crate::context::Context;
 use crate::extents::{is_open, slots};
-use crate::membership::{Membership, PieceFault};
+use crate::membership::{Membership, Node, PieceFault};
 
 #[derive(Default)]
 pub struct Salvages {
@@ -26,12 +28,20 @@ pub struct Salvages {
     /// The extents with lost slots that are not known to be garbage.
     harmed: BTreeSet<ExtentId>,
     former_pieces: FxHashMap<PieceId, FormerPiece>,
+    /// The nodes that have a disk which is missing or has failed, and since when.
+    lacking_disks: BTreeMap<NodeId, Instant>,
+    /// Those of them that have lacked one for `rebuild_after`.
+    overdue: BTreeSet<NodeId>,
 }
 
 struct FormerPiece {
     node: NodeId,
     /// Whether its node had it when it was last asked.
     is_held: bool,
+}
+
+fn lacks_a_disk(node: &Node) -> bool {
+    node.disks.reports.iter().any(|disk| disk.state.is_lost())
 }
 
 pub fn formers_of(extent: &Extent) -> &[Former] {
@@ -72,6 +82,22 @@ impl Salvages {
 
     pub fn keeps(&self, piece: PieceId) -> bool {
         self.former_pieces.contains_key(&piece)
+    }
+
+    pub fn watch_disks(&mut self, cx: &Context, nodes: &Membership) {
+        let since = |id| self.lacking_disks.get(&id).copied().unwrap_or(cx.now);
+        let lacking = nodes.iter().filter(|(_, node)| lacks_a_disk(node));
+        self.lacking_disks = lacking.map(|(id, _)| (id, since(id))).collect();
+        let overdue =
+            self.lacking_disks.iter().filter(|&(_, &since)| cx.now - since >= cx.config.rebuild_after);
+        self.overdue = overdue.map(|(&id, _)| id).collect();
+    }
+
+    /// Whether the piece is missing, and not just on a disk that may be late.
+    pub(super) fn has_vanished(&self, nodes: &Membership, piece: Piece) -> bool {
+        let node = &nodes[piece.node];
+        node.faults.get(&piece.id) == Some(&PieceFault::Missing)
+            && (!lacks_a_disk(node) || self.overdue.contains(&piece.node))
     }
 
     /// Follows a change of an extent's record. There is no `old` one when a term begins, and no `new` one after a deletion.
@@ -130,10 +156,10 @@ impl Salvages {
     pub(super) fn due(&self, nodes: &Membership, id: ExtentId, extent: &Extent) -> Option<Vec<PieceId>> {
         self.gate?;
         let pieces = extent.layout.pieces();
-        let fault_of = |piece: &Piece| nodes[piece.node].faults.get(&piece.id).copied();
         let is_absent = |piece: &&Piece| {
             nodes[piece.node].state == NodeState::Lost
-                || matches!(fault_of(piece), Some(PieceFault::Missing | PieceFault::Wrong))
+                || nodes[piece.node].faults.get(&piece.id) == Some(&PieceFault::Wrong)
+                || self.has_vanished(nodes, **piece)
         };
         let needed = extent.layout.scheme().data_pieces();
         let is_beyond_repair = self.wanted.contains_key(&id) && nodes.good_pieces(extent) < needed;

@@ -14,7 +14,6 @@ use weir_wire::lost_slots::{Harm, Survey, Surveyed};
 
 use super::{Repairs, Resources, formers_of};
 use crate::context::Context;
-use crate::membership::PieceFault;
 use crate::ownership::{Sessions, Volumes};
 use crate::versions::{VersionKind, Versions};
 
@@ -62,8 +61,7 @@ fn harm_to(env: &Resources, id: ExtentId) -> Option<Harm> {
     let losses = extent.losses.get().filter(|losses| !losses.are_garbage);
     // Until a restore is finished, another backup may show that nothing is lost.
     let is_gone = |piece: &&Piece| {
-        let node = &env.nodes[piece.node];
-        (node.record.forgotten || node.faults.get(&piece.id) == Some(&PieceFault::Missing))
+        (env.nodes[piece.node].record.forgotten || env.jobs.salvages.has_vanished(env.nodes, **piece))
             && !env.space.must_keep(piece.id)
     };
     let (scheme, gone) = (extent.layout.scheme(), extent.layout.pieces().iter().filter(is_gone));

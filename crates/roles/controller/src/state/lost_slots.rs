@@ -27,6 +27,7 @@ impl ControllerState {
 
     pub(super) fn watch_losses(&mut self) {
         self.jobs.salvages.gate = Gate::open(self.cell.cluster_version()).ok();
+        self.jobs.salvages.watch_disks(&self.cx, &self.nodes);
         if !self.nodes.may_change_disks(self.cx.now, &self.cell) {
             return;
         }

@@ -1,6 +1,6 @@
-//! Stand-ins for pages of the map that no piece can supply. Nothing here does I/O.
+//! Placeholders for pages of the map that no piece can supply. Nothing here does I/O.
 //!
-//! Every entry of a stand-in says [lost](Location::lost), so its blocks give errors, and can be written and trimmed like
+//! Every entry of a placeholder says [lost](Location::lost), so its blocks give errors, and can be written and trimmed like
 //! any others. That gives nothing up. The summary remembers where the page was, and all that it referred to is still
 //! counted as live. If the page returns, it fills in the entries that still say lost.
 //!
@@ -45,9 +45,9 @@ impl BlockMap {
         self.summary.losses.get().is_some_and(|losses| losses.pages.values().any(|&it| it == Some(at)))
     }
 
-    /// Puts a stand-in in the place of a page, in a volume of so many `blocks`. Returns whether the page is no longer
+    /// Replaces a page by a placeholder, in a volume of so many `blocks`. Returns whether the page is no longer
     /// missing.
-    pub(super) fn stand_in_for(&mut self, gate: Gate<10>, missing: Missing, blocks: u64) -> bool {
+    pub(super) fn put_placeholder(&mut self, gate: Gate<10>, missing: Missing, blocks: u64) -> bool {
         let (key, under) = (missing.key, missing.key.blocks());
         if self.page(key).err() != Some(missing) {
             return true;
@@ -92,7 +92,7 @@ impl BlockMap {
         may
     }
 
-    /// Takes in a lost page that has returned, or with `None` an empty one. A leaf's stand-in must be pinned and loaded.
+    /// Takes in a lost page that has returned, or with `None` an empty one. A leaf's placeholder must be pinned and loaded.
     pub(super) fn bring_back(
         &mut self,
         key: PageKey,

@@ -12,7 +12,7 @@ use crate::extents::Location;
 use crate::fetch::{Failure, Retry};
 
 impl PagedMap {
-    /// Returns when a page that could not be read is worth trying again, or has been given a stand-in.
+    /// Returns when a page that could not be read is worth trying again, or has been given a placeholder.
     pub(super) async fn after_failure(
         &self,
         retry: &mut Retry,
@@ -25,16 +25,16 @@ impl PagedMap {
             true => Err(IoError::Unreadable),
             false => retry.after(&self.extent_reader, missing.location, failure).await,
         };
-        if outcome == Err(IoError::Unreadable) && self.stand_in_for(missing) { Ok(()) } else { outcome }
+        if outcome == Err(IoError::Unreadable) && self.put_placeholder(missing) { Ok(()) } else { outcome }
     }
 
-    fn stand_in_for(&self, missing: Missing) -> bool {
+    fn put_placeholder(&self, missing: Missing) -> bool {
         let ownership = &self.ownership;
         // A page that has gone since a backup shows that later writes are lost, which a recovery must not pass over.
         let needs_operator = ownership.is_recovering() && self.extent_reader.is_from_backup(missing.location);
         let may_change = !ownership.info.is_snapshot && !needs_operator;
         let gate = Gate::open(ownership.cell.settings().cluster_version).ok().filter(|_| may_change);
-        gate.is_some_and(|gate| self.borrow_mut().stand_in_for(gate, missing, ownership.blocks()))
+        gate.is_some_and(|gate| self.borrow_mut().put_placeholder(gate, missing, ownership.blocks()))
     }
 
     /// Returns the slots from `first` on that are marked lost, and are known to have held pages. A checkpoint's pages lie

@@ -13,7 +13,7 @@ impl BlockMap {
     /// Takes the unchanged pages out of a map that is no longer used. No checkpoint may have been left unfinished,
     /// since the map would treat that checkpoint's pages as stored.
     pub fn take_warm_pages(&mut self) -> WarmPages {
-        // The stand-in for a lost index page is not among the changed pages until one of its leaves has been stored.
+        // The placeholder for a lost index page is not among the changed pages until one of its leaves has been stored.
         let is_plain = self.broken.is_none() && !self.summary.is_overcounted();
         let unchanged = self.pages.keys().filter(|key| is_plain && !self.changed.contains(key));
         let mut stored: Vec<_> =

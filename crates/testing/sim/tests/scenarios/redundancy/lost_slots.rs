@@ -114,6 +114,27 @@ fn no_slot_is_given_up_while_a_node_that_may_have_it_is_only_away() {
 }
 
 #[test]
+fn a_slot_is_given_up_only_once_a_disk_that_may_have_it_has_been_away_for_long() {
+    for returns in [true, false] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 100 * SECOND, ..Shape::roomy(6) });
+        let (disk, nodes) = (settled(&cluster, copies(2)), cluster.first_extent_nodes());
+        disk.rot(nodes[0], 0);
+        cluster.process(Node(nodes[1])).crash();
+        cluster.drives_of(nodes[1], "slow").iter().for_each(|drive| drive.unplug());
+        cluster.ensure_running(Node(nodes[1]));
+        let client = disk.connect();
+        let mut read = Box::pin(client.read(0, 4096));
+        assert!(cluster.world.try_block_on(90 * SECOND, &mut read).is_none());
+        assert!(!cluster.status().warns(WarningCode::BlocksLost));
+        if returns {
+            cluster.heal_disks(nodes[1]);
+        }
+        assert_eq!(cluster.wait("a read", read).ok(), returns.then(|| disk.contents(0).into()));
+        until_whole(&cluster);
+    }
+}
+
+#[test]
 fn a_slot_that_has_rotted_in_every_copy_keeps_no_old_piece() {
     let cluster = cell(true);
     let disk = settled(&cluster, copies(3));
