@@ -20,6 +20,7 @@ use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::loss::ReportLoss;
 use crate::lost_slots::{Losses, Survey, Surveyed};
+use crate::signing::{Sign, Signed};
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
 use crate::versions::{
@@ -54,6 +55,7 @@ crate::service! {
         343: FinishFlatten by Gateway => Answer<Result<VolumeInfo, Refusal>>,
         350: Squeeze by Gateway => Answer<Result<Squeezed, Refusal>>,
         355: Examined by Gateway => Answer<()>,
+        700: Signed by Gateway => Answer<()>,
         371: ReportLoss by Gateway => Answer<Result<ExtentNumber, Refusal>>,
         381: AskForHandOver by Gateway => Answer<()>,
         385: Leave by Gateway => Answer<()>,
@@ -420,12 +422,13 @@ pub enum Notification {
     /// If a [`Whom`] is given, the gateway first disconnects those clients. So it does with all clients of a volume
     /// that is described as deleted.
     ListClients(PollId, Vec<VolumeInfo>, Option<Whom>),
-    /// The pieces of a sealed and signed extent disagree. It comes with its creator's identifier. The gateway reads them
+    /// The pieces of a sealed extent may disagree. It comes with its creator's identifier. The gateway reads them
     /// all, and answers with [`Examined`].
     Examine(Gate<9>, VolumeId, Extent),
     /// Other nodes cannot call this one. The gateway tries, and names it in [`Renew::unreached_nodes`] for as long as it fails.
     TryNode(Gate<9>, NodeId),
     Survey(Survey),
+    Sign(Box<Sign>),
 }
 
 /// After this long a gateway reports what it has found so far.
@@ -444,7 +447,8 @@ pub struct Examined {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Findings {
-    /// These have served other bytes than the signed slots call for.
+    /// These have served other bytes than the signatures call for, or without those, than most pieces agree on. If
+    /// too few agree, all are named.
     pub false_pieces: Vec<PieceId>,
     /// Whether all of the other pieces have been read, and are true.
     pub is_complete: bool,
@@ -647,7 +651,8 @@ pub struct Extent {
     /// The length that it was sealed at, if it has been squeezed since. Its pieces then begin with a
     /// [`SlotBitmap`](weir_core::SlotBitmap), and the length in its state is what they hold now, with that bitmap.
     pub squeezed_from: Option<u32>,
-    /// Gateways sign its slots with this. It has none if it was opened without credentials, or before version 9.
+    /// Gateways sign its slots with this. One that was opened without credentials, or before version 9, has none
+    /// until it has been [rewritten](Sign).
     pub key: Added<9, ExtentKey>,
     /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
     pub bitmap_signature: Added<9, NonZeroU64>,

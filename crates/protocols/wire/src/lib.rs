@@ -26,6 +26,7 @@ pub mod rpc;
 #[cfg(test)]
 mod samples;
 pub mod seen;
+pub mod signing;
 pub mod slow;
 pub mod snapshots;
 pub mod status;

@@ -37,6 +37,8 @@ pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use full::run_full;
 pub use guest::{Guest, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
-pub use run::{Report, replay_command, run, run_with_checked_jobs, run_with_snapshots};
+pub use run::{
+    Report, replay_command, run, run_with_checked_jobs, run_with_late_signatures, run_with_snapshots,
+};
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{BootFigures, BootTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial};

@@ -69,6 +69,9 @@ struct Kind {
     /// A volume is damaged beyond its policy, until the dead nodes return.
     #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked"])]
     beyond: bool,
+    /// Runs clusters that get credentials under load, and then sign what they had written.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked"])]
+    signed_late: bool,
 }
 
 impl Kind {
@@ -76,6 +79,7 @@ impl Kind {
         match (self.cells, self.snapshots) {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.beyond => println!("{} blocks were lost", weir_sim::run_beyond_tolerance(seed)),
+            _ if self.signed_late => println!("{:?}", weir_sim::run_with_late_signatures(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -91,6 +95,7 @@ impl Kind {
             (self.full, "--full"),
             (self.checked, "--checked"),
             (self.beyond, "--beyond"),
+            (self.signed_late, "--signed-late"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

@@ -40,23 +40,35 @@ pub fn replay_command(seed: u64) -> String {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run(seed: u64) -> Report {
-    run_seed(seed, false, false)
+    run_seed(seed, false, Credentials::Never)
 }
 
 /// Runs the same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
 pub fn run_with_snapshots(seed: u64) -> Report {
-    run_seed(seed, true, false)
+    run_seed(seed, true, Credentials::Never)
 }
 
 /// Runs a cluster whose controllers check the work of jobs, as they do with credentials. Odd seeds use snapshots.
 pub fn run_with_checked_jobs(seed: u64) -> Report {
-    run_seed(seed, seed % 2 == 1, true)
+    run_seed(seed, seed % 2 == 1, Credentials::Always)
 }
 
-fn run_seed(seed: u64, has_snapshots: bool, checks_jobs: bool) -> Report {
+/// Runs a cluster that gets credentials under load, so that the faults meet the signing of what it had written.
+pub fn run_with_late_signatures(seed: u64) -> Report {
+    run_seed(seed, seed % 2 == 1, Credentials::Late)
+}
+
+#[derive(Clone, Copy, PartialEq)]
+enum Credentials {
+    Never,
+    Always,
+    Late,
+}
+
+fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials) -> Report {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let tight = rng.random_bool(0.3);
-    let mut shape = Shape { checks_jobs, ..Shape::random(rng, tight) };
+    let mut shape = Shape { checks_jobs: credentials == Credentials::Always, ..Shape::random(rng, tight) };
     if has_snapshots {
         shape.keep_deleted = rng.one_of(Shape::TIMES_TO_KEEP_DELETED);
     }
@@ -102,6 +114,9 @@ fn run_seed(seed: u64, has_snapshots: bool, checks_jobs: bool) -> Report {
         snapshots.iter().for_each(SnapshotLoad::burst);
         cluster.world.run_for(rng.duration_up_to(Duration::from_secs(3)));
         cluster.check_headroom();
+    }
+    if credentials == Credentials::Late {
+        cluster.begin_checking_jobs();
     }
     let mut nemesis = Nemesis::new(&cluster, &volumes, &workloads, snapshots.as_ref(), faults);
     for _ in 0..rng.one_of([0, 0, 1, 2]) {

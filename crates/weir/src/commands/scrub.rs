@@ -27,14 +27,13 @@ impl Args {
 
 fn verdict(report: ScrubReport) -> String {
     let gap = match report.left_out.get() {
-        Some(LeftOut { nodes: 0, stripes: 0 }) => None,
+        None | Some(LeftOut { nodes: 0, stripes: 0 }) => None,
         Some(&LeftOut { nodes, stripes }) => Some(format!(
             "It left out the pieces of {} and the parity of {}. Scrub again once all nodes are up and nothing is \
              being repaired or moved.",
             count(nodes, "node"),
             count(stripes, "stripe")
         )),
-        None => Some("Until the upgrade is finished, it cannot tell whether it has left out a node.".into()),
     };
     let found = match (report.damaged_pieces, &gap) {
         (0, None) => "Scrubbed: nothing is damaged.".into(),

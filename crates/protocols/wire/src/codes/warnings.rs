@@ -60,8 +60,10 @@ codes! {
         TooFewPieces = "too_few_pieces",
         /// Stripes disagree with their parity, and a gateway is looking for the false piece.
         ParityMismatch = "parity_mismatch",
-        /// Stripes disagree with their parity, and Weir cannot tell which piece is false.
+        /// The pieces of unsigned extents disagree, and Weir cannot tell which is false.
         ParityMismatchUnrepairable = "parity_mismatch_unrepairable",
+        /// In a cluster with credentials, older data has not been rewritten with signatures yet.
+        UnsignedData = "unsigned_data",
         /// What a node has built has failed its check. The old pieces are kept.
         JobFailedCheck = "job_failed_check",
         /// Some extents have two pieces in one failure domain.

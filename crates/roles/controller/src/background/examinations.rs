@@ -1,4 +1,5 @@
-//! Has a gateway find out which piece of a signed extent is false, when a scrub or a job says that they disagree.
+//! Has a gateway find out which piece of an extent is false, when a scrub or a job says that they disagree. A scrub
+//! also has it compare the copies of each extent that still lacks signatures.
 //!
 //! No node's word can decide that, and only a gateway may both read slots and check their signatures. Until one has, every
 //! piece is kept. One extent is examined at a time, so a node that gives false alarms causes little work. A failover loses
@@ -12,6 +13,7 @@ use weir_core::{ExtentId, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{EXAMINED_WITHIN, Extent, Notification};
 
+use super::signing::lacks_signatures;
 use crate::context::Context;
 use crate::extents::{Extents, is_open};
 use crate::ownership::Sessions;
@@ -25,7 +27,11 @@ pub struct Examinations {
     asked: Option<(SessionId, Instant)>,
 }
 
-pub fn can_be_examined(extent: &Extent) -> bool {
+pub fn can_be_examined(cx: &Context, extent: &Extent) -> bool {
+    is_signed(extent) || lacks_signatures(cx, extent)
+}
+
+pub fn is_signed(extent: &Extent) -> bool {
     extent.key.get().is_some() && !is_open(extent)
 }
 
@@ -34,6 +40,10 @@ impl Examinations {
         if self.wanted.insert(id) {
             self.queue.push_back(id);
         }
+    }
+
+    pub fn is_wanted(&self, id: ExtentId) -> bool {
+        self.wanted.contains(&id)
     }
 
     /// Whether the extent is in the queue, and a gateway is working through that.
@@ -56,7 +66,7 @@ impl Examinations {
             self.queue.rotate_left(1);
         }
         while let Some(&id) = self.queue.front() {
-            let Some(extent) = extents.get(&id).filter(|extent| can_be_examined(extent)) else {
+            let Some(extent) = extents.get(&id).filter(|extent| can_be_examined(cx, extent)) else {
                 self.end_first();
                 continue;
             };

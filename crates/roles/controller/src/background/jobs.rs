@@ -16,7 +16,7 @@ use weir_core::compat::Added;
 use weir_core::{ExtentId, Layout, NodeId, Piece, PieceId, Scheme, SessionId, Urgency, slot};
 use weir_host::Instant;
 use weir_wire::Warning;
-use weir_wire::control::{Extent, ExtentState};
+use weir_wire::control::{Extent, ExtentKey, ExtentState};
 use weir_wire::log_end::SPARE;
 use weir_wire::lost_slots::Losses;
 use weir_wire::node::{Announce, Build, Class, JobError, Selection, Source, Target, Witness};
@@ -25,7 +25,7 @@ use super::checks::{Check, CheckFailure, Evidence, FailedChecks};
 use super::repair::Charge;
 use super::salvage::Salvages;
 use crate::context::{Context, NodeCommand};
-use crate::extents::{Extents, is_open, slots};
+use crate::extents::{Extents, is_open, piece_bytes, slots};
 use crate::membership::Membership;
 use crate::ownership::Sessions;
 use crate::space::SpaceAccounts;
@@ -48,11 +48,13 @@ pub enum Kind {
     Squeeze,
     /// This rewrites an extent for a new policy.
     Convert,
+    /// This gives an extent signatures. A gateway does it, and the node of the first new piece counts as its worker.
+    Sign,
 }
 
 impl Kind {
     /// These replace all of an extent's pieces, and need room for the new ones beside the old.
-    pub const REWRITES: [Kind; 3] = [Kind::Encode, Kind::Squeeze, Kind::Convert];
+    pub const REWRITES: [Kind; 4] = [Kind::Encode, Kind::Squeeze, Kind::Convert, Kind::Sign];
 
     pub fn is_rewrite(self) -> bool {
         Self::REWRITES.contains(&self)
@@ -72,6 +74,7 @@ pub struct Job {
     pub piece_bytes: u64,
     /// The length of the extent in the new layout.
     pub slots: u32,
+    key: Added<9, ExtentKey>,
     /// The signature of the bitmap that the extent will then begin with, if it has both a bitmap and a key.
     bitmap_signature: Added<9, NonZeroU64>,
     /// What the extent will have lost, if the job is a salvage.
@@ -135,6 +138,7 @@ impl Job {
         let new = Extent {
             version: old.version + 1,
             layout: self.layout.clone(),
+            key: self.key,
             state: ExtentState::Sealed { slots: self.slots },
             squeezed_from: old.squeezed_from.or((self.kind == Kind::Squeeze).then_some(slots(old))),
             bitmap_signature: self.bitmap_signature,
@@ -373,6 +377,7 @@ impl Jobs {
             kind,
             extent: id,
             version: extent.version,
+            key: extent.key,
             worker,
             layout,
             new_pieces,
@@ -388,6 +393,47 @@ impl Jobs {
             let turn = self.serial as usize;
             job.check = Check::plan((&job, &mut build), extent, nodes, &self.failed_checks, turn);
         }
+        let job_id = self.enter(space, job);
+        cx.send(worker, NodeCommand::Build(job_id, build));
+    }
+
+    /// Enters a job that the caller gives to a gateway.
+    pub(super) fn enter_signing(
+        &mut self,
+        space: &mut SpaceAccounts,
+        id: ExtentId,
+        extent: &Extent,
+        key: ExtentKey,
+        layout: Layout,
+    ) -> JobId {
+        self.building.extend(layout.pieces().iter().map(|piece| (piece.node, piece.id)));
+        let job = Job {
+            kind: Kind::Sign,
+            extent: id,
+            version: extent.version,
+            key: Added::always(key),
+            worker: layout.pieces()[0].node,
+            new_pieces: layout.pieces().to_vec(),
+            layout,
+            piece_bytes: piece_bytes(extent),
+            slots: slots(extent),
+            bitmap_signature: Added::default(),
+            losses: None,
+            charge: None,
+            check: None,
+        };
+        self.enter(space, job)
+    }
+
+    /// Takes in what a gateway has answered about such a job. Returns its extent, unless it has been abandoned.
+    pub fn note_signed(&mut self, job_id: JobId, bitmap_signature: Option<NonZeroU64>) -> Option<ExtentId> {
+        let job = self.all.get_mut(&job_id)?;
+        job.bitmap_signature = bitmap_signature.map(Added::always).unwrap_or_default();
+        Some(job.extent).filter(|extent| self.by_extent.get(extent) == Some(&job_id))
+    }
+
+    fn enter(&mut self, space: &mut SpaceAccounts, job: Job) -> JobId {
+        let Job { kind, extent: id, worker, piece_bytes, .. } = job;
         // A repair's targets have been in the space map since they were planned.
         if kind.is_rewrite() {
             space.reserve_rewrite(&job.layout, piece_bytes);
@@ -400,7 +446,7 @@ impl Jobs {
         let other = self.by_extent.insert(id, job_id);
         assert!(other.is_none(), "extent {id} has two jobs");
         self.all.insert(job_id, job);
-        cx.send(worker, NodeCommand::Build(job_id, build));
+        job_id
     }
 
     /// Returns the calls that must be answered before the worker is given the job.

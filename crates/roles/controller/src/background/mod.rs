@@ -25,6 +25,7 @@ mod rescue;
 mod rewrites;
 mod salvage;
 mod scrub;
+mod signing;
 mod squeezing;
 mod surveys;
 mod unsorted;

@@ -1,4 +1,4 @@
-//! The queues of extents that are to get a whole new layout: by encoding, by squeezing, or for a new policy.
+//! The queues of extents that are to get a whole new layout: by encoding, by squeezing, by signing, or for a new policy.
 
 use weir_core::{ExtentId, Lineage, NodeId};
 use weir_host::Instant;
@@ -7,6 +7,7 @@ use weir_placement::Nodes;
 use super::conversion::Conversions;
 use super::encoding::Encoding;
 use super::optional_pace::OptionalPace;
+use super::signing::Signing;
 use super::squeezing::Squeezing;
 use super::unsorted::Unsorted;
 use super::{FailureCause, Job, Jobs, Kind, Repairs, Resources};
@@ -20,13 +21,14 @@ use crate::versions::Versions;
 
 const JOBS_PER_NODE: (usize, usize) = (2, 8);
 
-/// The three kinds of rewrite share the nodes' time, and an extent that leaves the table leaves their queues.
+/// The four kinds of rewrite share the nodes' time, and an extent that leaves the table leaves their queues.
 #[derive(Default)]
 pub struct Rewrites {
     pub(super) encoding: Encoding,
     pub(super) squeezing: Squeezing,
     pub(super) conversions: Conversions,
     pub(super) optional_pace: OptionalPace,
+    pub signing: Signing,
     pub unsorted: Unsorted,
 }
 
@@ -47,6 +49,7 @@ impl Rewrites {
     ) {
         self.consider_for_encoding(cx, volumes, versions, extents, id, cx.now);
         self.consider_for_conversion(cx, volumes, versions, extents, space, id);
+        self.signing.consider(cx, id, &extents[&id]);
     }
 
     /// Moves extents whose policy has changed to the right queues.
@@ -80,6 +83,7 @@ impl Rewrites {
     pub fn withdraw(&mut self, extents: &Extents, id: ExtentId) {
         self.withdraw_from_encoding(extents, id);
         self.conversions.withdraw(id);
+        self.signing.withdraw(id);
     }
 
     pub fn start_rewrites(&mut self, env: &mut Resources, repairs: &Repairs) {
@@ -104,6 +108,10 @@ impl Rewrites {
             Kind::Convert => self.conversions.note_failure(cx.now),
             // The snapshot's owner will ask again.
             Kind::Squeeze => self.consider_for_encoding(cx, volumes, versions, extents, job.extent, cx.now),
+            Kind::Sign => {
+                self.signing.note_failure(cx.now);
+                self.consider_for_encoding(cx, volumes, versions, extents, job.extent, cx.now);
+            }
             Kind::Repair | Kind::Move => unreachable!("a repair is not a rewrite"),
         }
     }

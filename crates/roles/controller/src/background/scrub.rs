@@ -1,4 +1,5 @@
 //! Looks for damage: nodes verify their pieces' checksums, and stripes are checked for parity that disagrees.
+//! Copies that still lack signatures are compared.
 //!
 //! A background scrub goes round for ever at a pace that covers everything in [`BACKGROUND_PERIOD`]. Each term
 //! starts it at a random place, so frequent failovers leave no part out. A pass is asked for, and runs at full speed.
@@ -16,7 +17,8 @@ use weir_wire::control::{Extent, Findings};
 use weir_wire::node::{CheckParity, JobError, Scrub, Scrubbed};
 use weir_wire::status::{LeftOut, NodeState, ScrubReport};
 
-use super::examinations::can_be_examined;
+use super::examinations::{can_be_examined, is_signed};
+use super::signing::lacks_signatures;
 use super::{Examinations, Jobs, Repairs};
 use crate::context::{Context, NodeCommand};
 use crate::extents::{Extents, is_open};
@@ -62,7 +64,7 @@ struct Pass {
     /// The last extent whose parity has been looked at. The outer option is None once all of them have been.
     parity_after: Option<Option<ExtentId>>,
     parity_checks: usize,
-    /// The signed stripes that it has found to disagree. It waits for their examination, if a gateway runs.
+    /// The stripes that it has found to disagree, and the copies to compare. It waits for their examination, if a gateway runs.
     disputed: Vec<ExtentId>,
     /// The nodes that have not checked all of their pieces, and have been given up.
     left_out_nodes: Vec<NodeId>,
@@ -73,7 +75,7 @@ struct Pass {
 pub struct Scrubbing {
     report: ScrubReport,
     pub examinations: Examinations,
-    /// Stripes whose data disagrees with their parity, while it is not known which piece is wrong. They are
+    /// Extents whose pieces disagree, while it is not known which piece is wrong. They are
     /// recorded, since a background scrub would take up to two weeks to find them again.
     inconsistent: BTreeSet<ExtentId>,
     /// The pieces that are on record as wrong, so that no later term rebuilds anything from them.
@@ -185,12 +187,17 @@ impl Scrubbing {
             node.is_up() || is_awaited
         });
 
+        for id in pass.disputed.extract_if(.., |id| !self.examinations.is_in_hand(*id)) {
+            let is_left_out = self.examinations.is_wanted(id) && !self.inconsistent.contains(&id);
+            pass.left_out_stripes += u64::from(is_left_out);
+        }
+
         // Checksums come first, because a stripe with a damaged piece is repaired and not compared.
         let concurrency = 2 * nodes.iter().filter(|(_, node)| node.is_up()).count().max(1);
         for _ in 0..MAX_EXTENTS_PER_STEP {
-            let Some(after) =
-                pass.parity_after.filter(|_| pass.cursors.is_empty() && pass.parity_checks < concurrency)
-            else {
+            let Some(after) = pass.parity_after.filter(|_| {
+                pass.cursors.is_empty() && pass.parity_checks + pass.disputed.len() < concurrency
+            }) else {
                 break;
             };
             let next = extents.after(after).next();
@@ -204,9 +211,11 @@ impl Scrubbing {
                 pass.parity_checks += 1;
             } else if old.is_some_and(|(_, extent)| is_sealed_stripe(extent)) {
                 pass.left_out_stripes += 1;
+            } else if let Some((&id, _)) = old.filter(|(_, extent)| lacks_signatures(cx, extent)) {
+                self.examinations.want(id);
+                pass.disputed.push(id);
             }
         }
-        pass.disputed.retain(|&id| self.examinations.is_in_hand(id));
         if pass.parity_after.is_some() || pass.parity_checks > 0 || !pass.disputed.is_empty() {
             return Some(pass);
         }
@@ -260,6 +269,10 @@ impl Scrubbing {
             cx.send_all(
                 next.and_then(|(&id, extent)| parity_check(cx.now, nodes, jobs, repairs, id, extent, None)),
             );
+            let is_to_compare = |extent| !is_sealed_stripe(extent) && lacks_signatures(cx, extent);
+            if let Some((&id, _)) = next.filter(|(_, extent)| is_to_compare(extent)) {
+                self.examinations.want(id);
+            }
             self.parity_after = next.map(|(&id, _)| id);
             self.parity_not_before =
                 Some(if step == MAX_BACKGROUND_STEPS { cx.now } else { not_before + pause * step });
@@ -330,20 +343,25 @@ impl Scrubbing {
             }
         };
         // Parity that is rebuilt from false data no longer leads back to the true data.
-        let is_signed = can_be_examined(checked);
+        let is_signed = is_signed(checked);
         let is_in_doubt = is_inconsistent || wrong.len() >= if is_signed { 1 } else { parity.len().max(2) };
         self.report.damaged_pieces += if is_in_doubt { 1 } else { wrong.len() as u64 };
         if is_in_doubt {
-            tracing::error!(%extent, "a stripe's data disagrees with its parity");
-            if self.inconsistent.insert(extent) {
-                cx.put(Key::Inconsistent(extent), &());
-            }
+            self.record_inconsistency(cx, extent);
         }
-        if is_signed && self.inconsistent.contains(&extent) {
+        if can_be_examined(cx, checked) && self.inconsistent.contains(&extent) {
             self.examinations.want(extent);
+            let current = self.pass.as_mut().filter(|current| Some(current.number) == pass);
             current.into_iter().for_each(|current| current.disputed.push(extent));
         }
         if is_in_doubt { Vec::new() } else { wrong }
+    }
+
+    pub fn record_inconsistency(&mut self, cx: &mut Context, extent: ExtentId) {
+        tracing::error!(%extent, "an extent's data disagrees with its parity or its copy");
+        if self.inconsistent.insert(extent) {
+            cx.put(Key::Inconsistent(extent), &());
+        }
     }
 
     /// Returns the pieces that are to be rebuilt. None is, if too few would be left to rebuild them from.
@@ -358,10 +376,17 @@ impl Scrubbing {
         let (wrong, others): (Vec<_>, Vec<_>) =
             pieces.partition(|piece| findings.false_pieces.contains(&piece.id));
         let left = others.iter().filter(|piece| !self.wrong_parity.contains(&piece.id)).count();
+        if !is_signed(extent) && !wrong.is_empty() && !self.inconsistent.contains(&id) {
+            self.report.damaged_pieces += 1;
+        }
         if left < extent.layout.scheme().data_pieces() {
+            if !is_signed(extent) && !wrong.is_empty() {
+                self.record_inconsistency(cx, id);
+            }
             return Vec::new();
         }
-        if findings.is_complete {
+        // Unsigned pieces may have come to agree because a repair has copied the false one.
+        if findings.is_complete && (is_signed(extent) || !wrong.is_empty()) {
             self.forget_inconsistency(cx, id);
         }
         wrong.into_iter().filter(|piece| !self.wrong_parity.contains(&piece.id)).collect()

@@ -29,7 +29,7 @@ pub enum Key {
     /// A volume's or a snapshot's place in the tree of versions.
     Version(VolumeId),
     Extent(ExtentId),
-    /// A stripe whose data disagrees with all of its parity.
+    /// An extent whose pieces disagree, while it is not known which is false.
     Inconsistent(ExtentId),
     /// A parity piece that disagrees with its stripe's data, and has not been replaced yet.
     WrongParity(PieceId),

@@ -89,6 +89,10 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.note_clients(call));
             ready(Ok(()))
         }),
+        ControlCall::Signed(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.signed(call));
+            ready(Ok(()))
+        }),
         ControlCall::Examined(call, to) => dispatcher.answer(to, |leader| {
             leader.decide(|state| state.examined(call));
             ready(Ok(()))

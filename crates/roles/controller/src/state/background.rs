@@ -4,6 +4,7 @@ use weir_core::{ExtentId, NodeId, Piece, PieceId, slot};
 use weir_host::Instant;
 use weir_wire::control::{Examined, Refusal};
 use weir_wire::node::{Announce, JobError, Scrubbed};
+use weir_wire::signing::{NotSigned, Signed};
 use weir_wire::versions::{Squeeze, Squeezed};
 
 use super::ControllerState;
@@ -30,6 +31,7 @@ impl ControllerState {
             self.with_repairs(|repairs, env| repairs.start_repairs(env));
             let (rewrites, _, repairs, mut env) = self.background();
             rewrites.start_rewrites(&mut env, repairs);
+            self.start_signings();
             self.scrubbing.examinations.ask_a_gateway(&mut self.cx, &mut self.sessions, &self.extents);
             self.scrubbing.start_scrubs(&mut self.cx, &self.nodes, &self.extents, &self.jobs, &self.repairs);
         }
@@ -124,6 +126,27 @@ impl ControllerState {
             }
             Some(_) => self.scrubbing.examinations.want(id),
             None => {}
+        }
+    }
+
+    fn start_signings(&mut self) {
+        let Self { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs, .. } = self;
+        let mut env = Resources { cx, cell, nodes, volumes, versions, extents, sessions, space, jobs };
+        self.rewrites.start_signings(&mut env, &self.repairs, self.scrubbing.inconsistent());
+    }
+
+    pub fn signed(&mut self, Signed { session, piece, outcome, .. }: Signed) {
+        let Some(job) = self.rewrites.signing.take_answered(session, piece) else { return };
+        let extent = self.jobs.note_signed(job, outcome.ok().flatten());
+        if let (Some(id), Err(NotSigned::Disputed)) = (extent, outcome) {
+            self.scrubbing.record_inconsistency(&mut self.cx, id);
+        }
+        self.finish_job(job, outcome.is_ok().then_some(Ok(())));
+    }
+
+    pub(super) fn give_up_unanswered_signings(&mut self) {
+        for job in self.rewrites.signing.take_unanswered(self.cx.now, &self.sessions) {
+            self.finish_job(job, None);
         }
     }
 
@@ -228,7 +251,7 @@ impl ControllerState {
                 self.counters.extents_encoded += 1;
                 self.rewrites.encoding_succeeded();
             }
-            Kind::Convert => {}
+            Kind::Convert | Kind::Sign => {}
             Kind::Squeeze => {
                 self.counters.extents_squeezed += 1;
                 self.counters.squeezed_bytes += slot::bytes_of(job.slots);

@@ -23,6 +23,7 @@ impl ControllerState {
         for ((&id, extent), keeper) in self.extents.iter().zip(keepers) {
             self.volumes.add_extent(keeper, id, extent);
             self.nodes.count_striped_bytes(extent);
+            self.rewrites.signing.consider(&self.cx, id, extent);
             let is_replicated = matches!(extent.layout.scheme(), Scheme::Copies(_));
             let policy = self.versions.policy_of_keeper(&self.volumes, keeper);
             if !policy.allows(extent.layout.scheme()) {

@@ -164,6 +164,7 @@ impl Extents {
                 self.lost.borrow_mut().extend(lost_slots_of(extent));
                 if let ExtentState::Sealed { slots } = extent.state {
                     (entry.slots, entry.squeezed_from) = (slots, extent.squeezed_from);
+                    entry.key = extent.key.get().copied();
                     entry.bitmap_signature = extent.bitmap_signature.get().copied();
                 }
             }

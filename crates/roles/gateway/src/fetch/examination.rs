@@ -1,8 +1,11 @@
-//! Finds out which pieces of a signed extent are false, when the controller has learned that they disagree.
+//! Finds out which pieces of an extent are false, when the controller suspects that they disagree.
 //!
 //! Only a gateway can: nodes have no keys, and controllers may read no slots. It need not own the volume, since the
 //! pieces of a sealed extent never change. A piece is named only for what its own node has served, and only if the
 //! signatures show what it should have served instead. So no node can have another's piece named.
+//!
+//! Without signatures, the true slots are those that most pieces agree on. That outvotes one liar among three copies, or in
+//! a stripe with two parity pieces.
 
 use std::ops::Range;
 use std::time::Duration;
@@ -10,7 +13,7 @@ use std::time::Duration;
 use bytes::Bytes;
 use futures::future::join_all;
 use weir_core::slot::{self, SLOT_BYTES};
-use weir_core::{Geometry, Row, Scheme, SlotBitmap};
+use weir_core::{Geometry, Piece, Row, Scheme, SlotBitmap};
 use weir_host::Host;
 use weir_wire::control::{EXAMINED_WITHIN, Extent, ExtentState, Findings};
 use weir_wire::node::{Class, NodeError, Read};
@@ -25,49 +28,100 @@ const READ_WITHIN: Duration = Duration::from_secs(10);
 type Units = Vec<(usize, Bytes)>;
 
 pub async fn examine(host: &Host, nodes: &Nodes, extent: Extent) -> Findings {
-    let mut findings = Findings { false_pieces: Vec::new(), is_complete: false };
-    let ExtentState::Sealed { slots } = extent.state else { return findings };
-    let Some(signer) = Signer::of(&extent) else { return findings };
-    let (pieces, deadline) = (extent.layout.pieces().to_vec(), host.now() + EXAMINED_WITHIN);
-    let rows = rows_of(extent.layout.scheme(), slots);
-    let mut judge = Judge { extent, slots, signer, numbers: Vec::new(), last_choice: None };
-    let mut asked = Vec::from_iter(0..pieces.len());
-    findings.is_complete = true;
-    for row in rows {
-        if host.now() >= deadline {
-            return Findings { is_complete: false, ..findings };
+    let ExtentState::Sealed { slots } = extent.state else {
+        return Findings { false_pieces: Vec::new(), is_complete: false };
+    };
+    let (mut examination, deadline) =
+        (Examination::new(host, nodes, extent, slots), host.now() + EXAMINED_WITHIN);
+    while let Some(verdict) = examination.next_row().await {
+        if matches!(verdict, Verdict::Disputed) {
+            let false_pieces = examination.pieces.iter().map(|piece| piece.id).collect();
+            return Findings { false_pieces, is_complete: false };
+        } else if host.now() >= deadline {
+            return Findings { is_complete: false, ..examination.findings };
         }
+    }
+    examination.findings
+}
+
+pub enum Verdict {
+    /// These are the row's slots.
+    True(Bytes),
+    /// The extent has no signatures. Every piece has answered, and too few agree.
+    Disputed,
+    Unknown,
+}
+
+/// Reads all the pieces of a sealed extent, a row at a time.
+pub struct Examination<'a> {
+    host: &'a Host,
+    nodes: &'a Nodes,
+    pieces: Vec<Piece>,
+    /// The places of the pieces that are still asked.
+    asked: Vec<usize>,
+    rows: std::vec::IntoIter<Row>,
+    /// It is away while another thread works with it.
+    judge: Option<Judge>,
+    findings: Findings,
+}
+
+impl<'a> Examination<'a> {
+    pub fn new(host: &'a Host, nodes: &'a Nodes, extent: Extent, slots: u32) -> Self {
+        let (pieces, signer) = (extent.layout.pieces().to_vec(), Signer::of(&extent));
+        Self {
+            host,
+            nodes,
+            asked: (0..pieces.len()).collect(),
+            pieces,
+            rows: rows_of(extent.layout.scheme(), slots).into_iter(),
+            judge: Some(Judge { extent, slots, signer, numbers: Vec::new(), last_choice: None }),
+            findings: Findings { false_pieces: Vec::new(), is_complete: true },
+        }
+    }
+
+    pub async fn next_row(&mut self) -> Option<Verdict> {
+        let (row, mut judge) = (self.rows.next()?, self.judge.take()?);
+        let is_signed = judge.signer.is_some();
+        // Nobody waits for an unsigned extent, of which a cell may have nothing else.
+        let units = self.read(&row, if is_signed { Class::Repair } else { Class::Background }).await;
+        let (are_all_there, bytes) =
+            (units.len() == self.pieces.len(), units.len() * row.piece_slots.len() * SLOT_BYTES);
+        let judged =
+            self.host.offload_if_large(bytes, move || (judge.false_among(&units, row.extent_slots), judge));
+        let (judgement, judge) = judged.await;
+        self.judge = Some(judge);
+        self.findings.is_complete &= are_all_there && judgement.is_some();
+        let Some((true_slots, false_places)) = judgement else {
+            return Some(if are_all_there && !is_signed { Verdict::Disputed } else { Verdict::Unknown });
+        };
+        for piece in false_places.into_iter().map(|place| self.pieces[place]) {
+            if !self.findings.false_pieces.contains(&piece.id) {
+                let suspects = self.nodes.get(piece.node).name();
+                tracing::error!(suspects, piece = %piece.id, "a node has served a false slot");
+                self.findings.false_pieces.push(piece.id);
+            }
+        }
+        Some(Verdict::True(true_slots))
+    }
+
+    async fn read(&mut self, row: &Row, class: Class) -> Units {
         let (at, count) = (row.piece_slots.start, row.piece_slots.len() as u32);
         let read = async |place: usize| {
-            let (node, piece) = (nodes.get(pieces[place].node), pieces[place].id);
-            let read =
-                Read { piece, at, count, class: Class::Repair, flow: Default::default(), promotion: None };
+            let (node, piece) = (self.nodes.get(self.pieces[place].node), self.pieces[place].id);
+            let read = Read { piece, at, count, class, flow: Default::default(), promotion: None };
             let answer = node.while_responsive(node.call_in(Lane::Bulk, &read, Bytes::new()));
-            (place, host.timeout(READ_WITHIN, answer).await)
+            (place, self.host.timeout(READ_WITHIN, answer).await)
         };
-        let mut units = Units::new();
-        for (place, answer) in join_all(asked.iter().copied().map(read)).await {
+        let (answers, mut units) = (join_all(self.asked.iter().copied().map(read)).await, Units::new());
+        for (place, answer) in answers {
             match answer {
                 Ok(Some(Ok((Ok(_), unit)))) if slot::are_intact(&unit, count) => units.push((place, unit)),
                 Ok(Some(Ok((Err(NodeError::Damaged { .. } | NodeError::Busy), _)))) => {}
-                _ => asked.retain(|&other| other != place),
+                _ => self.asked.retain(|&other| other != place),
             }
         }
-        findings.is_complete &= units.len() == pieces.len();
-        let bytes = units.len() * count as usize * SLOT_BYTES;
-        let false_places;
-        (false_places, judge) =
-            host.offload_if_large(bytes, move || (judge.false_among(&units, row.extent_slots), judge)).await;
-        findings.is_complete &= false_places.is_some();
-        for piece in false_places.into_iter().flatten().map(|place| pieces[place]) {
-            if !findings.false_pieces.contains(&piece.id) {
-                let suspects = nodes.get(piece.node).name();
-                tracing::error!(suspects, piece = %piece.id, "a node has served a false slot");
-                findings.false_pieces.push(piece.id);
-            }
-        }
+        units
     }
-    findings
 }
 
 fn rows_of(scheme: Scheme, slots: u32) -> Vec<Row> {
@@ -84,7 +138,7 @@ fn rows_of(scheme: Scheme, slots: u32) -> Vec<Row> {
 struct Judge {
     extent: Extent,
     slots: u32,
-    signer: Signer,
+    signer: Option<Signer>,
     /// The original numbers of the slots that follow the bitmap, once that of a squeezed extent has been found true.
     numbers: Vec<u32>,
     /// The set of units from which a row was last made, with a bit for each.
@@ -92,8 +146,8 @@ struct Judge {
 }
 
 impl Judge {
-    /// Returns the places of the false units of a row, unless its true slots cannot be made from them.
-    fn false_among(&mut self, units: &Units, places: Range<u32>) -> Option<Vec<usize>> {
+    /// Returns the true slots of a row and the places of its false units, unless the former cannot be made from them.
+    fn false_among(&mut self, units: &Units, places: Range<u32>) -> Option<(Bytes, Vec<usize>)> {
         let scheme = self.extent.layout.scheme();
         let (needed, count) = (scheme.data_pieces(), units.len());
         // A wide stripe has thousands of choices. So the one that served last comes first, and then the runs of
@@ -104,17 +158,26 @@ impl Judge {
         let mut choices = likely
             .chain(0..1u32 << count)
             .filter(|set| set >> count == 0 && set.count_ones() as usize == needed);
-        let row = choices.find_map(|set| {
+        choices.find_map(|set| {
             let chosen = (0..count).filter(|nth| set >> nth & 1 == 1).map(|nth| units[nth].clone());
             let row = joined(scheme, &chosen.collect())?.slice(..places.len() * SLOT_BYTES);
             self.last_choice = Some(set);
-            self.is_true(places.start, &row).then_some(row)
-        })?;
-        let right = match scheme {
-            Scheme::Copies(count) => vec![row; count.into()],
-            Scheme::Stripe(stripe) => weir_erasure::cut_row(stripe, row),
-        };
-        Some(units.iter().filter(|(place, unit)| right[*place] != unit).map(|&(place, _)| place).collect())
+            if self.signer.is_some() && !self.is_true(places.start, &row) {
+                return None;
+            }
+            let right = match scheme {
+                Scheme::Copies(count) => vec![row.clone(); count.into()],
+                Scheme::Stripe(stripe) => weir_erasure::cut_row(stripe, row.clone()),
+            };
+            let differing = units.iter().filter(|(place, unit)| right[*place] != unit);
+            let differing = Vec::from_iter(differing.map(|&(place, _)| place));
+            (self.signer.is_some() || is_majority(scheme, count - differing.len()))
+                .then_some((row, differing))
+        })
+    }
+
+    fn has_signed(&self, first: u32, slots: &[u8]) -> bool {
+        self.signer.as_ref().is_some_and(|signer| signer.has_signed(first, slots))
     }
 
     fn is_true(&mut self, first: u32, row: &[u8]) -> bool {
@@ -143,7 +206,7 @@ impl Judge {
     fn is_true_slot(&self, number: u32, slot: &[u8]) -> bool {
         match self.extent.losses.get().is_some_and(|losses| losses.slots.contains(number)) {
             true => slot::is_lost(slot) && slot[..slot::BLOCK_BYTES].iter().all(|&byte| byte == 0),
-            false => self.signer.has_signed(number, slot),
+            false => self.has_signed(number, slot),
         }
     }
 }
@@ -152,4 +215,10 @@ impl Judge {
 fn joined(scheme: Scheme, chosen: &Units) -> Option<Bytes> {
     let data = (0..scheme.data_pieces()).map(|place| super::signed::derive(scheme, chosen, place));
     Some(data.collect::<Option<Vec<Bytes>>>()?.concat().into())
+}
+
+/// Whether so many pieces that agree on a row leave too few for any other. Two different rows have fewer units in common
+/// than it takes to make one.
+fn is_majority(scheme: Scheme, agreeing: usize) -> bool {
+    2 * agreeing >= scheme.width() + scheme.data_pieces()
 }

@@ -28,7 +28,7 @@ use std::time::Duration;
 pub use bitmap_cache::BitmapCache;
 use bytes::Bytes;
 use degraded::DegradedCause;
-pub use examination::examine;
+pub use examination::{Examination, Verdict, examine};
 use futures::FutureExt;
 use futures::future::{Either, try_join_all};
 use preferred::{PreferredPiece, preferred_piece};
@@ -230,6 +230,8 @@ impl ExtentReader {
         }
         let stored = self.fetch_as_stored(first, count, options).await?;
         match (is_signed, options.only_tags) {
+            // It has been given signatures during the read, and the slots may be from either layout.
+            (false, _) if is_by_number && self.is_signed(first.extent()) => Err(Failure::Gone),
             // The extent may have been salvaged during the read.
             (false, _) if is_by_number && has_mark(&stored, options) => Err(Failure::Damaged),
             (false, _) => Ok(stored),

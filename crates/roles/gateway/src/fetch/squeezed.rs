@@ -131,6 +131,8 @@ impl ExtentReader {
         if are_signed {
             slots =
                 self.made_plain(first.extent(), remaining.clone().collect(), slots, options.class).await?;
+        } else if bitmap.is_some() && self.is_signed(first.extent()) {
+            return Err(Failure::Gone);
         }
         Ok(remaining.zip(0..).map(|(number, nth)| (at(number), slot::slice(&slots, nth, 1))).collect())
     }

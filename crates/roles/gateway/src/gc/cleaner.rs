@@ -37,7 +37,7 @@ const READS_AT_ONCE: usize = 4;
 const BATCH_SLOTS: usize = 1024;
 const ADOPTIONS_AT_ONCE: usize = 512;
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
-const SLOTS_PER_STEP: u32 = 64;
+pub(super) const SLOTS_PER_STEP: u32 = 64;
 
 /// Copies the live blocks out of *victims*, which are the extents that have been chosen for cleaning.
 pub struct Cleaner {

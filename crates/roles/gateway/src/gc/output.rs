@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use bytes::BytesMut;
 use futures::future::try_join_all;
-use weir_core::{ExtentNumber, Geometry, Heat, PieceId, Scheme};
+use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme};
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::node::{Class, Put};
 
@@ -28,16 +28,24 @@ pub struct Output {
 
 impl Output {
     pub fn new(extent: &Extent, nodes: &Nodes) -> Self {
+        let capacity_slots = match extent.state {
+            ExtentState::Open { capacity_slots, .. } => capacity_slots,
+            ExtentState::Sealed { .. } => 0,
+        };
         Self {
-            number: extent.number,
-            scheme: extent.layout.scheme(),
             signer: Signer::of(extent),
-            pieces: extent.layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
-            capacity_slots: if let ExtentState::Open { capacity_slots, .. } = extent.state {
-                capacity_slots
-            } else {
-                0
-            },
+            ..Self::as_given(extent.number, &extent.layout, capacity_slots, nodes)
+        }
+    }
+
+    /// Makes an output that signs nothing itself.
+    pub fn as_given(number: ExtentNumber, layout: &Layout, capacity_slots: u32, nodes: &Nodes) -> Self {
+        Self {
+            number,
+            scheme: layout.scheme(),
+            signer: None,
+            pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
+            capacity_slots,
             written_slots: 0,
             row: BytesMut::new(),
             heat: Vec::new(),

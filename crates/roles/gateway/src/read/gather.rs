@@ -159,7 +159,8 @@ impl Reader {
     async fn made_plain(&self, run_read: &RunRead, slots: Bytes) -> Result<Bytes, Failure> {
         let RunRead { run, first, options, is_signed, .. } = *run_read;
         if !is_signed {
-            return Ok(slots);
+            // If it has been given signatures during the read, the slots may be from either layout.
+            return if self.extent_reader.is_signed(first.extent()) { Err(Failure::Gone) } else { Ok(slots) };
         }
         let numbers = Vec::from_iter(first.slot()..first.slot() + run.count);
         Box::pin(self.extent_reader.made_plain(first.extent(), numbers, slots, options.class)).await

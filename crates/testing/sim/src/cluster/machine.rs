@@ -74,7 +74,7 @@ impl Cluster {
             rebuild_after: shape.rebuild_after,
             heat_half_life: shape.heat_half_life,
             encode_after: shape.encode_after,
-            checks_jobs: shape.checks_jobs,
+            checks_jobs: self.checks_jobs.get(),
             first_version: shape.first_version,
             fencing_tokens_per_term: shape.fencing_tokens_per_term,
             max_extent_slots: Some(shape.max_extent_slots),

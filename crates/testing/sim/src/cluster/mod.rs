@@ -8,7 +8,7 @@ mod operator;
 mod shape;
 mod upgrade;
 
-use std::cell::RefCell;
+use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -38,6 +38,7 @@ pub struct Cluster {
     stop_buttons: RefCell<BTreeMap<usize, oneshot::Sender<()>>>,
     /// How many times each gateway has been started.
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
+    checks_jobs: Cell<bool>,
     guises: RefCell<guises::Guises>,
     /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
@@ -61,6 +62,7 @@ impl Cluster {
             processes: RefCell::default(),
             stop_buttons: RefCell::default(),
             gateway_runs: RefCell::default(),
+            checks_jobs: shape.checks_jobs.into(),
             guises: RefCell::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)

@@ -12,6 +12,14 @@ impl Cluster {
         Self::new(seed, Shape { first_version: ClusterVersion::default(), ..shape })
     }
 
+    /// Restarts the controllers as if they had been given credentials. What has been written so far has no signatures.
+    pub fn begin_checking_jobs(&self) {
+        self.checks_jobs.set(true);
+        (0..self.shape.cells)
+            .flat_map(|cell| self.shape.controllers_of(cell))
+            .for_each(|it| self.restart(it));
+    }
+
     /// Switches this release's version on. Nodes and gateways hear of it with their next heartbeats and renewals.
     pub fn finish_upgrade(&self) {
         for cell in (0..self.shape.cells).filter(|_| self.shape.cells > 1) {

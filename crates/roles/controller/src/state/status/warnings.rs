@@ -102,12 +102,13 @@ impl ControllerState {
             ).volumes(self.volumes_of(signed).iter()));
         }
         if !inconsistent.is_empty() {
-            warnings.push(warning!(ParityMismatchUnrepairable, "{} stripes of {} hold data that disagrees with all of their parity, though every checksum is \
+            warnings.push(warning!(ParityMismatchUnrepairable, "{} extents of {} hold data that disagrees with all of their parity or with its copy, though every checksum is \
                  right. That is not repaired: check the data against a backup.",
                 inconsistent.len(),
                 self.volumes_of(inconsistent.iter().copied()),
             ).volumes(self.volumes_of(inconsistent).iter()));
         }
+        warnings.extend(self.rewrites.signing.warning(&self.cell, &self.space));
         warnings.extend(self.jobs.check_warning(self.cx.now));
         if !repairs.crowded().is_empty() {
             warnings.push(warning!(PiecesCrowded, "{} extents of {} have two pieces in one {}. They count as degraded until one has been moved.",

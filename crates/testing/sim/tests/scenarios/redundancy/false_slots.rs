@@ -15,14 +15,14 @@ use weir_wire::rpc;
 
 use crate::{SECOND, copies, plain_client};
 
-const BLOCKS: u64 = 192;
-const BLOCK: u64 = BLOCK_BYTES as u64;
+pub const BLOCKS: u64 = 192;
+pub const BLOCK: u64 = BLOCK_BYTES as u64;
 const MARK: &[u8] = b"a block that is to be forged";
 const END: &[u8] = b"the end of a block";
 /// This is the polynomial of the checksum, so adding it anywhere leaves the checksum as it was.
 const UNNOTICED_CHANGE: [u8; 5] = [0xf1, 0x76, 0xec, 0x05, 0x01];
 
-fn contents(block: u64) -> Vec<u8> {
+pub fn contents(block: u64) -> Vec<u8> {
     let mut bytes = [MARK, &block.to_le_bytes()].concat();
     bytes.resize(BLOCK_BYTES - END.len(), 7);
     bytes.extend(END);
@@ -33,7 +33,7 @@ fn cluster_with_data(shape: Shape, policy: Policy) -> Cluster {
     with_data(Cluster::new(1, Shape { checks_jobs: true, ..shape }), policy)
 }
 
-fn with_data(cluster: Cluster, policy: Policy) -> Cluster {
+pub fn with_data(cluster: Cluster, policy: Policy) -> Cluster {
     cluster.create_volume("disk", BLOCKS as u32, policy, false);
     let client = plain_client(&cluster, 0, "disk");
     // This order makes a long read one of many runs.
@@ -56,7 +56,7 @@ pub fn forge_at(cluster: &Cluster, node: usize, mark: &[u8], skip: u64) {
     cluster.world.run_for(2 * SECOND);
 }
 
-fn forge(cluster: &Cluster, node: usize) {
+pub fn forge(cluster: &Cluster, node: usize) {
     forge_at(cluster, node, MARK, 100);
 }
 
@@ -65,7 +65,7 @@ fn read(cluster: &Cluster, gateway: usize, first: u64, blocks: u64) -> Option<By
     cluster.wait("a read", client.read(first * BLOCK, (blocks * BLOCK) as u32)).ok()
 }
 
-fn verify(cluster: &Cluster, gateway: usize) {
+pub fn verify(cluster: &Cluster, gateway: usize) {
     for (first, blocks) in [(0, BLOCKS), (0, 1), (77, 1), (BLOCKS - 1, 1)] {
         let expected = Vec::from_iter((first..first + blocks).flat_map(contents));
         assert!(
@@ -73,18 +73,6 @@ fn verify(cluster: &Cluster, gateway: usize) {
             "false bytes were read"
         );
     }
-}
-
-fn written_unsigned() -> Cluster {
-    written_unsigned_with(Shape { checks_jobs: true, ..Shape::roomy(4) }, copies(2))
-}
-
-/// The data is written before the cell signs anything, as at version 8 or before it has credentials.
-fn written_unsigned_with(shape: Shape, policy: Policy) -> Cluster {
-    let mut cluster = with_data(Cluster::new(1, Shape { checks_jobs: false, ..shape }), policy);
-    cluster.shape.checks_jobs = true;
-    cluster.restart(Controller(0));
-    cluster
 }
 
 fn striped() -> Cluster {
@@ -100,7 +88,7 @@ fn with_stripes(copies: u8, shape: Shape) -> Cluster {
 }
 
 /// Changes the node's pieces of stripes, be they data or parity. All blocks end alike, and so does their parity.
-fn forge_stripes(cluster: &Cluster, node: usize) {
+pub fn forge_stripes(cluster: &Cluster, node: usize) {
     forge_at(cluster, node, END, 0);
 }
 
@@ -116,30 +104,6 @@ fn a_false_copy_is_read_around() {
         verify(&cluster, 0);
         forge(&cluster, liar);
     }
-}
-
-// S2: what is left of it.
-#[test]
-#[should_panic(expected = "false bytes were read")]
-fn a_false_copy_from_before_version_9_is_read_around() {
-    let cluster = written_unsigned();
-    for liar in 0..4 {
-        forge(&cluster, liar);
-        verify(&cluster, 0);
-        forge(&cluster, liar);
-    }
-}
-
-#[test]
-fn a_volume_with_both_plain_and_signed_slots_is_read_and_taken_over() {
-    let cluster = written_unsigned();
-    let client = plain_client(&cluster, 0, "disk");
-    for block in (0..BLOCKS).step_by(2) {
-        cluster.wait("a write", client.write(block * BLOCK, contents(block).into())).unwrap();
-    }
-    verify(&cluster, 0);
-    cluster.process(Gateway(0)).crash();
-    verify(&cluster, 1);
 }
 
 #[test]
@@ -303,26 +267,6 @@ fn a_move_after_a_failover_does_not_put_a_false_copy_in_the_place_of_a_true_one(
     verify(&cluster, 0);
     cluster.wait_until_empty(honest);
     verify(&cluster, 0);
-}
-
-// S2: with one piece to spare, nothing tells which piece of an unsigned stripe is wrong.
-#[test]
-#[should_panic(expected = "the stripe stays degraded")]
-fn a_degraded_stripe_from_before_version_9_is_repaired_although_its_pieces_disagree() {
-    let shape = Shape { checks_jobs: true, encode_after: SECOND, ..Shape::roomy(9) };
-    let cluster = written_unsigned_with(shape, Policy::with_usual_stripe(3).unwrap());
-    cluster.wait_until("a stripe", || cluster.first_extent_nodes().len() == 6);
-    cluster.world.run_for(10 * SECOND);
-    let nodes = cluster.first_extent_nodes();
-    forge_stripes(&cluster, nodes[4]);
-    cluster.destroy(nodes[0]);
-    cluster.world.run_for(300 * SECOND);
-    let status = cluster.status();
-    assert_eq!(
-        status.no_bound_reason.is_some_and(|why| why.contains("do not agree")),
-        status.degraded_bytes > 0
-    );
-    assert_eq!(status.degraded_bytes, 0, "the stripe stays degraded");
 }
 
 /// Fills most of a large extent. Returns a node of the next, empty one that has no part in it, if there is any.

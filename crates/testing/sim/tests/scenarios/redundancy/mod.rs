@@ -7,3 +7,4 @@ mod lost_pages;
 mod lost_slots;
 mod repair;
 mod repair_pace;
+mod unsigned_data;

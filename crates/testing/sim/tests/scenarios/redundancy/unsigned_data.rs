@@ -1,0 +1,189 @@
+//! Data from before a cell signed anything is rewritten with signatures. Until then, a scrub compares its pieces.
+
+use weir_core::Policy;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Shape};
+use weir_wire::WarningCode::{self, ParityMismatchUnrepairable, UnsignedData};
+
+use super::false_slots::{BLOCK, BLOCKS, contents, forge, forge_at, forge_stripes, verify, with_data};
+use crate::{MILLISECOND, SECOND, copies, plain_client};
+
+fn warns(cluster: &Cluster, code: WarningCode) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.code == code)
+}
+
+fn striped() -> Policy {
+    Policy::with_usual_stripe(3).unwrap()
+}
+
+/// Nothing is rewritten before the upgrade is finished.
+fn written_unsigned(nodes: usize, policy: Policy) -> Cluster {
+    let shape = Shape { encode_after: SECOND, ..Shape::roomy(nodes) };
+    let cluster = with_data(Cluster::before_upgrade(1, shape), policy);
+    cluster.world.run_for(30 * SECOND);
+    cluster.begin_checking_jobs();
+    cluster.world.run_for(30 * SECOND);
+    assert!(warns(&cluster, UnsignedData));
+    cluster
+}
+
+fn sign_everything(cluster: &Cluster) {
+    cluster.finish_upgrade();
+    cluster.wait_until("all data to be signed", || !warns(cluster, UnsignedData));
+    cluster.world.run_for(5 * SECOND);
+}
+
+fn assert_every_liar_is_read_around(cluster: &Cluster) {
+    for liar in 0..cluster.shape.nodes() {
+        forge_stripes(cluster, liar);
+        verify(cluster, 0);
+        forge_stripes(cluster, liar);
+    }
+}
+
+#[test]
+fn a_false_piece_of_data_that_was_written_unsigned_is_read_around_once_that_has_been_rewritten() {
+    for (nodes, policy) in [(4, copies(2)), (7, striped())] {
+        let cluster = written_unsigned(nodes, policy);
+        sign_everything(&cluster);
+        assert_every_liar_is_read_around(&cluster);
+    }
+}
+
+#[test]
+fn a_piece_that_was_falsified_before_the_rewrite_is_outvoted() {
+    for (nodes, policy, pieces) in [(4, copies(3), 3), (7, striped(), 6)] {
+        for place in 0..pieces {
+            let cluster = written_unsigned(nodes, policy);
+            forge_stripes(&cluster, cluster.first_extent_nodes()[place]);
+            sign_everything(&cluster);
+            (0..2).for_each(|gateway| verify(&cluster, gateway));
+        }
+    }
+}
+
+#[test]
+fn a_scrub_has_a_false_unsigned_piece_rebuilt_from_those_that_agree() {
+    for (nodes, policy, pieces) in [(5, copies(3), 3), (8, striped(), 6)] {
+        let cluster = written_unsigned(nodes, policy);
+        for place in 0..pieces {
+            forge_stripes(&cluster, cluster.first_extent_nodes()[place]);
+            cluster.scrub();
+            assert!(cluster.status().scrub.damaged_pieces > 0, "the scrub has found nothing");
+            cluster.settle();
+            verify(&cluster, 0);
+            assert!(warns(&cluster, UnsignedData) && !warns(&cluster, ParityMismatchUnrepairable));
+        }
+        cluster.scrub();
+        assert_eq!(cluster.status().scrub.damaged_pieces, 0);
+    }
+}
+
+#[test]
+fn a_scrub_says_that_it_has_left_out_unsigned_copies_if_no_gateway_runs() {
+    let cluster = written_unsigned(4, copies(2));
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.stop_gateway(gateway));
+    cluster.world.run_for(30 * SECOND);
+    cluster.scrub();
+    assert_eq!(cluster.status().scrub.left_out.get().unwrap().stripes, cluster.extents().len() as u64);
+}
+
+#[test]
+fn two_unsigned_copies_that_disagree_are_both_kept_unsigned_and_status_names_their_volume() {
+    for is_found_by_scrub in [true, false] {
+        let cluster = written_unsigned(4, copies(2));
+        let nodes = cluster.first_extent_nodes();
+        forge(&cluster, nodes[0]);
+        if is_found_by_scrub {
+            cluster.scrub();
+            assert!(warns(&cluster, ParityMismatchUnrepairable));
+        }
+        cluster.finish_upgrade();
+        cluster.world.run_for(60 * SECOND);
+        cluster.restart(Controller(0));
+        cluster.world.run_for(60 * SECOND);
+        assert!(warns(&cluster, ParityMismatchUnrepairable) && warns(&cluster, UnsignedData));
+        assert_eq!(cluster.first_extent_nodes(), nodes);
+        cluster.process(Node(nodes[0])).crash();
+        verify(&cluster, 0);
+    }
+}
+
+/// With one piece to spare, nothing tells which piece of an unsigned stripe is wrong.
+#[test]
+fn a_degraded_unsigned_stripe_whose_pieces_disagree_waits_for_its_missing_piece_and_says_why() {
+    let cluster = written_unsigned(9, striped());
+    let nodes = cluster.first_extent_nodes();
+    forge_stripes(&cluster, nodes[4]);
+    cluster.process(Node(nodes[0])).crash();
+    cluster.world.run_for(300 * SECOND);
+    assert!(cluster.status().no_bound_reason.is_some_and(|why| why.contains("do not agree")));
+
+    cluster.ensure_running(Node(nodes[0]));
+    cluster.settle();
+    sign_everything(&cluster);
+    verify(&cluster, 0);
+}
+
+#[test]
+fn a_volume_with_both_plain_and_signed_slots_is_read_and_taken_over() {
+    let cluster = with_data(Cluster::before_upgrade(1, Shape::roomy(4)), copies(2));
+    cluster.begin_checking_jobs();
+    let client = plain_client(&cluster, 0, "disk");
+    for block in (0..BLOCKS).step_by(2) {
+        cluster.wait("a write", client.write(block * BLOCK, contents(block).into())).unwrap();
+    }
+    verify(&cluster, 0);
+    cluster.process(Gateway(0)).crash();
+    verify(&cluster, 1);
+}
+
+#[test]
+fn the_squeezed_extents_of_a_snapshot_are_signed_under_their_readers() {
+    for policy in [copies(2), striped()] {
+        let shape = Shape { max_extent_slots: 256, encode_after: SECOND, ..Shape::roomy(8) };
+        let cluster = Cluster::before_upgrade(1, shape);
+        let volume = cluster.create_volume("disk", 1024, policy, false);
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..1024);
+        let old = cluster.snapshot(&volume, "old");
+        (0..1024).step_by(4).for_each(|first| guest.write(first..first + 2));
+        let new = cluster.snapshot(&volume, "new");
+        let clone = cluster.clone_snapshot(&new, "clone");
+        cluster.delete_snapshot(&old);
+        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        cluster.world.run_for(20 * SECOND);
+        cluster.begin_checking_jobs();
+
+        let reader = cluster.attach(&clone, 1);
+        cluster.finish_upgrade();
+        for _ in (0..1000).take_while(|_| warns(&cluster, UnsignedData)) {
+            reader.verify(0..1024);
+        }
+        assert!(!warns(&cluster, UnsignedData));
+        let start_of_bitmap_tag = [&[0; 64][..], &[15, 0, 0, 0]].concat();
+        for liar in 0..cluster.shape.nodes() {
+            forge_at(&cluster, liar, &start_of_bitmap_tag, 68);
+            (0..2).for_each(|gateway| cluster.restart(Gateway(gateway)));
+            cluster.verify_snapshot(&new, 1);
+            forge_at(&cluster, liar, &start_of_bitmap_tag, 68);
+        }
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
+fn signing_outlasts_a_crash_of_any_role_and_leaves_no_piece_behind() {
+    let roles = [vec![Controller(0)], vec![Gateway(0), Gateway(1)], vec![Node(0), Node(1)]];
+    for (machines, delay_ms) in roles.iter().flat_map(|it| [5, 30, 60, 120, 250].map(|delay| (it, delay))) {
+        let cluster = written_unsigned(4, copies(2));
+        let used_bytes = || cluster.status().nodes.iter().map(|node| node.used_bytes).sum::<u64>();
+        let before = used_bytes();
+        cluster.finish_upgrade();
+        cluster.world.run_for(delay_ms * MILLISECOND);
+        machines.iter().for_each(|&machine| cluster.restart(machine));
+        sign_everything(&cluster);
+        cluster.wait_until("the room to come back", || used_bytes() <= before);
+        assert_every_liar_is_read_around(&cluster);
+    }
+}

@@ -1,0 +1,38 @@
+# One node could falsify data that had no signatures, and a scrub found nothing (S2)
+
+## The problem
+
+Only extents that were opened with credentials, from version 9 on, had a key. Nothing rewrote the others, so a golden image or a cold disk stayed unsigned for good.
+An independent review changed a byte in one of three copies and made its checksum fit. The gateway served it. A scrub found nothing, since it checked each copy only against itself.
+
+## Options
+
+None but the last was built. Each of the others fails on an argument, and not on a number.
+
+| Option | Why not |
+|---|---|
+| The cleaner takes unsigned extents as victims, as the review proposed | It changes the map, and a snapshot's map never changes. So it misses the data that lives longest: templates, their clones and deleted volumes. Every idle volume would also need an owner |
+| A node signs while it converts the extent, with the job that exists for new policies | It is the least code. But the worker and its checker would learn the key, and could then forge that extent for ever |
+| The controller keeps a hash of each slot or row | A read of one block would have to fetch a row, or the records would grow by a hash for each block |
+| **A gateway rewrites the extent under the same number, and the key comes with the new layout** | Chosen |
+
+The chosen way is an ordinary rewrite whose worker is a gateway. It reuses the pace, the placement and the switch of conversions, the reader of examinations, and the cleaner's writer.
+No map changes, and nobody need own the volume. It costs one read of all pieces and one write of new ones, through a gateway.
+
+## Who is right when pieces disagree
+
+Signing false bytes would make them true for good, so the gateway first reads every piece. Two different rows of a code with k data pieces share at most k - 1 units.
+So a row that a pieces of n agree on is the only candidate once 2a >= n + k. That is two of three copies, five of 4+2, and all the pieces of 2 copies or 4+1.
+Without such a majority nothing is signed or rebuilt, and status names the volume. A scrub has unsigned copies compared in the same way, and that needs no new format.
+As a side effect, a false data piece of an unsigned 4+2 stripe is now rebuilt. It used to be only reported.
+
+## What had to be thought of
+
+- An extent's key could never change before. A read that began unsigned may end with slots of either layout, so it is thrown away and repeated.
+- The new pieces of a stripe get no provenance. A restore would otherwise take them for the unsigned extent, without their key.
+- A finding by majority was at first recorded as a disagreement, to be cleared once the examination was complete. One slow piece would then have left the extent unsigned for good. Only a tie is recorded now.
+
+## What is left
+
+These are limits, and the manual has them. Until an extent has been rewritten, a read believes the piece that it gets. An extent that is open when a cluster gets its credentials can still lose its last append to one liar.
+A stripe that has lost a piece and has a false one too waits for the former.
