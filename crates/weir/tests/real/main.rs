@@ -19,6 +19,7 @@ mod malformed_nbd;
 mod metadata;
 mod migrations;
 mod monitoring;
+mod old_clusters;
 mod package;
 mod plan;
 mod policies;

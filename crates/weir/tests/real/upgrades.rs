@@ -55,7 +55,7 @@ fn cluster_version(cluster: &Cluster) -> Value {
     cluster.json("status")["upgrade"]["cluster_version"].take()
 }
 
-fn log_of(cluster: &Cluster, name: &str) -> String {
+pub fn log_of(cluster: &Cluster, name: &str) -> String {
     fs::read_to_string(cluster.process(name)["log"].as_str().unwrap()).unwrap()
 }
 
@@ -74,7 +74,7 @@ fn assert_this_release_stops(cluster: &Cluster, name: &str) {
     cluster.install(next_release());
 }
 
-fn checksums_under(path: &Path) -> Vec<(PathBuf, u32)> {
+pub fn checksums_under(path: &Path) -> Vec<(PathBuf, u32)> {
     let Ok(entries) = fs::read_dir(path) else {
         return vec![(path.into(), weir_core::checksum(&fs::read(path).unwrap()))];
     };

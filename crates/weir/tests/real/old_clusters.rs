@@ -1,0 +1,106 @@
+//! A cluster that earlier releases have left on its disks. `scripts/store-old-cluster` made it, and says what it holds.
+
+use std::fs;
+use std::process::Command;
+
+use serde_json::Value;
+use weir_core::size::MIB;
+
+use crate::support::{Cluster, eventually, items, succeed};
+use crate::upgrades::{checksums_under, log_of};
+
+const ARCHIVE: &str = concat!(env!("CARGO_MANIFEST_DIR"), "/../../samples/old-cluster.tar.xz");
+
+/// Unpacks the cluster as it was at that version, and moves it to a loopback address of its own.
+fn unpack(version: u8) -> Cluster {
+    let cluster = Cluster::unstarted("");
+    let mut tar = Command::new("tar");
+    tar.args(["--extract", "--strip-components=1", "--no-same-owner", "--file", ARCHIVE, "--directory"]);
+    succeed(tar.arg(cluster.path("")).arg(format!("version-{version}")));
+    let [a, b, c, _] = weir_core::checksum(cluster.path("").as_os_str().as_encoded_bytes()).to_le_bytes();
+    change_manifest(&cluster, |manifest| {
+        let address = format!("127.{}.{b}.{}", a.max(1), c.clamp(1, 254));
+        *manifest = manifest.to_string().replace(manifest["ip"].as_str().unwrap(), &address).parse().unwrap();
+    });
+    cluster
+}
+
+fn change_manifest(cluster: &Cluster, change: impl FnOnce(&mut Value)) {
+    let path = cluster.path("cluster/cluster.json");
+    let mut manifest: Value = fs::read_to_string(&path).unwrap().parse().unwrap();
+    change(&mut manifest);
+    fs::write(path, manifest.to_string()).unwrap();
+}
+
+fn assert_matches_its_images(cluster: &Cluster) {
+    let images = Vec::from_iter(fs::read_dir(cluster.path("images")).unwrap().map(|it| it.unwrap().path()));
+    assert_eq!(images.len(), 6);
+    for path in images {
+        let (name, image) = (path.file_name().unwrap().to_str().unwrap(), fs::read(&path).unwrap());
+        let read = cluster.attach("g1", name, async |client| {
+            for (nth, expected) in (0..).zip(image.chunks(MIB as usize)) {
+                assert!(
+                    client.read(nth * MIB, MIB as u32).await? == expected,
+                    "{name} is wrong in MiB {nth}"
+                );
+            }
+            Ok(())
+        });
+        read.unwrap();
+    }
+}
+
+fn finish_upgrade(cluster: &Cluster) {
+    eventually("the upgrade is finished", || {
+        cluster.command("upgrade finish").output().unwrap().status.success()
+    });
+}
+
+#[test]
+fn what_the_first_two_releases_wrote_opens_whole_and_outlasts_the_upgrade_and_a_loss() {
+    let cluster = unpack(9);
+    cluster.run("up --detach");
+    cluster.run("volume undelete deleted");
+    assert_matches_its_images(&cluster);
+    finish_upgrade(&cluster);
+    cluster.await_redundancy(&[]);
+    assert_eq!(cluster.json("scrub --wait")["damaged_pieces"], 0);
+
+    cluster.kill(&["c0", "g0", "g1", "n0", "n1", "n2", "n3", "n4", "n5", "n6", "n7"]);
+    cluster.ensure_running();
+    cluster.await_redundancy(&[]);
+    assert_matches_its_images(&cluster);
+    cluster.kill(&["n0"]);
+    assert_matches_its_images(&cluster);
+}
+
+#[test]
+fn what_the_first_two_releases_wrote_is_signed_once_the_cluster_has_credentials() {
+    let cluster = unpack(9);
+    change_manifest(&cluster, |manifest| manifest["spec"]["tls"] = true.into());
+    cluster.run("up --detach");
+    let has_unsigned_data = |status: &Value| {
+        items(&status["warnings"]).iter().any(|warning| warning.to_string().contains("no signatures yet"))
+    };
+    cluster.await_status("status tells of unsigned data", has_unsigned_data);
+    finish_upgrade(&cluster);
+    cluster.await_status("all data is signed", |status| !has_unsigned_data(status));
+    cluster.run("volume undelete deleted");
+    assert_matches_its_images(&cluster);
+    assert!(["g0", "g1"].iter().all(|gateway| !log_of(&cluster, gateway).contains("false slot")));
+}
+
+#[test]
+fn a_cluster_that_has_skipped_a_release_is_told_which_to_install_and_keeps_its_disks_unchanged() {
+    let cluster = unpack(8);
+    let disks = || ["slow", "flash"].map(|tier| checksums_under(&cluster.path("cluster/n0").join(tier)));
+    let before = disks();
+    for name in ["c0", "n0"] {
+        // This may return before the process has read anything.
+        cluster.command(&format!("up --detach {name}")).output().unwrap();
+        eventually("it stops", || !cluster.is_alive(name));
+        let log = log_of(&cluster, name);
+        assert!(log.contains("still at version 8") && log.contains("a release that has version 9"), "{log}");
+    }
+    assert_eq!(disks(), before);
+}
