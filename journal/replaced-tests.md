@@ -174,3 +174,11 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | writes whose open extent has been encoded since the backup do not read as older bytes | The same, without the read of those writes after the acceptance | That read needed a found stripe |
 | The tests that read from an old backup | The same, after `accept-loss` | They asserted the bug: an answer from a store that might lack writes |
 | the last writes to a lost leaf do not hang the volume while one of their copies is away | The same, once that node is back | **Weaker** on availability, for the same wait |
+
+## Limits, and data without signatures
+
+| Change | Why |
+|---|---|
+| Seven expected failures of P15 became three tests in `sharing.rs`. Two of P16, three of P52 and three of P20 lost their marks and have new names | These are limits now. Each test asserts the wait or the refusal, that nothing is lost, and that all goes on afterwards. All but those of P15 also assert that Weir says why |
+| `a_false_copy_from_before_version_9_is_read_around` and `a_degraded_stripe_from_before_version_9_is_repaired…` became tests in `unsigned_data.rs` | The first passes once the data has been rewritten. The second asserts the wait, its reason and its end |
+| Deleted the expected failure `one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9` | No such extent is open any more. One that was opened without credentials is a limit |

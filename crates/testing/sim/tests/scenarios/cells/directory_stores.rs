@@ -675,22 +675,31 @@ fn a_gateway_keeps_to_its_cells_while_the_directory_has_them_in_the_wrong_order(
     assert_eq!(["a", "b"].map(|name| opens(&cluster, name)), [Some(true); 2]);
 }
 
-// P52: of two cells, the one that answers cannot tell which names the other was given in its absence.
+/// Asserts that cell 0 gets no volume `second`, that the refusal names another cell, and that all is well once that is back.
+pub fn assert_creation_waits_for_another_cell(cluster: &Cluster) {
+    let refusal = cluster.ask_front(&creation(cluster, "second", 0)).unwrap_err();
+    assert!(["cell 1", "cell 2"].iter().any(|cell| refusal.message.contains(cell)), "{refusal}");
+    assert_eq!(opens(cluster, "first"), Some(true));
+    assert_ne!(opens(cluster, "second"), Some(true));
+
+    cluster.heal();
+    assert!(create(cluster, "third", 0));
+}
+
+/// Of two cells, the one that answers cannot tell which names the other was given in its absence.
 #[test]
-#[should_panic(expected = "no volume is created")]
-fn a_volume_is_created_after_a_failover_of_the_directory_while_another_cell_is_down() {
+fn after_a_failover_of_the_directory_no_name_is_given_until_the_other_of_two_cells_is_back() {
     let cluster = two_cells();
     assert!(create(&cluster, "first", 0));
     cluster.process(Controller(1)).crash();
     cluster.restart(Directory(0));
     cluster.world.run_for(60 * SECOND);
-    assert!(create(&cluster, "second", 0), "no volume is created");
+    assert_creation_waits_for_another_cell(&cluster);
 }
 
-// P52: any name of a restored cell may have gone to the cell that is silent.
+/// Any name of a restored cell may have gone to the cell that is silent.
 #[test]
-#[should_panic(expected = "whether the volume is opened")]
-fn a_restored_cell_serves_while_another_is_down_and_the_directory_has_failed_over() {
+fn a_restored_cell_opens_no_volume_until_the_directory_has_heard_the_other_and_says_so() {
     let cluster = two_cells();
     assert!(create(&cluster, "db", 0));
     cluster.stop_gateway(0);
@@ -698,7 +707,11 @@ fn a_restored_cell_serves_while_another_is_down_and_the_directory_has_failed_ove
     cluster.restore_store_from_itself();
     [Controller(0), Directory(0), Gateway(0)].into_iter().for_each(|it| cluster.ensure_running(it));
     cluster.world.run_for(60 * SECOND);
-    assert_eq!(opens(&cluster, "db"), Some(true), "whether the volume is opened");
+    assert_eq!(opens(&cluster, "db"), None, "whether the volume is opened");
+    assert!(warns_of(&cluster, 0, "directory"), "{:?}", cluster.status().warnings);
+
+    cluster.heal();
+    assert_eq!(opens(&cluster, "db"), Some(true));
 }
 
 /// The directory belongs to another cluster, whose cells had these addresses and a volume `db` too.

@@ -9,7 +9,8 @@ use weir_wire::control::ListNames;
 use weir_wire::tenants::ListQuotas;
 
 use super::directory_stores::{
-    client_of, create, create_at, opens, quota_of, start_directory, volumes_named,
+    assert_creation_waits_for_another_cell, client_of, create, create_at, opens, quota_of, start_directory,
+    volumes_named,
 };
 use crate::SECOND;
 
@@ -135,11 +136,10 @@ fn a_quota_that_only_the_silent_cell_might_have_is_not_passed_over() {
     assert!(!is_set || listed.is_none_or(|quotas| !quotas.is_empty()));
 }
 
-// P52: a change needs a second cell to witness it.
+/// A change needs a second cell to witness it.
 #[test]
-#[should_panic(expected = "no volume is created")]
-fn a_volume_is_created_while_all_other_cells_are_down() {
+fn of_three_cells_one_gets_no_volume_until_another_is_back() {
     let cluster = three_cells();
     [Controller(1), Controller(2)].into_iter().for_each(|machine| cluster.process(machine).crash());
-    assert!(create(&cluster, "second", 0), "no volume is created");
+    assert_creation_waits_for_another_cell(&cluster);
 }

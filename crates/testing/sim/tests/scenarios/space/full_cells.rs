@@ -12,6 +12,7 @@ use weir_core::Policy;
 use weir_nbd::{Client, ClientError, Errno};
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Guest, Outcome, Shape, Snapshot, Volume};
+use weir_wire::WarningCode;
 use weir_wire::admin::{GrowVolume, MaintainNode, ResumeNode};
 use weir_wire::names::UndeleteVolume;
 use weir_wire::status::NodeState;
@@ -289,27 +290,38 @@ fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
     check_takes_overwrites_of_blocks_at(16 << 20);
 }
 
-fn trim_after(fault: impl Fn(&Cluster)) {
+fn assert_trims_are_refused_only_during(fault: impl Fn(&Cluster)) {
     let cluster = Cluster::new(1, Shape::roomy(4));
-    let guest = cluster.attach(&cluster.create_volume("disk", 64, copies(3), false), 0);
-    guest.write(0..64);
+    let disk = cluster.create_volume("disk", 64, copies(3), false);
+    cluster.attach(&disk, 0).write(0..64);
     fault(&cluster);
     cluster.world.run_for(120 * SECOND);
-    assert_eq!(cluster.wait("a trim", guest.begin_trim(0..64)), Outcome::Done);
+    let trim = || {
+        let client = plain_client(&cluster, 0, "disk");
+        cluster.wait("a trim", client.trim(0, 64 * 4096))
+    };
+    assert!(matches!(trim(), Err(ClientError::Failed { errno: Errno::NoSpace, .. })));
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().any(|warning| warning.code == WarningCode::AllWritesRefused), "{warnings:?}");
+
+    (0..4).for_each(|node| cluster.heal_disks(node));
+    cluster.heal();
+    cluster.settle();
+    cluster.read_back(&disk, 0);
+    assert_eq!(trim(), Ok(()));
 }
 
-// P20: the record of a trim needs all its copies, like any write.
+/// The record of a trim needs all its copies, like any write.
 #[test]
-#[should_panic(expected = "a Trim failed: no space")]
-fn a_trim_is_taken_with_fewer_failure_domains_than_copies() {
-    trim_after(|cluster| (0..2).for_each(|node| cluster.process(Node(node)).crash()));
+fn a_trim_is_refused_while_there_are_fewer_failure_domains_than_copies() {
+    assert_trims_are_refused_only_during(|cluster| {
+        (0..2).for_each(|node| cluster.process(Node(node)).crash())
+    });
 }
 
-// P20: the same.
 #[test]
-#[should_panic(expected = "a Trim failed: no space")]
-fn a_trim_is_taken_while_no_disk_takes_writes() {
-    trim_after(|cluster| {
+fn a_trim_is_refused_while_no_disk_takes_writes() {
+    assert_trims_are_refused_only_during(|cluster| {
         (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|it| it.refuse_writes_to(0..u64::MAX))
     });
 }
@@ -462,24 +474,29 @@ fn trims_of_parts_of_shared_blocks_do_not_stop_a_full_cell_for_good() {
     );
 }
 
-// P20: such a trim is a first overwrite, which takes a new block.
+/// Such a trim is a first overwrite, which takes a new block.
 #[test]
-#[should_panic(expected = "a trim was refused")]
-fn a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_holds() {
+fn a_full_cell_refuses_a_trim_of_a_part_of_a_block_until_no_snapshot_holds_that() {
     const BLOCKS: u32 = 2048;
     let cluster = Cluster::new(1, shape(&[32; 5], 32));
     let disk = create(&cluster, "disk", BLOCKS);
     cluster.attach(&disk, 0).write(0..BLOCKS);
-    cluster.snapshot(&disk, "nightly");
+    let snapshot = cluster.snapshot(&disk, "nightly");
     fill_with_another_volume(&cluster);
 
     let client = plain_client(&cluster, 0, "disk");
-    for block in 0..u64::from(BLOCKS) {
-        match cluster.world.try_block_on(200 * SECOND, client.trim(block * 4096, 512)) {
-            Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })) => panic!("a trim was refused"),
-            answer => assert_eq!(answer, Some(Ok(()))),
-        }
-    }
+    let trim =
+        |block: u32| cluster.world.try_block_on(200 * SECOND, client.trim(u64::from(block) * 4096, 512));
+    let (block, answer) =
+        (0..BLOCKS).map(|block| (block, trim(block))).find(|(_, it)| *it != Some(Ok(()))).unwrap();
+    assert!(matches!(answer, Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. }))), "{answer:?}");
+    let warnings = cluster.status().warnings;
+    assert!(warnings.iter().any(|warning| warning.message.contains("refused")), "{warnings:?}");
+    cluster.verify_snapshot(&snapshot, 0);
+
+    cluster.delete_snapshot(&snapshot);
+    cluster.world.run_for(120 * SECOND);
+    assert_eq!(trim(block), Some(Ok(())));
 }
 
 const TEMPLATE_BLOCKS: u32 = 2048;

@@ -5,6 +5,7 @@ use std::time::Duration;
 
 use weir_sim::Machine::Node;
 use weir_sim::{Cluster, Guest, Machine, Outcome, Shape, Volume};
+use weir_wire::disk::DiskAction;
 
 use crate::{MILLISECOND, SECOND, longest_wait, replicated};
 
@@ -42,14 +43,27 @@ fn shape_with_slow_loss(controllers: usize) -> Shape {
     Shape { controllers, rebuild_after: 600 * SECOND, ..Shape::roomy(5) }
 }
 
-// P16: two disks that have gone back cannot be told from a write that was never made, so the third node is waited for.
+fn assert_status_says_that_it_waits_for(cluster: &Cluster, node: usize) {
+    let (warnings, name) = (cluster.status().warnings, Node(node).to_string());
+    let says_so =
+        |message: &str| message.contains("cannot tell where its log ends") && message.contains(&name);
+    assert!(warnings.iter().any(|warning| says_so(&warning.message)), "{warnings:?}");
+}
+
+/// Two disks that have gone back cannot be told from a write that was never made, so the third node is waited for.
 #[test]
-#[should_panic(expected = "it is not served within 15 s")]
-fn a_volume_with_three_copies_serves_within_fifteen_seconds_unaided() {
-    let cluster = Cluster::new(0, shape_with_slow_loss(1));
-    let (volume, homes) = black_out_under_load(&cluster, 3);
-    power_on_all_but(&cluster, homes[0]);
-    assert!(is_read_within(&cluster, &volume, 15 * SECOND), "it is not served within 15 s");
+fn a_volume_waits_for_an_absent_node_with_its_last_writes_and_says_so_and_goes_on_when_it_is_back() {
+    for copies in [2, 3] {
+        let cluster = Cluster::new(0, shape_with_slow_loss(1));
+        let (volume, homes) = black_out_under_load(&cluster, copies);
+        power_on_all_but(&cluster, homes[0]);
+        assert!(!is_read_within(&cluster, &volume, 60 * SECOND), "it has gone on without that node");
+        assert_status_says_that_it_waits_for(&cluster, homes[0]);
+
+        cluster.ensure_running(Node(homes[0]));
+        assert!(is_read_within(&cluster, &volume, 15 * SECOND), "it still waits");
+        cluster.read_back(&volume, 0);
+    }
 }
 
 #[test]
@@ -243,13 +257,19 @@ fn a_volume_with_three_copies_serves_within_fifteen_seconds_without_a_spindle_th
     }
 }
 
-// P16: a copy whose disk is away is waited for like one whose node is.
 #[test]
-#[should_panic(expected = "it is not served within 15 s")]
-fn a_volume_with_three_copies_serves_within_fifteen_seconds_when_every_node_returns_but_one_disk_does_not() {
-    for path in ["slow/spindle-0", "slow/spindle-1", "flash/journal"] {
-        assert!(is_served_within_fifteen_seconds_without(0, path), "it is not served within 15 s");
-    }
+fn a_volume_waits_for_an_absent_disk_with_its_last_writes_and_says_so_and_goes_on_when_that_is_given_up() {
+    let cluster = Cluster::new(0, Shape { spindles: 2, ..shape_with_slow_loss(1) });
+    let (volume, homes) = black_out_under_load(&cluster, 3);
+    cluster.disks[homes[0]].get("flash/journal").unwrap().unplug();
+    cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+    cluster.world.run_for(10 * MILLISECOND);
+    assert!(!is_read_within(&cluster, &volume, 60 * SECOND), "it has gone on without that disk");
+    assert_status_says_that_it_waits_for(&cluster, homes[0]);
+
+    cluster.command_disk(homes[0], "flash/journal", DiskAction::Remove).unwrap();
+    assert!(is_read_within(&cluster, &volume, 15 * SECOND), "it still waits");
+    cluster.read_back(&volume, 0);
 }
 
 #[test]

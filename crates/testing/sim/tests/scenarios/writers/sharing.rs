@@ -436,77 +436,45 @@ fn a_write_whose_owner_has_died_under_it_is_repeated_only_if_that_undoes_nothing
     assert!(outcomes.contains(&Outcome::Disconnected), "no repeat had to be refused");
 }
 
-// P15: what is left of it. A new owner cannot tell what others have written since a connection to the plain URI was made.
+/// A new owner cannot tell what others have written since such a connection was made, so its write might be a late one.
 #[test]
-#[should_panic(expected = "a client of the plain URI was disconnected")]
-fn a_client_of_the_plain_uri_keeps_its_connection_when_the_owner_dies_under_its_write() {
-    let (cluster, volume) = shared_volume(1);
-    let guest = cluster.attach(&volume, 1);
-    guest.write(0..8);
-    cluster.process(Gateway(0)).lose_power();
-    assert_eq!(guest.try_write(0..4), Outcome::Done, "a client of the plain URI was disconnected");
-}
+fn a_writer_that_refuses_late_writes_is_disconnected_after_the_owner_s_death_and_goes_on_once_it_is_back() {
+    for (is_attached, moment) in
+        [false, true].into_iter().flat_map(|it| ["long ago", "just now", "under it"].map(|at| (it, at)))
+    {
+        let (cluster, volume) = shared_volume(1);
+        let uri = is_attached.then(|| cluster.uri_of_sharer(&volume, 1));
+        let connect = || {
+            uri.as_ref()
+                .map_or_else(|| cluster.attach(&volume, 1), |uri| cluster.connect(&volume, uri).unwrap())
+        };
+        let guest = connect();
+        guest.write(0..8);
+        cluster.process(Gateway(0)).pause();
+        let early_write = (moment == "under it").then(|| guest.begin_write(0..4));
+        cluster.world.run_for(10 * MILLISECOND);
+        cluster.process(Gateway(0)).lose_power();
+        if moment == "long ago" {
+            cluster.heal();
+            cluster.settle();
+        }
+        let write = early_write.unwrap_or_else(|| guest.begin_write(0..4));
+        assert_eq!(cluster.wait("the write", write), Outcome::Disconnected, "the owner died {moment}");
 
-// P15: the same, though nobody else has written and no write was under way. Release 0.1.0 kept this connection.
-#[test]
-#[should_panic(expected = "a client of the plain URI was disconnected")]
-fn an_owner_that_restarted_long_ago_costs_a_shared_volume_no_connection() {
-    let (cluster, volume) = shared_volume(1);
-    let forwarded = cluster.attach(&volume, 1);
-    forwarded.write(0..8);
-    cluster.process(Gateway(0)).lose_power();
-    cluster.heal();
-    cluster.settle();
-    assert_eq!(forwarded.try_write(0..8), Outcome::Done, "a client of the plain URI was disconnected");
-}
-
-// P15: the same for an attachment that does not accept late writes, which is the usual kind.
-#[test]
-#[should_panic(expected = "an attachment was disconnected")]
-fn an_owner_that_restarted_long_ago_costs_a_usual_shared_attachment_no_connection() {
-    let (cluster, volume) = shared_volume(1);
-    let guest = cluster.connect(&volume, &cluster.uri_of_sharer(&volume, 1)).unwrap();
-    guest.write(0..8);
-    cluster.process(Gateway(0)).lose_power();
-    assert_eq!(guest.try_write(0..8), Outcome::Done, "an attachment was disconnected");
+        let guest = connect();
+        guest.verify(0..8);
+        guest.write(0..4);
+        cluster.read_back(&volume, 2);
+    }
 }
 
 fn usual_sharer<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, gateway: usize) -> Guest<'a> {
     cluster.connect(volume, &cluster.uri_of_sharer(volume, gateway)).unwrap()
 }
 
-// P15: this and the next two were kept by usual attachments, until those came to refuse late writes.
+/// Each write that replaces another's comes over a new connection, as it must.
 #[test]
-#[should_panic(expected = "an attachment was disconnected")]
-fn an_owner_that_restarted_long_ago_costs_a_usual_attachment_no_connection() {
-    let (cluster, volume) = shared_volume(1);
-    let forwarded = usual_sharer(&cluster, &volume, 1);
-    forwarded.write(0..8);
-    cluster.process(Gateway(0)).lose_power();
-    cluster.heal();
-    cluster.settle();
-    assert_eq!(forwarded.try_write(0..8), Outcome::Done, "an attachment was disconnected");
-}
-
-// P15: the same.
-#[test]
-#[should_panic(expected = "an attachment was disconnected")]
-fn a_usual_attachment_keeps_its_connection_when_the_owner_dies_under_its_write() {
-    let (cluster, volume) = shared_volume(1);
-    let guest = usual_sharer(&cluster, &volume, 1);
-    guest.write(0..8);
-    cluster.process(Gateway(0)).pause();
-    let write = guest.begin_write(0..8);
-    cluster.world.run_for(10 * MILLISECOND);
-    cluster.process(Gateway(0)).crash();
-    assert_eq!(cluster.wait("the write", write), Outcome::Done, "an attachment was disconnected");
-}
-
-// P15: the same. Each write that replaces another's comes over a new connection, as it must now.
-#[test]
-#[should_panic(expected = "a client was disconnected needlessly")]
-fn a_usual_attachment_s_write_whose_owner_has_died_under_it_is_repeated_if_that_undoes_nothing() {
-    let mut outcomes = Vec::new();
+fn a_usual_attachment_s_write_whose_owner_has_died_under_it_undoes_nothing_and_can_be_sent_again() {
     for seed in 0..96 {
         let (cluster, volume) = shared_volume(seed);
         let second = usual_sharer(&cluster, &volume, 2);
@@ -528,30 +496,30 @@ fn a_usual_attachment_s_write_whose_owner_has_died_under_it_is_repeated_if_that_
             usual_sharer(&cluster, &volume, 2).write(2..6);
             cluster.process(Gateway(1)).resume();
         }
-        outcomes.push((seed, cluster.wait("the write", write)));
-        cluster.read_back(&volume, 2);
+        match cluster.wait("the write", write) {
+            Outcome::Done => cluster.read_back(&volume, 2),
+            Outcome::Disconnected => {
+                cluster.read_back(&volume, 2);
+                usual_sharer(&cluster, &volume, 1).write(0..4);
+            }
+            other => panic!("seed {seed}: the write has ended with {other:?}"),
+        }
     }
-    // This comes last, so that the bytes are checked in every case although it fails.
-    for (seed, outcome) in &outcomes {
-        assert!(
-            *outcome == Outcome::Done || seed % 3 > 0,
-            "seed {seed}: a client was disconnected needlessly"
-        );
-    }
-    assert!(outcomes.iter().any(|(_, it)| *it == Outcome::Disconnected), "no repeat had to be refused");
 }
 
-// P15: what is left of it. The write never arrived, but the log cannot show that.
+/// The write never arrived, but the log cannot show that.
 #[test]
-#[should_panic(expected = "an attachment was disconnected")]
-fn an_attachment_keeps_its_connection_when_the_owner_dies_under_a_write_of_bytes_that_another_has_changed() {
+fn any_attachment_connects_again_when_the_owner_dies_under_a_write_of_bytes_that_another_has_changed() {
     let (cluster, volume) = shared_volume(1);
     let (first, second) = (cluster.share(&volume, 1), cluster.share(&volume, 2));
     second.write(0..8);
     first.write(0..8);
     second.write(0..8);
     cluster.process(Gateway(0)).lose_power();
-    assert_eq!(first.try_write(0..4), Outcome::Done, "an attachment was disconnected");
+    assert_eq!(first.try_write(0..4), Outcome::Disconnected);
+    second.verify(0..8);
+    cluster.share(&volume, 1).write(0..4);
+    second.verify(0..8);
 }
 
 #[test]
