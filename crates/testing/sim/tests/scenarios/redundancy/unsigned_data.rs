@@ -35,9 +35,9 @@ fn sign_everything(cluster: &Cluster) {
 
 fn assert_every_liar_is_read_around(cluster: &Cluster) {
     for liar in 0..cluster.shape.nodes() {
-        forge_stripes(cluster, liar);
+        forge(cluster, liar);
         verify(cluster, 0);
-        forge_stripes(cluster, liar);
+        forge(cluster, liar);
     }
 }
 
@@ -82,10 +82,11 @@ fn a_scrub_has_a_false_unsigned_piece_rebuilt_from_those_that_agree() {
 #[test]
 fn a_scrub_says_that_it_has_left_out_unsigned_copies_if_no_gateway_runs() {
     let cluster = written_unsigned(4, copies(2));
-    (0..cluster.shape.gateways).for_each(|gateway| cluster.stop_gateway(gateway));
+    let unsigned = cluster.extents().len() as u64;
+    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).crash());
     cluster.world.run_for(30 * SECOND);
     cluster.scrub();
-    assert_eq!(cluster.status().scrub.left_out.get().unwrap().stripes, cluster.extents().len() as u64);
+    assert_eq!(cluster.status().scrub.left_out.get().unwrap().stripes, unsigned);
 }
 
 #[test]
@@ -177,13 +178,14 @@ fn signing_outlasts_a_crash_of_any_role_and_leaves_no_piece_behind() {
     let roles = [vec![Controller(0)], vec![Gateway(0), Gateway(1)], vec![Node(0), Node(1)]];
     for (machines, delay_ms) in roles.iter().flat_map(|it| [5, 30, 60, 120, 250].map(|delay| (it, delay))) {
         let cluster = written_unsigned(4, copies(2));
-        let used_bytes = || cluster.status().nodes.iter().map(|node| node.used_bytes).sum::<u64>();
-        let before = used_bytes();
         cluster.finish_upgrade();
         cluster.world.run_for(delay_ms * MILLISECOND);
         machines.iter().for_each(|&machine| cluster.restart(machine));
         sign_everything(&cluster);
-        cluster.wait_until("the room to come back", || used_bytes() <= before);
+        cluster.wait_until("the room to come back", || {
+            let needed = cluster.extents().into_iter().map(|it| it.piece_bytes * it.nodes.len() as u64);
+            cluster.status().nodes.iter().map(|node| node.used_bytes).sum::<u64>() == needed.sum::<u64>()
+        });
         assert_every_liar_is_read_around(&cluster);
     }
 }
