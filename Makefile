@@ -12,7 +12,7 @@ export PROPTEST_RNG_SEED ?= $(if $(filter 0,$(DRAWN)),1,$(DRAWN))
 export WEIR_FIRST_SEED ?= $(DRAWN)
 WEIR := target/release/weir --cluster $(CLUSTER)
 
-.PHONY: run hints stop test samples fuzz build deb
+.PHONY: run hints stop test quick samples fuzz build deb
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
@@ -46,6 +46,11 @@ test: fuzz/Cargo.lock
 	cd fuzz && cargo fmt --check && cargo clippy --target-dir ../target -- -D warnings
 	cargo test --workspace --locked --no-fail-fast; outcome=$$?; \
 	  echo "Property cases from $(PROPTEST_RNG_SEED), seeds from $(WEIR_FIRST_SEED). To repeat: make test DRAW=$(DRAWN)"; exit $$outcome
+
+# Leaves out the tests with real processes, the models, the random seeds, and the slowest of the others.
+quick:
+	cargo test --workspace --exclude weir --exclude weir-model --locked --no-fail-fast --tests -- \
+	  $$(sed 's/^/--skip /' scripts/slow-tests.txt)
 
 # Writes the samples of this version's messages and formats. See docs/changing-formats.md first.
 samples:

@@ -6,7 +6,6 @@ use std::fmt;
 use serde::{Deserialize, Serialize};
 use weir_core::PieceId;
 use weir_core::compat::Added;
-use weir_core::compat::ClusterVersion;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -74,7 +73,7 @@ pub struct Disks {
     /// How many more pieces the node can list. It says so only while some spindle's table is fuller than its pages.
     pub free_entries: Added<9, u64>,
     /// The highest version that a controller has named to the node. An earlier release refuses its disks.
-    pub cluster_version: Added<10, ClusterVersion>,
+    pub cluster_version: Added<10, u8>,
     /// The node has started without its journal, and has not read it since.
     pub lacks_journal: Added<9, bool>,
     pub mounts: Added<9, Mounts>,

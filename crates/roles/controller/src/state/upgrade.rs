@@ -29,7 +29,7 @@ impl ControllerState {
         // A backup from before the switch brings back the cell's old version, but not that of the nodes' disks.
         let on_disks = self.nodes.iter().map(|(_, node)| node.disks.cluster_version).max();
         let partly_switched_to =
-            on_disks.filter(|&it| it > cluster_version).map(|it| Added::always(it.get())).unwrap_or_default();
+            on_disks.filter(|&it| it > cluster_version.get()).map(Added::always).unwrap_or_default();
         UpgradeReport { cluster_version, partly_switched_to, processes }.tidied()
     }
 

@@ -118,7 +118,7 @@ fn left_alone_and_reported(mut rig: Rig, warning: &str) {
     assert!(rig.warns(warning));
 
     rig.cell.delete_volumes(&rig.cell.volumes.names()).unwrap();
-    assert!(!rig.warns("parity"), "{:?}", rig.cell.status().warnings);
+    assert!(!rig.warns("parity"));
     rig.flush();
     rig.fail_over();
     assert!(!rig.warns("parity"));

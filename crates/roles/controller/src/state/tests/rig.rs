@@ -125,6 +125,7 @@ impl Rig {
     fn start(node_mib: &[u64], checks_jobs: bool) -> Self {
         let config = Config {
             checks_jobs,
+            keep_deleted: Duration::ZERO,
             rebuild_after: Duration::from_secs(5),
             encode_after: Duration::from_secs(10),
             max_extent_slots: Some(SLOTS),

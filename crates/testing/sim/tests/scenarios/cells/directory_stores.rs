@@ -677,7 +677,9 @@ fn a_gateway_keeps_to_its_cells_while_the_directory_has_them_in_the_wrong_order(
 
 /// Asserts that cell 0 gets no volume `second`, that the refusal names another cell, and that all is well once that is back.
 pub fn assert_creation_waits_for_another_cell(cluster: &Cluster) {
-    let refusal = cluster.ask_front(&creation(cluster, "second", 0)).unwrap_err();
+    let (directory, call) = (client_of(cluster, Directory(0)), creation(cluster, "second", 0));
+    let refusal =
+        cluster.wait("a refusal", directory.try_each(&call, 60 * SECOND)).ok().unwrap().unwrap_err();
     assert!(["cell 1", "cell 2"].iter().any(|cell| refusal.message.contains(cell)), "{refusal}");
     assert_eq!(opens(cluster, "first"), Some(true));
     assert_ne!(opens(cluster, "second"), Some(true));

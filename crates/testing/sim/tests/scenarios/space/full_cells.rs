@@ -304,7 +304,7 @@ fn assert_trims_are_refused_only_during(fault: impl Fn(&Cluster)) {
     let warnings = cluster.status().warnings;
     assert!(warnings.iter().any(|warning| warning.code == WarningCode::AllWritesRefused), "{warnings:?}");
 
-    (0..4).for_each(|node| cluster.heal_disks(node));
+    (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|it| it.refuse_writes_to(0..0));
     cluster.heal();
     cluster.settle();
     cluster.read_back(&disk, 0);
