@@ -49,6 +49,12 @@ pub trait Platform: net::Network {
     fn random(&self) -> u64;
     fn spawn_boxed(&self, task: LocalBoxFuture<'static, ()>);
 
+    /// Returns this thread's last reading of the clock, which is no older than the present turn. It costs next to nothing,
+    /// and is good for measuring, but never for a lease.
+    fn recently(&self) -> Instant {
+        self.now()
+    }
+
     /// Starts another event loop, with a host of its own on the same clock. See [`Host::start_thread`].
     fn spawn_thread(&self, name: &str, main: ThreadMain) -> io::Result<()>;
 

@@ -84,7 +84,14 @@ impl Waiters {
 }
 
 impl Signal {
+    #[inline]
     pub fn raise(&self) {
+        if !self.0.borrow().list.is_empty() {
+            self.wake_all();
+        }
+    }
+
+    fn wake_all(&self) {
         let woken = self.0.borrow_mut().take();
         woken.for_each(Waker::wake);
     }

@@ -59,7 +59,7 @@ impl Future for Sleep {
     type Output = ();
 
     fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<()> {
-        if self.host.now() >= self.until {
+        if self.host.recently() >= self.until {
             return Poll::Ready(());
         }
         if !self.alarm.as_ref().is_some_and(|(_, waker)| waker.will_wake(cx.waker())) {

@@ -13,11 +13,18 @@ use weir_host::{AlarmId, Alarms, Instant};
 
 const NANOS_PER_SECOND: u64 = 1_000_000_000;
 
+thread_local!(static LAST_READING: Cell<Instant> = const { Cell::new(Instant(0)) });
+
 /// Leases are counted on this clock because it runs on while the machine is suspended.
 pub fn now() -> Instant {
     let time = rustix::time::clock_gettime_dynamic(DynamicClockId::Known(ClockId::Boottime))
         .expect("Linux has had this clock since 2.6.39");
-    Instant(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64)
+    LAST_READING.set(Instant(time.tv_sec as u64 * NANOS_PER_SECOND + time.tv_nsec as u64));
+    last_reading()
+}
+
+pub fn last_reading() -> Instant {
+    LAST_READING.get()
 }
 
 /// Returns the processor time of the calling thread.

@@ -45,6 +45,10 @@ impl Platform for Secured {
         self.plain.now()
     }
 
+    fn recently(&self) -> Instant {
+        self.plain.recently()
+    }
+
     fn set_alarm(&self, at: Instant, waker: Waker) -> AlarmId {
         self.plain.set_alarm(at, waker)
     }

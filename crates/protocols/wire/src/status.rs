@@ -340,4 +340,5 @@ counters! {
     extents_squeezed,
     squeezed_bytes,
     pieces_rebuilt,
+    reads_from_memory,
 }

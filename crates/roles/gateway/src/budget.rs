@@ -15,7 +15,7 @@ use weir_wire::forward::Operation;
 
 use crate::blocks::ZEROS;
 
-const MAX_REQUESTS_PER_CONNECTION: u32 = 128;
+/// This is 4,096 small requests. A busy volume's reads do not get stuck in its socket behind a few late writes or misses.
 const MAX_BYTES_PER_CONNECTION: u64 = 64 << 20;
 /// Requests that wait for their volume's cap must not fill the room that other volumes need.
 const MAX_BYTES_PER_CAPPED_CONNECTION: u64 = 2 << 20;
@@ -60,30 +60,28 @@ pub fn room_for(operation: Operation, bytes: u32) -> u64 {
 /// What one connection has in flight.
 #[derive(Default)]
 pub struct Budget {
-    requests: Cell<u32>,
     bytes: Cell<u64>,
     pub eased: Signal,
 }
 
 impl Budget {
     pub fn is_idle(&self) -> bool {
-        self.requests.get() == 0
+        self.bytes.get() == 0
     }
 
     /// Whether this connection's own share has room.
-    pub fn admits(&self, bytes: u64, is_capped: bool) -> bool {
-        let most_bytes = if is_capped { MAX_BYTES_PER_CAPPED_CONNECTION } else { MAX_BYTES_PER_CONNECTION };
+    pub fn admits(&self, bytes: u64, is_capped: impl FnOnce() -> bool) -> bool {
+        let all = self.bytes.get() + bytes;
         self.is_idle()
-            || (self.requests.get() < MAX_REQUESTS_PER_CONNECTION && self.bytes.get() + bytes <= most_bytes)
+            || all <= MAX_BYTES_PER_CAPPED_CONNECTION
+            || (all <= MAX_BYTES_PER_CONNECTION && !is_capped())
     }
 
     pub fn take(&self, bytes: u64) {
-        self.requests.set(self.requests.get() + 1);
         self.bytes.set(self.bytes.get() + bytes);
     }
 
     pub fn give_back(&self, bytes: u64) {
-        self.requests.set(self.requests.get() - 1);
         self.bytes.set(self.bytes.get() - bytes);
         self.eased.raise();
     }
@@ -193,19 +191,21 @@ impl InboxRoom {
         }
     }
 
-    pub fn has_paused_write(&self) -> bool {
-        self.paused_write_bytes.load(SeqCst) > 0
+    pub fn paused_write_bytes(&self) -> u64 {
+        self.paused_write_bytes.load(SeqCst)
     }
 
-    /// Sets the room that is kept for a write of which a part has been read.
+    /// Keeps the room of a write of which a part has been read.
     pub fn keep_for_paused_write(&self, bytes: u64) {
-        let before = self.paused_write_bytes.swap(bytes, SeqCst);
+        self.paused_write_bytes.fetch_add(bytes, SeqCst);
         self.cell_budgets.take(bytes);
-        self.cell_budgets.give_back(before);
-        for budget in &self.budgets {
-            budget.take(bytes);
-            budget.give_back(before);
-        }
+        self.budgets.iter().for_each(|budget| budget.take(bytes));
+    }
+
+    pub fn give_back_for_paused_write(&self, bytes: u64) {
+        self.paused_write_bytes.fetch_sub(bytes, SeqCst);
+        self.cell_budgets.give_back(bytes);
+        self.budgets.iter().for_each(|budget| budget.give_back(bytes));
     }
 
     pub fn may_read_ahead(&self) -> bool {
@@ -229,7 +229,7 @@ impl InboxRoom {
 
 impl Drop for InboxRoom {
     fn drop(&mut self) {
-        self.keep_for_paused_write(0);
+        self.give_back_for_paused_write(self.paused_write_bytes());
         self.keep_for_read_ahead(0);
     }
 }

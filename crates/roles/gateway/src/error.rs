@@ -1,5 +1,5 @@
 //! The reasons why a volume did not carry out a request. There is one variant for each thing that a caller does
-//! about it.
+//! about it. Only `NoSpace`, `Unreadable` and `InDoubt` are for the guest.
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IoError {
@@ -7,6 +7,13 @@ pub enum IoError {
     /// happened.
     #[error("this gateway no longer owns the volume")]
     Closed,
+    /// Nothing was done. This session may not write, but one that is opened from now on may. The write may be repeated
+    /// there once the client has shown, after that opening, that it still wants it.
+    #[error("the client must claim the volume again")]
+    ClaimAgain,
+    /// Nothing was done, and no session that is opened in the same way may write.
+    #[error("the client may no longer write to the volume")]
+    Fenced,
     /// No reply should be sent, because the client has hung up. A write may have happened in part.
     #[error("the client has gone")]
     Cancelled,

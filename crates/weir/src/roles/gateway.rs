@@ -34,6 +34,9 @@ pub struct Gateway {
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
     #[arg(long, default_value = "256MiB", value_name = "SIZE")]
     map_cache: Size,
+    /// Memory in which each thread keeps the blocks that are read most
+    #[arg(long, default_value = "16MiB", env = "WEIR_READ_CACHE", value_name = "SIZE")]
+    read_cache: Size,
     /// Threads that serve volumes: a number, or a range within which the load decides. `auto` is from one to half
     /// of the machine's cores, and 12 at most
     #[arg(long, default_value = "auto", env = "WEIR_GATEWAY_THREADS", value_name = "N|MIN-MAX")]
@@ -72,6 +75,7 @@ impl Gateway {
                 false => Cluster::Directory(self.directory),
             },
             map_cache_bytes: self.map_cache.0,
+            read_cache_bytes: self.read_cache.0,
             threads: self.threads,
             succession,
         };

@@ -85,10 +85,11 @@ fn a_hot_block_is_on_the_flash_nearest_its_reader_and_follows_when_the_reader_mo
     }
 }
 
+/// A shorter read would be answered from the gateway's memory.
 fn read_again_and_again(cluster: &Cluster, gateway: &str) {
     let read = cluster.attach(gateway, "hot", async |client| {
         for _ in 0..100 {
-            assert!(client.read(0, 4096).await? == pattern("hot", 0..4096));
+            assert!(client.read(0, 1 << 16).await? == pattern("hot", 0..1 << 16));
         }
         Ok(())
     });

@@ -2,6 +2,7 @@
 //! the same block as an old one, so it tells the nodes. All of this is advice, and none of it survives a restart.
 
 mod clustering;
+mod hot_blocks;
 mod locality;
 mod neighbours;
 mod read_counts;
@@ -9,6 +10,7 @@ mod streams;
 
 use std::ops::Range;
 
+pub use hot_blocks::HotBlocks;
 pub use locality::{Counted, Locality, Prefetch};
 pub use neighbours::{Elsewhere, prefetches_for, promotion_for};
 pub use read_counts::ReadCounts;

@@ -20,7 +20,7 @@ use self::metric_set::MetricSet;
 use crate::Subject;
 
 /// Each counter, the role that counts it, and what it means.
-const COUNTERS: [(&str, &str, &str); 19] = [
+const COUNTERS: [(&str, &str, &str); 20] = [
     ("client_reads", "gateway", "Reads of volumes."),
     ("client_writes", "gateway", "Writes to volumes."),
     ("client_read_bytes", "gateway", "Bytes read from volumes."),
@@ -48,6 +48,7 @@ const COUNTERS: [(&str, &str, &str); 19] = [
     ("extents_squeezed", "controller", "Extents of snapshots that were rewritten without their dead slots."),
     ("squeezed_bytes", "controller", "Live bytes that squeezing has moved."),
     ("pieces_rebuilt", "controller", "Pieces that repair has written."),
+    ("reads_from_memory", "gateway", "Reads that were answered from the hot blocks in memory."),
 ];
 
 pub fn render(subject: &Subject, health_report: &HealthReport, expiries: &[Expiry]) -> String {

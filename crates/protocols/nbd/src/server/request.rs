@@ -61,13 +61,8 @@ pub enum ProtocolError {
     WriteTooLong(u32),
 }
 
-/// Takes a write's data off the front of `buffer`, so that neither keeps the other's memory.
+/// Takes a write's data off the front of `buffer`. Unless the write is small, neither keeps the other's memory.
 fn take_data(buffer: &mut BytesMut, bytes: usize) -> Bytes {
-    if bytes <= SMALL_WRITE_BYTES {
-        let data = Bytes::copy_from_slice(&buffer[..bytes]);
-        buffer.advance(bytes);
-        return data;
-    }
     let data = buffer.split_to(bytes).freeze();
     Inbox::part_from_message(buffer, bytes);
     data

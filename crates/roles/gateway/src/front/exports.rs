@@ -8,7 +8,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::future::select;
-use weir_core::{Identity, Role, SessionId};
+use weir_core::{CellId, Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, Lookup, Standing, VolumeInfo};
 use weir_wire::snapshots::parse_snapshot_name;
@@ -56,11 +56,24 @@ impl Export {
         }
     }
 
+    pub fn destination(&self) -> Destination {
+        Destination { cell: self.guard.cell.shared.id, info: self.info.clone(), session: self.session }
+    }
+}
+
+/// Where the client of an export is to be served.
+pub struct Destination {
+    cell: CellId,
+    info: VolumeInfo,
+    session: Option<SessionId>,
+}
+
+impl Destination {
     /// Has the volume's shard `start` to serve the client, unless the session has ended since the lookup. A client can draw
     /// out its handshake for that long, and the end of a session may stand for an eviction.
     pub fn with_route(&self, front: &Front, start: impl FnOnce(Rc<Route>) + Send + 'static) {
         let session = self.session;
-        front.locator.dispatcher.with_route(self.guard.cell.shared.id, self.info.clone(), move |route| {
+        front.locator.dispatcher.with_route(self.cell, self.info.clone(), move |route| {
             if session.is_some() && route.cell.session() == session {
                 start(route);
             }
@@ -203,7 +216,7 @@ pub fn read_as_base(front: &Front, base: &Export, export: &Export) -> Base {
     let client = format!("a client that compares it with {}", export.info.name);
     let (handle, opening) =
         Base::new(base.info.size_bytes, base.connection, client, base.connecting.tenant());
-    base.with_route(front, opening);
+    base.destination().with_route(front, opening);
     handle
 }
 

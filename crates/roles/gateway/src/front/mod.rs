@@ -1,13 +1,14 @@
-//! The front end turns a protocol into requests on a [session](crate::route::ClientSession). Nothing below it knows a
+//! The front end turns a protocol into requests on a [session]. Nothing below it knows a
 //! protocol.
 //!
-//! Each protocol has a folder. The files beside those hold what every protocol would need: who may open which
+//! Each protocol has a folder. The files beside those hold what every protocol needs: who may open which
 //! volume, and whose [budget](crate::budget) their requests take.
 
 mod exports;
 pub mod nbd;
 mod opening;
 mod quota;
+mod session;
 
 use std::rc::Rc;
 use std::sync::Arc;

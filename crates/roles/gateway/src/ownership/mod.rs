@@ -188,9 +188,14 @@ impl Ownership {
         IoError::Closed
     }
 
+    /// Whether the lease holds at this instant. It reads the clock.
+    pub fn is_leased(&self) -> bool {
+        self.cell.may_serve(self.session, self.limits.policy())
+    }
+
     /// Returns at an instant at which the lease holds, or else the volume has closed.
     pub async fn leased_or_closed(&self) {
-        let is_decided = || self.is_closed() || self.cell.may_serve(self.session, self.limits.policy());
+        let is_decided = || self.is_closed() || self.is_leased();
         if !is_decided() {
             stopwatch::lap(Stage::Network, self.host.now());
             self.cell.lease_changed.until(is_decided).await;
@@ -241,9 +246,13 @@ impl Ownership {
         self.cell.space().write_admission[self.limits.policy().rank()]
     }
 
+    pub fn takes_new_blocks(&self) -> bool {
+        self.write_admission() == WriteAdmission::Everything
+    }
+
     /// Whether the cell takes new blocks, and is in no hurry to have garbage back.
     pub fn has_ample_room(&self) -> bool {
-        self.write_admission() == WriteAdmission::Everything && !self.cell.space().under_pressure
+        self.takes_new_blocks() && !self.cell.space().under_pressure
     }
 
     pub fn refuses_shared_trims(&self) -> bool {

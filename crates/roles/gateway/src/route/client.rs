@@ -1,5 +1,6 @@
 //! The interface through which a protocol tells the gateway about the client at the other end of a session.
 
+use std::any::Any;
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
@@ -14,7 +15,7 @@ use crate::volume::Caller;
 pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;
 
 /// No write lands late, however late a transport learns of a hang-up (`docs/abandoned-writes.md`).
-pub trait Client: Caller {
+pub trait Client: Caller + Any {
     /// Names the client for an operator.
     fn name(&self) -> String;
 

@@ -160,7 +160,7 @@ impl Route {
     }
 
     /// Adds a rough measure of the processor time that a request takes, by which volumes are shared among threads.
-    fn count_work(&self, request: &Request) {
+    pub fn count_work(&self, request: &Request) {
         let moved_bytes = match request.operation {
             Operation::Read | Operation::Write | Operation::Zero => request.bytes,
             Operation::Trim | Operation::BlockStatus | Operation::Outline(_) | Operation::Open(_) => 0,
@@ -183,6 +183,10 @@ impl Route {
             Owner::Here(volume) if !volume.ownership.is_closed() => Some(volume.clone()),
             _ => None,
         }
+    }
+
+    pub fn client_with(&self, fencing_token: FencingToken) -> Option<Rc<dyn Client>> {
+        self.clients.borrow().iter().find(|client| client.fencing_token() == fencing_token).cloned()
     }
 
     fn has_clients(&self) -> bool {

@@ -38,13 +38,18 @@ impl AstrayWrites {
 #[derive(Default)]
 pub struct WritesUnderWay(RefCell<Slab<(FencingToken, Rc<dyn Caller>)>>);
 
+/// A write is listed until this is dropped.
+pub struct Listed<'a>(&'a WritesUnderWay, usize);
+
+impl Drop for Listed<'_> {
+    fn drop(&mut self) {
+        let _dropped_after_the_borrow = self.0.0.borrow_mut().remove(self.1);
+    }
+}
+
 impl WritesUnderWay {
-    /// The write is listed until the result is dropped.
-    pub fn note(&self, by: FencingToken, caller: Rc<dyn Caller>) -> impl Drop {
-        let key = self.0.borrow_mut().insert((by, caller));
-        scopeguard::guard(key, |key| {
-            let _dropped_after_the_borrow = self.0.borrow_mut().remove(key);
-        })
+    pub fn note(&self, by: FencingToken, caller: Rc<dyn Caller>) -> Listed<'_> {
+        Listed(self, self.0.borrow_mut().insert((by, caller)))
     }
 
     pub fn writers(&self) -> BTreeSet<FencingToken> {

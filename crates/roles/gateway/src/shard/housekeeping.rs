@@ -19,6 +19,7 @@ const CHANGED_PAGES_PER_STORED: usize = 4;
 const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
 /// A connection is closed when it has not been used between two checks, which are this many ticks apart.
 const TICKS_PER_IDLE_CHECK: u64 = 240;
+const TICKS_PER_EXPIRY: u64 = 4;
 
 pub async fn run_housekeeping(shard: Rc<Shard>) {
     let (host, routes, mut hand) = (&shard.host, &shard.routes, 0);
@@ -31,6 +32,9 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
             cells.iter().for_each(|cell| cell.nodes.close_idle_links());
             routes.close_idle_links();
             routes.resources.descriptions.forget_old(host.now());
+        }
+        if tick % TICKS_PER_EXPIRY == 0 {
+            routes.resources.read_cache.expire(host.now());
         }
         shard.add_to_totals();
         let half_life = cells.iter().map(|cell| cell.settings().heat_half_life).min();

@@ -71,7 +71,10 @@ impl Shard {
         let shard = Rc::new(Self {
             host: host.clone(),
             labels: config.labels.clone(),
-            routes: Rc::new(Routes::new(host, Resources::new(host, config.map_cache_bytes))),
+            routes: Rc::new(Routes::new(
+                host,
+                Resources::new(host, config.map_cache_bytes, config.read_cache_bytes),
+            )),
             cells: RefCell::default(),
             map_cache: map_cache.share(),
             flood_control: flood_control.share(),

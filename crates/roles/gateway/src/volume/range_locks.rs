@@ -7,8 +7,7 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::task::{Poll, Waker};
 
-/// Each lock is compared with the others at the front of the queue, so their number bounds the work for one. It is
-/// what four connections may have in flight.
+/// Each lock is compared with the others at the front of the queue, so their number bounds the work for one.
 const MAX_AT_FRONT: usize = 512;
 
 /// Locks are granted in the order of asking. Two that overlap exclude each other if either is exclusive.
@@ -113,9 +112,13 @@ impl Lock {
 }
 
 impl RangeLock {
+    pub fn is_granted(&self) -> bool {
+        self.locks.is_clear_for(self.serial)
+    }
+
     pub async fn granted(self) -> Self {
         poll_fn(|cx| {
-            if self.locks.is_clear_for(self.serial) {
+            if self.is_granted() {
                 return Poll::Ready(());
             }
             let Queue { front, back, .. } = &mut *self.locks.0.borrow_mut();

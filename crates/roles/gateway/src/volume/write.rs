@@ -43,10 +43,14 @@ impl Volume {
         } else {
             Box::pin(self.write_unaligned(range, data, caller)).await?;
         }
+        self.count_write(data.len() as u64);
+        Ok(())
+    }
+
+    pub(super) fn count_write(&self, bytes: u64) {
         let mut counters = self.ownership.cell.counters.borrow_mut();
         counters.client_writes += 1;
-        counters.client_written_bytes += data.len() as u64;
-        Ok(())
+        counters.client_written_bytes += bytes;
     }
 
     pub(super) async fn lock(
@@ -78,7 +82,20 @@ impl Volume {
         });
         let slots = slots.await;
         self.log.note_client_write();
-        match if need == Need::Overwrite { self.need_of(&blocks) } else { Some(need) } {
+        match need {
+            Need::Overwrite => self.log_overwrite(blocks, slots, caller).await,
+            need => Ok(self.append(blocks, slots, need, caller).await?),
+        }
+    }
+
+    /// Appends one slot for each of the blocks, as new blocks if they turn out to have any.
+    pub(super) async fn log_overwrite(
+        &self,
+        blocks: Range<u64>,
+        slots: Bytes,
+        caller: &Rc<dyn Caller>,
+    ) -> Result<(), IoError> {
+        match self.need_of(&blocks) {
             Some(need) => Ok(self.append(blocks, slots, need, caller).await?),
             None => Box::pin(self.append_without_leaves(blocks, slots, caller)).await,
         }
@@ -86,7 +103,7 @@ impl Volume {
 
     /// Returns what a write of these blocks asks of the cell's space, unless that depends on a leaf that is missing. To
     /// overwrite a block that a snapshot shares frees nothing, so it counts as a new block.
-    fn need_of(&self, blocks: &Range<u64>) -> Option<Need> {
+    pub(super) fn need_of(&self, blocks: &Range<u64>) -> Option<Need> {
         let map = self.map.borrow();
         let keeps = |extent| self.extents.keeps(extent);
         let grows = blocks
@@ -258,6 +275,7 @@ impl Volume {
             match Record::of(slot, self.ownership.info.id) {
                 Some(Record::Block(block)) => {
                     let old = self.map.borrow_mut().set_or_defer(block, first.plus(index as u32));
+                    self.reader.note_written(block, first.plus(index as u32), slot);
                     // Records that are replayed come without heat. Their old versions were invalidated long ago.
                     old.filter(|_| !heat.is_empty()).inspect(|&old| self.reader.invalidate(block, old, true));
                 }

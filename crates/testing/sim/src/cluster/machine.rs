@@ -152,6 +152,7 @@ impl Cluster {
             },
             labels: on_machine(&self.shape, number),
             map_cache_bytes: self.shape.map_cache_bytes,
+            read_cache_bytes: self.shape.read_cache_bytes,
             threads: self.shape.gateway_threads.clone(),
             succession: self.succession_of(number),
         };

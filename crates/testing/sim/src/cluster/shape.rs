@@ -30,6 +30,8 @@ pub struct Shape {
     pub gateways: usize,
     pub gateway_threads: Threads,
     pub map_cache_bytes: u64,
+    /// By default there is none, so that a scenario's reads show what the nodes hold.
+    pub read_cache_bytes: u64,
     /// How many controllers each cell has. A cluster of several cells has as many directory processes.
     pub controllers: usize,
     /// How many cells there are. Failure domains are assigned to them in turn.
@@ -66,6 +68,7 @@ impl Shape {
             gateways: 2,
             gateway_threads: Threads::default(),
             map_cache_bytes: MIB,
+            read_cache_bytes: 0,
             controllers: 1,
             cells: 1,
             max_extent_slots: 64,
@@ -115,6 +118,7 @@ impl Shape {
             gateways: rng.random_range(1..=3),
             gateway_threads: rng.one_of(["1", "2", "3", "1-3", "auto"]).parse().expect("these are valid"),
             map_cache_bytes: rng.one_of([4096, MIB]),
+            read_cache_bytes: 64 << 10,
             controllers: rng.one_of([1, 3]),
             cells: 1,
             max_extent_slots: if tight { rng.one_of([16, 32]) } else { rng.one_of([16, 64, 256]) },

@@ -8,21 +8,20 @@ use weir_wire::forward::Operation;
 
 use super::connection::Connection;
 use crate::budget::MAX_SPANS;
-use crate::route::ClientSession;
 use crate::volume::{Caller, IoError, Reply, Request};
 
 pub async fn answer(
     connection: &Connection,
-    session: &ClientSession,
     cookie: u64,
     offset: u64,
     bytes: u32,
     only_one: bool,
 ) -> Result<(), IoError> {
-    let (host, most_spans) = (connection.host(), if only_one { 1 } else { MAX_SPANS });
+    let (session, peer) = (&connection.session.volume, &*connection.session.peer);
+    let (host, most_spans) = (connection.session.host(), if only_one { 1 } else { MAX_SPANS });
     let request = Request { operation: Operation::BlockStatus, offset, bytes, data: Bytes::new() };
     let mut answers = Vec::new();
-    for context in connection.admission.dialect.contexts() {
+    for context in connection.dialect.contexts() {
         let spans = match context {
             Context::Allocation => match session.execute(&widened(&request)).await? {
                 Reply::Spans(spans) if !spans.is_empty() => spans
@@ -35,7 +34,7 @@ pub async fn answer(
             },
             Context::Bitmap(place) => {
                 let spans = pin!(connection.changes[place].spans(session, request.range(), most_spans));
-                (connection as &dyn Caller).while_waiting(host, spans).await??
+                (peer as &dyn Caller).while_waiting(host, spans).await??
             }
         };
         answers.push((context, spans));

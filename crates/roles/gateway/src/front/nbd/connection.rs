@@ -1,124 +1,123 @@
-//! The state of one NBD connection, and what its session may ask about the client.
+//! One NBD connection, which is the only queue of its session.
 
 use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 
+use bytes::BytesMut;
 use futures::future::LocalBoxFuture;
-use weir_core::{FencingToken, Role};
-use weir_host::net::Stream;
-use weir_host::{Host, Instant};
-use weir_nbd::Replies;
-use weir_wire::writers::AttachmentId;
+use weir_host::net::{Detached, Stream};
+use weir_nbd::{Dialect, Errno, Replies};
 
-use super::transfer::{Admission, Pause};
-use crate::budget::Budget;
+use super::requests;
 use crate::changes::Changes;
-use crate::route::{Client, Resume, Route};
-use crate::volume::Caller;
+use crate::front::session::{Join, Queue, Session, Ticket};
+use crate::route::Client;
+use crate::volume::{IoError, Reply};
 
 pub struct Connection {
-    host: Host,
+    pub session: Rc<Session>,
+    pub dialect: Dialect,
     /// The stream is taken out when the connection moves to another thread.
     pub stream: RefCell<Option<Rc<dyn Stream>>>,
-    pub admission: Admission,
     pub replies: Replies,
     /// There is one for each of the admission's bases.
     pub changes: Vec<Changes>,
-    pub budget: Budget,
-    pub pause: Pause,
+    /// While the reader is parked, this holds what it has read ahead.
+    parked: RefCell<Option<BytesMut>>,
     /// Whether the client has closed its end after a disconnect request, which the reader has yet to reach.
     pub has_said_goodbye: Cell<bool>,
 }
 
-impl Connection {
-    pub fn new(route: &Route, stream: Rc<dyn Stream>, admission: Admission) -> Self {
-        Self {
-            host: route.host.clone(),
-            stream: Some(stream).into(),
-            replies: Replies::new(admission.dialect),
-            changes: admission.bases.iter().cloned().map(Changes::since).collect(),
-            admission,
-            budget: Budget::default(),
-            pause: Pause::default(),
+/// Returns a connection that is on its way to its volume's thread. `unread` has come from the stream already.
+pub fn join(stream: Detached, unread: BytesMut, dialect: Dialect) -> Join {
+    Box::new(move |session| {
+        let stream = match stream.attach() {
+            Ok(stream) => stream,
+            Err(error) => return tracing::warn!(%error, "dropping a client that its thread cannot take"),
+        };
+        let connection = Rc::new(Connection {
+            session: session.clone(),
+            dialect,
+            stream: Some(stream.clone()).into(),
+            replies: Replies::new(dialect),
+            changes: session.peer.admission.bases.iter().cloned().map(Changes::since).collect(),
+            parked: RefCell::default(),
             has_said_goodbye: Cell::new(false),
-        }
-    }
-
-    pub fn host(&self) -> &Host {
-        &self.host
-    }
-
-    /// Returns `None` once the connection has moved away.
-    pub fn with_stream<T>(&self, look: impl FnOnce(&dyn Stream) -> T) -> Option<T> {
-        self.stream.borrow().as_deref().map(look)
-    }
-
-    pub fn peer_has_closed(&self) -> bool {
-        self.with_stream(|stream| stream.peer_has_closed()).unwrap_or(true)
-    }
+        });
+        session.add(connection.clone());
+        let sender = connection.clone();
+        session.host().spawn(async move {
+            let _ = sender.replies.outbox.pump_warily(sender.session.host(), &*stream).await;
+            drop(stream);
+            sender.session.peer.disconnect();
+        });
+        session.host().spawn(async move {
+            requests::serve(&connection, unread).await;
+            connection.session.peer.disconnect();
+        });
+    })
 }
 
-impl Caller for Connection {
-    /// A closed end does not show that. See [`super::goodbye`].
-    fn has_hung_up(&self) -> bool {
-        self.is_disconnected()
-    }
-}
-
-impl Client for Connection {
-    fn name(&self) -> String {
-        let (peer, origin) =
-            self.with_stream(|stream| (stream.peer().cloned(), stream.origin())).unwrap_or_default();
-        match (peer, origin.filter(|address| !address.is_loopback())) {
-            (Some(identity), Some(address)) => format!("{identity} from {address}"),
-            (Some(identity), None) => identity.to_string(),
-            (None, Some(address)) => format!("a client from {address}"),
-            (None, None) => "a local client".into(),
-        }
-    }
-
-    fn attachment(&self) -> Option<AttachmentId> {
-        self.admission.id.attachment
-    }
-
-    fn fencing_token(&self) -> FencingToken {
-        self.admission.id.fencing_token
-    }
-
-    fn tenant(&self) -> Option<String> {
-        let peer = self.with_stream(|stream| stream.peer().cloned())??;
-        (peer.role() == Role::Tenant).then(|| peer.name().into())
-    }
-
-    fn opened_at(&self) -> Option<Instant> {
-        Some(self.admission.opened_at)
-    }
-
-    fn disconnect(&self) {
-        self.replies.outbox.close();
-        self.with_stream(|stream| stream.close());
-        self.pause.changed.raise();
-        self.budget.eased.raise();
-    }
-
-    fn is_disconnected(&self) -> bool {
+impl Connection {
+    pub fn is_closed(&self) -> bool {
         self.replies.outbox.is_closed()
     }
 
-    fn flushed(&self) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.replies.outbox.flushed())
+    pub fn peer_has_closed(&self) -> bool {
+        self.stream.borrow().as_ref().is_none_or(|stream| stream.peer_has_closed())
     }
 
-    fn set_paused(&self, is_paused: bool) {
-        self.pause.is_wanted.set(is_paused);
-        self.pause.changed.raise();
+    /// Stops the reader until the pause is over, and then gives it back its buffer, unless the connection has left.
+    pub async fn park(&self, unread: BytesMut) -> Option<BytesMut> {
+        let peer = &self.session.peer;
+        self.parked.replace(Some(unread));
+        peer.changed.raise();
+        peer.changed.until(|| !peer.is_paused() || self.is_closed()).await;
+        self.parked.take()
+    }
+}
+
+impl Queue for Connection {
+    fn answer(&self, Ticket { tag: cookie, offset }: Ticket, outcome: Result<Reply, IoError>) {
+        match outcome {
+            Ok(Reply::Done) => self.replies.done(cookie),
+            Ok(Reply::Data(parts)) => self.replies.data(cookie, offset, parts),
+            Ok(Reply::Spans(_) | Reply::Outline(_)) => unreachable!("only block status asks for these"),
+            Err(error @ IoError::NoSpace) => self.replies.error(cookie, Errno::NoSpace, &error.to_string()),
+            Err(error @ (IoError::Unreadable | IoError::InDoubt)) => {
+                self.replies.error(cookie, Errno::Io, &error.to_string())
+            }
+            // An error would reach the guest. A broken connection makes the client connect and send it again.
+            Err(IoError::Closed | IoError::Cancelled | IoError::ClaimAgain | IoError::Fenced) => {
+                self.session.peer.disconnect()
+            }
+        }
     }
 
-    fn drained(&self) -> LocalBoxFuture<'_, ()> {
-        Box::pin(self.until_drained())
+    fn unsent_bytes(&self) -> usize {
+        self.replies.outbox.queued_bytes()
     }
 
-    fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>> {
-        Box::pin(self.take_off_thread())
+    fn flushed(self: Rc<Self>) -> LocalBoxFuture<'static, ()> {
+        let end = self.replies.outbox.position();
+        Box::pin(async move { self.replies.outbox.flushed_to(end).await })
+    }
+
+    fn close(&self) {
+        self.replies.outbox.close();
+        self.stream.borrow().iter().for_each(|stream| stream.close());
+    }
+
+    fn is_parked(&self) -> bool {
+        self.parked.borrow().is_some()
+    }
+
+    fn detach(&self) -> LocalBoxFuture<'_, Option<Join>> {
+        let leaving = self.parked.take().and_then(|unread| Some((self.stream.take()?, unread)));
+        Box::pin(async {
+            let (stream, unread) = leaving?;
+            self.session.peer.changed.until(|| Rc::strong_count(&stream) == 1).await;
+            Some(join(stream.detach().ok()?, unread, self.dialect))
+        })
     }
 }

@@ -8,7 +8,6 @@ use std::time::Duration;
 use weir_host::Inbox;
 
 use super::connection::Connection;
-use crate::route::Client;
 
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// Once a client has closed its end, all that is unread lies in the socket's buffer, which is smaller than this.
@@ -18,7 +17,7 @@ const USUAL_UNREAD_BYTES: usize = 64 << 10;
 
 /// Returns once the connection has ended, or the client has closed its end without a goodbye. It is safe to cancel.
 pub async fn hang_up(connection: &Connection, inbox: &mut Inbox) {
-    while !connection.is_disconnected() {
+    while !connection.is_closed() {
         if !connection.has_said_goodbye.get()
             && connection.peer_has_closed()
             && read_the_rest(connection, inbox).await
@@ -28,7 +27,7 @@ pub async fn hang_up(connection: &Connection, inbox: &mut Inbox) {
             }
             connection.has_said_goodbye.set(true);
         }
-        connection.host().sleep(LOOK_EVERY).await;
+        connection.session.host().sleep(LOOK_EVERY).await;
     }
 }
 
@@ -37,7 +36,7 @@ async fn read_the_rest(connection: &Connection, inbox: &mut Inbox) -> bool {
     if inbox.fill(USUAL_UNREAD_BYTES).await.is_err() {
         return true;
     }
-    let room = &connection.admission.inbox_room;
+    let room = &connection.session.peer.admission.inbox_room;
     if !room.may_read_ahead() {
         return false;
     }

@@ -5,26 +5,19 @@ mod block_status;
 mod connection;
 mod goodbye;
 mod requests;
-mod reservation;
-mod transfer;
 
 use std::rc::Rc;
-use std::sync::Arc;
 use std::time::Duration;
 
-use futures::channel::oneshot;
-use transfer::{Admission, Transfer};
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
 use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
 
 use super::exports::{self, Export, OpenError};
-use super::{Front, opening};
-use crate::budget::{CellBudgets, InboxRoom};
+use super::{Front, opening, session};
 
 /// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
 const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
-const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
 const ACCEPT_RETRY: Duration = Duration::from_millis(100);
 
 pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
@@ -51,46 +44,16 @@ async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
     }
 }
 
-/// Hands the connection to its volume's shard, and holds its export and its bases until it has ended.
+/// Hands the connection to its volume's shard, and returns when it has ended.
 async fn hand_off(front: &Front, negotiated: Negotiated<Front>) {
-    let Negotiated { mut export, bitmaps: mut bases, stream, inbox, dialect } = negotiated;
-    for opened in bases.iter_mut().chain([&mut export]) {
-        let mut found = Box::pin(opened.find_session());
-        while front.host.timeout(LOOK_FOR_HANG_UP_EVERY, &mut found).await.is_err() {
-            if stream.peer_has_closed() {
-                return;
-            }
-        }
-    }
-    if bases.iter().chain([&export]).any(|opened| opened.connecting.is_evicted()) {
-        return tracing::warn!(
-            volume = export.info.name,
-            "an operator has evicted a client that was connecting"
-        );
-    }
-    let (unread, (is_open, ended)) = (inbox.into_buffer(), oneshot::channel());
-    let stream = match stream.detach() {
-        Ok(stream) => stream,
+    let Negotiated { export, bitmaps, stream, inbox, dialect } = negotiated;
+    let Some(mut admitted) = Box::pin(session::admit(front, export, bitmaps, &*stream)).await else { return };
+    let unread = inbox.into_buffer();
+    match stream.detach() {
+        Ok(stream) => admitted.add_queue(front, connection::join(stream, unread, dialect)),
         Err(error) => return tracing::warn!(%error, "dropping a client that cannot be handed to its thread"),
-    };
-    let cell_budgets = CellBudgets::new(&export.quota.budget, &front.budget, export.info.id.cell);
-    let admission = Admission {
-        id: export.connection,
-        opened_at: export.opened_at,
-        opened: export.opened,
-        dialect,
-        bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
-        principal_budget: export.quota.budget.clone(),
-        gateway_budget: front.budget.clone(),
-        cell_budgets: cell_budgets.clone(),
-        inbox_room: Arc::new(InboxRoom::new(export.quota.budget.clone(), front.budget.clone(), cell_budgets)),
-        _is_open: Arc::new(is_open),
-    };
-    let transfer = Transfer { stream, unread, admission };
-    export.with_route(front, move |route| requests::start(route, transfer));
-    drop(export.connecting);
-    let _held: Vec<_> = bases.into_iter().map(|base| (base.guard, base.quota)).collect();
-    let _ = ended.await;
+    }
+    admitted.ended().await;
 }
 
 impl Catalog for Front {

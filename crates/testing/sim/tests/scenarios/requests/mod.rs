@@ -1,5 +1,6 @@
 //! Clients' requests of every size and shape, and what they bring to flash.
 
+mod batches;
 mod large_requests;
 mod long_reads;
 mod long_requests;

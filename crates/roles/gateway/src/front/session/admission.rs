@@ -1,0 +1,106 @@
+//! Admits a client whose handshake has chosen a volume, and takes its queues to that volume's thread.
+
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use futures::channel::oneshot;
+use weir_core::Identity;
+use weir_host::net::Stream;
+use weir_host::{ConnectionPermit, Instant};
+use weir_wire::writers::ConnectionId;
+
+use super::{Join, Session};
+use crate::budget::{CellBudgets, InboxRoom, SharedBudget};
+use crate::changes::Base;
+use crate::discovery::SessionGuard;
+use crate::front::Front;
+use crate::front::exports::{self, Destination, Export};
+use crate::front::quota::{Principal, Quota};
+use crate::route::Opened;
+
+const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
+
+/// What a client has been granted. It holds for its session on every thread.
+#[derive(Clone)]
+pub struct Admission {
+    pub id: ConnectionId,
+    pub identity: Option<Identity>,
+    pub origin: Option<IpAddr>,
+    pub opened_at: Instant,
+    /// A session cannot write without this.
+    pub opened: Option<Opened>,
+    /// The snapshots that the client compares its own with.
+    pub bases: Vec<Base>,
+    pub principal_budget: Arc<SharedBudget>,
+    pub gateway_budget: Arc<SharedBudget>,
+    pub cell_budgets: CellBudgets,
+    pub inbox_room: Arc<InboxRoom>,
+    /// The session has [ended](Admitted::ended) once every copy of this has been dropped.
+    _is_open: Arc<oneshot::Sender<()>>,
+}
+
+/// The main thread's handle to a session. It counts the client against its quota, and keeps the gateway in its cell, so it
+/// must be kept until the session has [ended](Self::ended).
+pub struct Admitted {
+    id: ConnectionId,
+    destination: Destination,
+    /// This goes with the first queue.
+    admission: Option<Admission>,
+    ended: oneshot::Receiver<()>,
+    _held: Vec<(SessionGuard, ConnectionPermit<Principal, Quota>)>,
+}
+
+/// Admits the client that has opened `export` over `stream`, unless it goes or is evicted first. The first queue must be
+/// added before anything else is awaited, since no eviction would find the client in between.
+pub async fn admit(
+    front: &Front,
+    mut export: Export,
+    mut bases: Vec<Export>,
+    stream: &dyn Stream,
+) -> Option<Admitted> {
+    for opened in bases.iter_mut().chain([&mut export]) {
+        let mut found = Box::pin(opened.find_session());
+        while front.host.timeout(LOOK_FOR_HANG_UP_EVERY, &mut found).await.is_err() {
+            if stream.peer_has_closed() {
+                return None;
+            }
+        }
+    }
+    if bases.iter().chain([&export]).any(|opened| opened.connecting.is_evicted()) {
+        tracing::warn!(volume = export.info.name, "an operator has evicted a client that was connecting");
+        return None;
+    }
+    let (id, destination, (is_open, ended)) = (export.connection, export.destination(), oneshot::channel());
+    let cell_budgets = CellBudgets::new(&export.quota.budget, &front.budget, export.info.id.cell);
+    let admission = Admission {
+        id,
+        identity: stream.peer().cloned(),
+        origin: stream.origin(),
+        opened_at: export.opened_at,
+        opened: export.opened,
+        bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
+        principal_budget: export.quota.budget.clone(),
+        gateway_budget: front.budget.clone(),
+        cell_budgets: cell_budgets.clone(),
+        inbox_room: Arc::new(InboxRoom::new(export.quota.budget.clone(), front.budget.clone(), cell_budgets)),
+        _is_open: Arc::new(is_open),
+    };
+    let _held = bases.into_iter().chain([export]).map(|opened| (opened.guard, opened.quota)).collect();
+    Some(Admitted { id, destination, admission: Some(admission), ended, _held })
+}
+
+impl Admitted {
+    /// Has the volume's thread run `join`. It is dropped instead if the session is over.
+    pub fn add_queue(&mut self, front: &Front, join: Join) {
+        let (admission, fencing_token) = (self.admission.take(), self.id.fencing_token);
+        self.destination.with_route(front, move |route| match admission {
+            Some(admission) => join(Session::open(route, admission)),
+            None => Session::find(&route, fencing_token).map_or((), join),
+        });
+    }
+
+    pub async fn ended(&mut self) {
+        let _ = (&mut self.ended).await;
+    }
+}

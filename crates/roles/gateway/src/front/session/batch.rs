@@ -1,0 +1,134 @@
+//! Takes all the requests that a queue has in one turn.
+//!
+//! The volume's owner, its state, its lease and the clock are looked at once for all of them. A read of hot blocks is then
+//! answered on the spot, small writes are [grouped](super::write_groups), and any other read goes straight to the volume.
+//! What is left goes by itself through [`ClientSession::execute`](crate::route::ClientSession::execute), as everything
+//! does while the volume is elsewhere or makes its requests wait.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_host::Instant;
+use weir_wire::forward::Operation;
+
+use super::{Queue, Reservation, Session, Ticket};
+use crate::budget::{UNRESERVED_REPLY_BYTES, room_for};
+use crate::volume::{IoError, Reply, Request, Volume};
+
+/// The data of a write that is no larger may be a part of a buffer that other requests share.
+const SHARING_WRITE_BYTES: usize = 64 << 10;
+
+/// No other task may run while this lasts, and its requests must have arrived before it began.
+pub struct Batch<'a> {
+    session: &'a Rc<Session>,
+    queue: &'a Rc<dyn Queue>,
+    now: Instant,
+    /// The volume, if it could serve a request `now` without a wait.
+    ready: Option<Rc<Volume>>,
+}
+
+/// A request that has been taken, and has yet to be answered.
+pub(super) struct Unanswered {
+    queue: Rc<dyn Queue>,
+    ticket: Ticket,
+    operation: Operation,
+    arrived: Instant,
+    reservation: Reservation,
+}
+
+impl<'a> Batch<'a> {
+    pub fn begin(session: &'a Rc<Session>, queue: &'a Rc<dyn Queue>) -> Self {
+        let route = session.volume.route();
+        let ready = route.owned().filter(|volume| volume.is_ready());
+        let latency = &route.cell.latency;
+        let now = if ready.is_some() { latency.last_reading() } else { latency.read_clock() };
+        Self { session, queue, now, ready }
+    }
+
+    /// Takes a request, or returns the room that it lacks. The queue must then [wait for](Reservation::wait_for) that, and
+    /// offer the request again with it.
+    pub fn take(&self, tag: u64, request: &Request, reserved: Option<Reservation>) -> Result<(), u64> {
+        let Self { session, queue, now, .. } = *self;
+        let (route, ticket) = (session.volume.route(), Ticket { tag, offset: request.offset });
+        if let Some(volume) = self.ready.as_ref().filter(|_| request.operation == Operation::Read)
+            && queue.unsent_bytes() <= UNRESERVED_REPLY_BYTES
+            && let Some(parts) = volume.read_at_once(request, now)
+        {
+            route.count_work(request);
+            route.busy_poll.note_request(&route.host, now);
+            session.answer(&**queue, ticket, (Operation::Read, now), Ok(Reply::Data(parts)));
+            return Ok(());
+        }
+        let room = room_for(request.operation, request.bytes);
+        let reservation = reserved.or_else(|| Reservation::at_once(session, room)).ok_or(room)?;
+        route.busy_poll.note_request(&route.host, now);
+        let unanswered = Unanswered {
+            queue: queue.clone(),
+            ticket,
+            operation: request.operation,
+            arrived: now,
+            reservation,
+        };
+        match &self.ready {
+            Some(volume) if request.operation == Operation::Read => {
+                route.count_work(request);
+                route.host.spawn(unanswered.read(volume.clone(), request.bytes));
+            }
+            Some(volume) if volume.can_group(request) => {
+                route.count_work(request);
+                session.group_write(volume, request, now, unanswered);
+            }
+            _ => {
+                // The request may wait for long, and must keep no more memory than has been reserved for it.
+                let data = match request.data.len() {
+                    ..=SHARING_WRITE_BYTES => Bytes::copy_from_slice(&request.data),
+                    _ => request.data.clone(),
+                };
+                route.host.spawn(unanswered.execute(Request { data, ..*request }));
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Unanswered {
+    async fn read(self, volume: Rc<Volume>, bytes: u32) {
+        let request =
+            Request { operation: Operation::Read, offset: self.ticket.offset, bytes, data: Bytes::new() };
+        match volume.read_unhindered(&request, &*self.reservation.session.peer, self.arrived).await {
+            Err(IoError::Closed) => {
+                drop(volume);
+                Box::pin(self.execute(request)).await
+            }
+            outcome => self.answer(outcome.map(Reply::Data)),
+        }
+    }
+
+    async fn execute(self, request: Request) {
+        let outcome = self.reservation.session.volume.execute(&request).await;
+        self.answer(outcome);
+    }
+
+    pub(super) fn answer(self, outcome: Result<Reply, IoError>) {
+        let Self { queue, ticket, operation, arrived, reservation } = self;
+        reservation.session.answer(&*queue, ticket, (operation, arrived), outcome);
+        reservation.hold_until_sent(queue);
+    }
+}
+
+impl Session {
+    fn answer(
+        &self,
+        queue: &dyn Queue,
+        ticket: Ticket,
+        (operation, arrived): (Operation, Instant),
+        outcome: Result<Reply, IoError>,
+    ) {
+        let route = self.volume.route();
+        route.busy_poll.note_answer(&route.host, route.cell.latency.last_reading());
+        if outcome.is_ok() {
+            route.cell.latency.record(operation, arrived);
+        }
+        queue.answer(ticket, outcome);
+    }
+}

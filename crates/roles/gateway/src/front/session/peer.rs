@@ -1,0 +1,128 @@
+//! A session's client as its volume's route sees it: all of its queues together.
+
+use std::cell::{Cell, RefCell};
+use std::rc::{Rc, Weak};
+
+use futures::future::{LocalBoxFuture, join_all};
+use weir_core::{FencingToken, Role};
+use weir_host::{Instant, Signal};
+use weir_wire::writers::AttachmentId;
+
+use super::{Admission, Join, Queue, Session};
+use crate::budget::Budget;
+use crate::route::{Client, Resume};
+use crate::volume::Caller;
+
+pub struct Peer {
+    pub admission: Admission,
+    pub budget: Budget,
+    /// This is raised when the session is paused, goes on or is disconnected, and when a queue parks.
+    pub changed: Signal,
+    pub(super) session: Weak<Session>,
+    queues: RefCell<Vec<Weak<dyn Queue>>>,
+    is_paused: Cell<bool>,
+    is_disconnected: Cell<bool>,
+}
+
+impl Peer {
+    pub(super) fn new(admission: Admission, session: Weak<Session>) -> Self {
+        let (budget, changed, queues, is_paused, is_disconnected) = Default::default();
+        Self { admission, budget, changed, session, queues, is_paused, is_disconnected }
+    }
+
+    /// Whether the queues should take no more requests for now, so that the session can move to another thread.
+    pub fn is_paused(&self) -> bool {
+        self.is_paused.get()
+    }
+
+    pub(super) fn add(&self, queue: &Rc<dyn Queue>) {
+        let mut queues = self.queues.borrow_mut();
+        queues.retain(|other| other.strong_count() > 0);
+        queues.push(Rc::downgrade(queue));
+    }
+
+    fn queues(&self) -> Vec<Rc<dyn Queue>> {
+        self.queues.borrow().iter().filter_map(Weak::upgrade).collect()
+    }
+}
+
+impl Caller for Peer {
+    /// A closed socket does not show that, since the client may have asked for its last answers first.
+    fn has_hung_up(&self) -> bool {
+        self.is_disconnected()
+    }
+}
+
+impl Client for Peer {
+    fn name(&self) -> String {
+        match (&self.admission.identity, self.admission.origin.filter(|address| !address.is_loopback())) {
+            (Some(identity), Some(address)) => format!("{identity} from {address}"),
+            (Some(identity), None) => identity.to_string(),
+            (None, Some(address)) => format!("a client from {address}"),
+            (None, None) => "a local client".into(),
+        }
+    }
+
+    fn attachment(&self) -> Option<AttachmentId> {
+        self.admission.id.attachment
+    }
+
+    fn fencing_token(&self) -> FencingToken {
+        self.admission.id.fencing_token
+    }
+
+    fn tenant(&self) -> Option<String> {
+        let identity = self.admission.identity.as_ref()?;
+        (identity.role() == Role::Tenant).then(|| identity.name().into())
+    }
+
+    fn opened_at(&self) -> Option<Instant> {
+        Some(self.admission.opened_at)
+    }
+
+    fn disconnect(&self) {
+        self.is_disconnected.set(true);
+        self.queues().iter().for_each(|queue| queue.close());
+        self.changed.raise();
+        self.budget.eased.raise();
+    }
+
+    fn is_disconnected(&self) -> bool {
+        self.is_disconnected.get()
+    }
+
+    fn flushed(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {
+            join_all(self.queues().into_iter().map(Queue::flushed)).await;
+        })
+    }
+
+    fn set_paused(&self, is_paused: bool) {
+        self.is_paused.set(is_paused);
+        self.changed.raise();
+    }
+
+    fn drained(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {
+            let are_parked = || self.queues().iter().all(|queue| queue.is_parked());
+            self.changed.until(|| are_parked() || self.is_disconnected()).await;
+            self.budget.eased.until(|| self.budget.is_idle()).await;
+            self.flushed().await;
+        })
+    }
+
+    fn detach(&self) -> LocalBoxFuture<'_, Option<Resume>> {
+        Box::pin(async {
+            let queues = (!self.is_disconnected()).then(|| self.queues())?;
+            let leaving = Vec::from_iter(queues.iter().map(|queue| queue.detach()));
+            self.disconnect();
+            let joins: Vec<Join> = join_all(leaving).await.into_iter().collect::<Option<_>>()?;
+            let admission = self.admission.clone();
+            let resume: Resume = Box::new(move |route| {
+                let session = Session::open(route, admission);
+                joins.into_iter().for_each(|join| join(session.clone()));
+            });
+            Some(resume)
+        })
+    }
+}

@@ -1,0 +1,122 @@
+//! One request's part of the budgets of its session, its principal and the gateway.
+
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::{Either, select};
+
+use super::{Peer, Queue, Session};
+use crate::budget::{SharedBudget, UNRESERVED_REPLY_BYTES};
+use crate::route::Client;
+
+/// How long a client may take over one write or reply while others lack the room that it holds.
+const TIMEOUT_WHEN_SHORT: Duration = Duration::from_secs(15);
+
+/// Room in the budgets for one request. It is given back when this is dropped.
+pub struct Reservation {
+    pub session: Rc<Session>,
+    bytes: u64,
+}
+
+impl Session {
+    fn has_own_room(&self, bytes: u64) -> bool {
+        self.peer.budget.admits(bytes, || self.volume.route().limits.is_capped())
+    }
+
+    fn gateway_has_room(&self, bytes: u64) -> bool {
+        let [principal, all] = shared_budgets(&self.peer);
+        all.admits_from(principal, &self.peer.admission.cell_budgets, &self.peer.budget, bytes)
+    }
+}
+
+impl Reservation {
+    pub fn at_once(session: &Rc<Session>, bytes: u64) -> Option<Self> {
+        (session.has_own_room(bytes) && session.gateway_has_room(bytes)).then(|| Self::take(session, bytes))
+    }
+
+    /// Waits for room, or until the session is disconnected. A queue that is not read does not come to its end, so it
+    /// must look for a `hang_up` meanwhile.
+    pub async fn wait_for(session: &Rc<Session>, bytes: u64, hang_up: impl Future<Output = ()>) -> Self {
+        let (peer, [principal, all]) = (&session.peer, shared_budgets(&session.peer));
+        let waits_for_itself =
+            || principal.has_used_its_share() && !peer.admission.cell_budgets.is_used_lightly();
+        let gateway_has_room = || session.gateway_has_room(bytes) || peer.is_disconnected();
+        let room = async {
+            peer.budget.eased.until(|| session.has_own_room(bytes) || peer.is_disconnected()).await;
+            // A principal that is waiting for itself is not woken by every request of the others.
+            while !gateway_has_room() {
+                let is_own_fault = waits_for_itself();
+                let eased = if is_own_fault { &principal.eased } else { &all.eased };
+                eased.until(|| gateway_has_room() || waits_for_itself() != is_own_fault).await;
+            }
+        };
+        if let Either::Right(_) = select(pin!(room), pin!(hang_up)).await {
+            peer.disconnect();
+        }
+        Self::take(session, bytes)
+    }
+
+    fn take(session: &Rc<Session>, bytes: u64) -> Self {
+        let peer = &session.peer;
+        peer.budget.take(bytes);
+        peer.admission.cell_budgets.take(bytes);
+        shared_budgets(peer).into_iter().for_each(|budget| budget.take(bytes));
+        Self { session: session.clone(), bytes }
+    }
+
+    /// Ends the reservation for a write that has been read in part, so that the session can move. Its room is kept.
+    pub fn pause(self) {
+        self.session.peer.admission.inbox_room.keep_for_paused_write(self.bytes);
+    }
+
+    /// Takes up the room of a write that was paused, if there is one.
+    pub fn resume(session: &Rc<Session>, bytes: u64) -> Option<Self> {
+        let room = &session.peer.admission.inbox_room;
+        let reservation = (room.paused_write_bytes() >= bytes).then(|| Self::take(session, bytes))?;
+        room.give_back_for_paused_write(bytes);
+        Some(reservation)
+    }
+
+    /// Keeps the room until the answer, which has been given to `queue`, has left.
+    pub fn hold_until_sent(self, queue: Rc<dyn Queue>) {
+        if queue.unsent_bytes() > UNRESERVED_REPLY_BYTES {
+            let sent = queue.flushed();
+            self.session.host().clone().spawn(async move { _ = self.unless_stalled(sent).await });
+        }
+    }
+
+    /// Waits for what only the client can bring about. A paused VM may take as long as it likes, unless room is
+    /// short: then it is disconnected.
+    pub async fn unless_stalled<T>(&self, progress: impl Future<Output = T>) -> Option<T> {
+        let (peer, mut progress) = (&self.session.peer, pin!(progress));
+        loop {
+            if let Ok(done) = self.session.host().timeout(TIMEOUT_WHEN_SHORT, &mut progress).await {
+                return Some(done);
+            }
+            let [principal, all] = shared_budgets(peer);
+            if all.is_short_for(principal) {
+                tracing::warn!(
+                    client = peer.name(),
+                    "dropping a client that has stalled while memory is short"
+                );
+                peer.disconnect();
+                return None;
+            }
+        }
+    }
+}
+
+/// Returns the principal's budget and then the gateway's.
+fn shared_budgets(peer: &Peer) -> [&SharedBudget; 2] {
+    [&peer.admission.principal_budget, &peer.admission.gateway_budget]
+}
+
+impl Drop for Reservation {
+    fn drop(&mut self) {
+        let peer = &self.session.peer;
+        peer.budget.give_back(self.bytes);
+        peer.admission.cell_budgets.give_back(self.bytes);
+        shared_budgets(peer).into_iter().for_each(|budget| budget.give_back(self.bytes));
+    }
+}

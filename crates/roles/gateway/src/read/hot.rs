@@ -1,0 +1,88 @@
+//! Serves small reads from the [hot blocks](weir_cache::volume::HotBlocks) that the thread keeps in memory.
+//!
+//! A block is used only if the map still points to the slot that it came from. The bytes there never change, so it cannot be
+//! stale, and nothing has to be invalidated. No block is used beyond the ownership under which it was read.
+
+use std::cell::{Cell, RefCell};
+use std::ops::Range;
+use std::rc::Rc;
+
+use bytes::Bytes;
+use weir_cache::volume::{GRANULE_BLOCKS, HotBlocks};
+use weir_core::slot::BLOCK_BYTES;
+use weir_host::Instant;
+
+use super::{Reader, Run, cut_to};
+use crate::blocks::{BLOCK, Parts, blocks_of};
+use crate::extents::Location;
+
+/// A longer read costs little for each block.
+const MAX_READ_BLOCKS: u64 = GRANULE_BLOCKS;
+
+/// A reader's number, and a block of its volume.
+type Key = (u64, u64);
+
+/// What the readers of one thread share.
+pub struct ReadCache {
+    blocks: RefCell<HotBlocks<Key, (Location, Bytes)>>,
+    readers: Cell<u64>,
+}
+
+/// One reader's part of the cache.
+pub struct ReadCacheShare {
+    cache: Rc<ReadCache>,
+    reader: u64,
+}
+
+impl ReadCache {
+    pub fn new(bytes: u64) -> Self {
+        Self { blocks: HotBlocks::new((bytes / BLOCK) as usize).into(), readers: Cell::new(0) }
+    }
+
+    pub fn share(self: &Rc<Self>) -> ReadCacheShare {
+        self.readers.update(|readers| readers + 1);
+        ReadCacheShare { cache: self.clone(), reader: self.readers.get() }
+    }
+
+    pub fn expire(&self, now: Instant) {
+        self.blocks.borrow_mut().expire(now);
+    }
+}
+
+impl Reader {
+    /// Reads the range if all of it is in memory. That counts towards its heat as any other read does.
+    pub fn read_hot(self: &Rc<Self>, range: &Range<u64>) -> Option<Parts> {
+        let blocks = Some(blocks_of(range)).filter(|blocks| blocks.end - blocks.start <= MAX_READ_BLOCKS)?;
+        let (mut parts, mut first) = (Parts::new(), None);
+        for block in blocks.clone() {
+            let mut hot = self.hot.cache.blocks.borrow_mut();
+            let (from, data) = hot.read(&(self.hot.reader, block))?;
+            if self.map.borrow().locate_for_read(block) != Ok(Some(*from)) {
+                return None;
+            }
+            first.get_or_insert(*from);
+            parts.push(data.clone());
+        }
+        self.follow_streams(&blocks);
+        self.count_read(self.extent_reader.creator_of(first?), &blocks);
+        self.ownership.cell.counters.borrow_mut().reads_from_memory += 1;
+        Some(cut_to(range, parts))
+    }
+
+    /// Offers the `blocks` of a run, which have been fetched and checked.
+    pub(super) fn offer_hot(&self, run: Run, blocks: &[Bytes]) {
+        let Some(first) = run.location.filter(|_| u64::from(run.count) <= MAX_READ_BLOCKS) else { return };
+        let (mut hot, now) = (self.hot.cache.blocks.borrow_mut(), self.ownership.cell.latency.last_reading());
+        for ((block, nth), data) in run.blocks().zip(0..).zip(blocks) {
+            // A block would keep the whole buffer that it was cut from.
+            hot.offer((self.hot.reader, block), now, || (first.plus(nth), Bytes::copy_from_slice(data)));
+        }
+    }
+
+    /// Keeps the new version of a hot block, whose `slot` has become durable `at` that location.
+    pub fn note_written(&self, block: u64, at: Location, slot: &[u8]) {
+        if let Some(kept) = self.hot.cache.blocks.borrow_mut().rewrite(&(self.hot.reader, block)) {
+            *kept = (at, Bytes::copy_from_slice(&slot[..BLOCK_BYTES]));
+        }
+    }
+}
