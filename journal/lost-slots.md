@@ -43,7 +43,8 @@ A search for a flipped bit that makes the checksum fit would have saved them in 
 - **The review's script passed with 4+2, which it should not have.** It rots the first node on whose disk it finds the block, and that was often a deleted copy from before the encoding. The figures above rot the piece that the stripe's geometry names.
 - **Moving good pieces alone made the controller panic.** A plan may send a good piece to the node of a bad one that is leaving too. With the bad one staying, the layout had a node twice. Random seed 66 and the controller's random histories found it.
 - **A late disk turned a wait into an error.** Its pieces count as missing at once, so that repair begins, and a salvage did without them too. In random seed 188 the other copy had rotted, and a read got EIO 2.6 s after its node had started without the disk. A salvage now waits `rebuild_after` for a disk, as for a node.
-- **The first checker only counted errors,** and excused any number of them once a page had rotted. It now works out from the disks which blocks are gone: the rotten one, those of dead nodes in its row, and those under a rotten page that no later write has replaced.
+- **The first checker only counted errors,** and excused any number of them once a page had rotted. It now works out from the pieces which blocks are gone: the rotten one, those of dead nodes in its row, and those under a rotten page that no later write has replaced.
+  It first searched the disks, and so made the script's mistake: in 4 of 60 seeds a deleted piece passed for a copy. It now reads the pieces from the nodes.
 - **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
 
 ## What is left

@@ -44,12 +44,12 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
     cluster.close_volumes();
     cluster.world.run_for(20 * SECOND);
 
-    // The nodes that die keep their disks intact.
-    let (name_of, nodes) = (|name: &String| Machine::number_in(name), 0..cluster.shape.nodes());
+    damage.read_all_pieces();
+    let name_of = |name: &String| Machine::number_in(name);
     let extent = cluster.extents().into_iter().choose(rng).expect("something has been written");
     let dead = extent.nodes.iter().map(name_of).choose_multiple(rng, usize::from(copies) - 1);
     let is_exposed = |&block: &u64| {
-        let holders = Vec::from_iter(nodes.clone().filter(|&node| disk.is_on(node, block)));
+        let holders = damage.holders(&disk, block);
         stripe.is_some() && holders.len() == 1 || dead.iter().all(|node| holders.contains(node))
     };
     let rotten = (0..100).map(|_| rng.random_range(0..BLOCKS)).find(is_exposed);
@@ -57,11 +57,11 @@ pub fn run_beyond_tolerance(seed: u64) -> usize {
     dead.iter().for_each(|&node| damage.kill(node));
     match (rotten, rotten_pages) {
         (Some(block), Some(nth)) => damage.rot_pages_after(&disk, block, nth),
-        (Some(block), None) => damage.rot_block(&disk, block, stripe.is_some()),
+        (Some(block), None) => damage.rot_block(&disk, block),
         (None, _) => {}
     }
-    let (live, gone) = (damage.live_nodes(), damage.cost_to(&disk));
-    let gone_from_snapshot = snapshot.as_ref().map(|snapshot| damage.cost_to(snapshot));
+    let (live, gone) = (damage.live_nodes(), damage.cost_to(&disk, stripe));
+    let gone_from_snapshot = snapshot.as_ref().map(|snapshot| damage.cost_to(snapshot, stripe));
 
     settle_despite_restarts(&cluster, &live, rng);
     let lost_of = |version: &Ledger, gone: &[u64]| {

@@ -1,9 +1,13 @@
-//! Damages a volume beyond its policy, and works out from the disks alone which blocks that may cost.
+//! Damages a volume beyond its policy, and works out from the pieces alone which blocks that may cost.
 
 use std::collections::BTreeMap;
 
+use bytes::Bytes;
+use weir_core::Stripe;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_gateway::map_page;
+use weir_wire::node::{Class, Flow, Holding, Read};
+use weir_wire::rpc::Link;
 
 use super::losses::Ledger;
 use crate::{Cluster, Machine};
@@ -17,21 +21,65 @@ pub struct Damage<'a> {
     dead: Vec<usize>,
     /// Each slot of pages that has been seen on a disk, with what had been written by then.
     stored_pages: BTreeMap<Vec<u8>, Ledger<'a>>,
-    rotten_pages: Vec<Vec<u8>>,
-    rotten_blocks: Vec<Vec<u8>>,
-    /// The [rows](row_at) of the stripes in which a block has rotted.
-    rotten_rows: Vec<u64>,
+    /// All that the nodes held before the damage.
+    slots: Vec<Slot>,
+    rotten_pages: Option<Bytes>,
+    /// The slots that held the rotten block.
+    rotten: Vec<Slot>,
 }
 
-/// Pieces are aligned to blocks, and slots are longer than those. So this tells the first 256 rows of a stripe apart.
-fn row_at(offset: u64) -> u64 {
-    offset % BLOCK
+#[derive(Clone)]
+struct Slot {
+    node: usize,
+    piece: Holding,
+    row: usize,
+    bytes: Bytes,
+}
+
+impl Slot {
+    /// The pieces of a stripe have one length, and consecutive identifiers until the first repair.
+    fn shares_row_with(&self, other: &Self, stripe: Stripe) -> bool {
+        (self.row, self.piece.slots) == (other.row, other.piece.slots)
+            && self.piece.piece.0.abs_diff(other.piece.piece.0) < stripe.width() as u64
+    }
 }
 
 impl<'a> Damage<'a> {
     pub fn new(cluster: &'a Cluster) -> Self {
-        let (dead, stored_pages, rotten_pages, rotten_blocks, rotten_rows) = Default::default();
-        Self { cluster, dead, stored_pages, rotten_pages, rotten_blocks, rotten_rows }
+        let (dead, stored_pages, slots, rotten_pages, rotten) = Default::default();
+        Self { cluster, dead, stored_pages, slots, rotten_pages, rotten }
+    }
+
+    /// Call this before any damage. It asks the nodes, since a search of their disks would also find deleted pieces.
+    pub fn read_all_pieces(&mut self) {
+        let cluster = self.cluster;
+        for node in self.live_nodes() {
+            let link = Link::new(&cluster.world.host(), &cluster.address_of(node));
+            for piece in cluster.pieces_on(node).expect("the node is up") {
+                let (class, flow) = (Class::Background, Flow::default());
+                let read =
+                    Read { piece: piece.piece, at: 0, count: piece.slots, class, flow, promotion: None };
+                let (_, bytes) =
+                    cluster.wait("a piece", link.call_with(&read, Bytes::new())).expect("the node is up");
+                let slots = bytes.chunks(SLOT_BYTES).enumerate();
+                self.slots.extend(slots.map(|(row, slot)| Slot {
+                    node,
+                    piece,
+                    row,
+                    bytes: bytes.slice_ref(slot),
+                }));
+            }
+        }
+    }
+
+    fn slots_with(&self, version: &Ledger, block: u64) -> Vec<Slot> {
+        let label = version.label(block);
+        self.slots.iter().filter(|slot| slot.bytes.starts_with(&label)).cloned().collect()
+    }
+
+    /// Returns the nodes that hold the block's last version.
+    pub fn holders(&self, disk: &Ledger, block: u64) -> Vec<usize> {
+        self.slots_with(disk, block).iter().map(|slot| slot.node).collect()
     }
 
     pub fn live_nodes(&self) -> Vec<usize> {
@@ -54,48 +102,44 @@ impl<'a> Damage<'a> {
     }
 
     /// Rots the block's last version on every node that lives.
-    pub fn rot_block(&mut self, disk: &Ledger, block: u64, may_be_striped: bool) {
-        self.rotten_blocks.push(disk.contents(block));
-        for node in self.live_nodes() {
-            let places = disk.places(node, block).into_iter().filter(|_| may_be_striped);
-            self.rotten_rows.extend(places.map(|(_, at)| row_at(at)));
-            disk.rot(node, block);
-        }
+    pub fn rot_block(&mut self, disk: &Ledger, block: u64) {
+        self.rotten = self.slots_with(disk, block);
+        self.live_nodes().into_iter().for_each(|node| disk.rot(node, block));
     }
 
-    /// Rots the `nth` slot of pages that follows the block on the spindles of each node that lives, if one does closely.
+    /// Rots the `nth` slot of pages that follows the block in its piece, if there is one, on every node that lives.
     pub fn rot_pages_after(&mut self, disk: &Ledger, block: u64, nth: usize) {
-        for (drive, first) in self.live_nodes().into_iter().flat_map(|node| disk.places(node, block)) {
-            let slots = (1..64).map(|slots| first + slots * SLOT_BYTES as u64);
-            if let Some(at) = slots.filter(|at| drive.read(at + BLOCK, PAGES_TAG.len()) == PAGES_TAG).nth(nth)
-            {
-                self.rotten_pages.push(drive.read(at, BLOCK_BYTES));
-                drive.flip_bit(at);
-            }
+        let first = &self.slots_with(disk, block)[0];
+        let later = self.slots.iter().filter(|it| it.piece.piece == first.piece.piece && it.row > first.row);
+        let Some(slot) = later.filter(|it| it.bytes[BLOCK_BYTES..].starts_with(&PAGES_TAG)).nth(nth) else {
+            return;
+        };
+        for drive in self.live_nodes().into_iter().flat_map(|node| self.cluster.drives_of(node, "")) {
+            drive.find(&slot.bytes[..=BLOCK_BYTES]).into_iter().for_each(|at| drive.flip_bit(at));
         }
+        self.rotten_pages = Some(slot.bytes.slice(..BLOCK_BYTES));
     }
 
-    /// Returns the blocks of a volume or a snapshot that may give errors. Call this before anything is repaired.
-    pub fn cost_to(&self, version: &Ledger) -> Vec<u64> {
+    /// Returns the blocks of a volume or a snapshot that may give errors.
+    pub fn cost_to(&self, version: &Ledger, stripe: Option<Stripe>) -> Vec<u64> {
         let mut unmapped = Vec::new();
-        for slot in &self.rotten_pages {
+        if let Some(slot) = &self.rotten_pages {
             let pages = map_page::unpack(slot).expect("the slot was intact").into_iter();
             unmapped.extend(pages.map(|page| page.key.blocks()).filter(|blocks| {
                 self.stored_pages
-                    .get(slot)
+                    .get(&slot[..])
                     .is_none_or(|then| !version.has_written_since(then, blocks.clone()))
             }));
         }
-        let needs_rotten_row = |block| {
-            let mut places = self.dead.iter().flat_map(|&node| version.places(node, block));
-            !self.rotten_rows.is_empty()
-                && places.any(|(_, at)| self.rotten_rows.contains(&row_at(at)))
-                && !self.live_nodes().into_iter().any(|node| version.is_on(node, block))
+        let is_lost = |slot: &Slot| {
+            let needs = |rotten| {
+                self.dead.contains(&slot.node) && stripe.is_some_and(|it| slot.shares_row_with(rotten, it))
+            };
+            self.rotten.iter().any(|rotten| rotten.bytes == slot.bytes || needs(rotten))
         };
         let has_lost_its_slot = |block| {
-            let contents = version.contents(block);
-            contents != [0; BLOCK_BYTES]
-                && (self.rotten_blocks.contains(&contents) || needs_rotten_row(block))
+            version.contents(block) != [0; BLOCK_BYTES]
+                && self.slots_with(version, block).iter().map(is_lost).min() == Some(true)
         };
         let is_gone = |block: &u64| unmapped.iter().any(|it| it.contains(block)) || has_lost_its_slot(*block);
         version.blocks().filter(is_gone).collect()

@@ -8,7 +8,6 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_nbd::Client;
 use weir_wire::lost_slots::Surveyed;
 use weir_wire::{Subject, WarningCode};
-use weir_world::Drive;
 
 use crate::{Cluster, Machine, Volume};
 
@@ -110,16 +109,6 @@ impl<'a> Ledger<'a> {
         }
     }
 
-    /// Returns where the block's last version is on the node's spindles.
-    pub(super) fn places(&self, node: usize, block: u64) -> Vec<(Drive, u64)> {
-        let on = |drive: Drive| drive.find(&self.label(block)).into_iter().map(move |at| (drive.clone(), at));
-        self.cluster.drives_of(node, "slow").into_iter().flat_map(on).collect()
-    }
-
-    pub fn is_on(&self, node: usize, block: u64) -> bool {
-        !self.places(node, block).is_empty()
-    }
-
     /// Whether any of these blocks has been written since the ledger was the `earlier` one.
     pub(super) fn has_written_since(&self, earlier: &Self, blocks: Range<u64>) -> bool {
         let mut pairs = (0..).zip(self.blocks.iter().zip(&earlier.blocks));
@@ -132,7 +121,7 @@ impl<'a> Ledger<'a> {
         bytes
     }
 
-    fn label(&self, block: u64) -> Vec<u8> {
+    pub(super) fn label(&self, block: u64) -> Vec<u8> {
         let label = format!("version {} of block {block}", self.blocks[block as usize].0);
         format!("{label}: {:08x}", weir_core::checksum(label.as_bytes())).into()
     }

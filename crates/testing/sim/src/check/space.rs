@@ -4,7 +4,7 @@ use std::rc::Rc;
 
 use weir_core::slot::{self, BLOCK_BYTES};
 use weir_metastore::Backup;
-use weir_wire::node::Inventory;
+use weir_wire::node::{Holding, Inventory};
 use weir_wire::rpc::Link;
 
 use crate::check::placement::Placement;
@@ -69,12 +69,16 @@ impl Cluster {
     }
 
     fn holds_nothing(&self, node: usize) -> bool {
+        self.pieces_on(node).is_some_and(|pieces| pieces.is_empty())
+    }
+
+    pub(super) fn pieces_on(&self, node: usize) -> Option<Vec<Holding>> {
         let host = self.world.host();
         let link = Link::new(&host, &self.address_of(node));
         self.wait("an inventory", async {
             let backup = weir_metastore::backup(&host, self.stores[0].connect(&host, "test")).await;
-            let Ok(Some(Backup { metadata_version, .. })) = backup else { return false };
-            matches!(link.call(&Inventory { metadata_version }).await, Ok(Ok(piece_list)) if piece_list.pieces.is_empty())
+            let Backup { metadata_version, .. } = backup.ok()??;
+            Some(link.call(&Inventory { metadata_version }).await.ok()?.ok()?.pieces)
         })
     }
 }
