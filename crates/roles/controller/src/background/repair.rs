@@ -124,7 +124,7 @@ impl Repairs {
                 && nodes.iter().any(|(_, node)| node.state == NodeState::Suspect))
     }
 
-    pub(super) fn queue_repair(&mut self, id: ExtentId) {
+    pub fn queue_repair(&mut self, id: ExtentId) {
         let Some(repair) = self.pending.get(&id).filter(|_| !self.open.contains_key(&id)) else { return };
         if let Some(first) = repair.moves.first() {
             self.ready.entry(first.to).or_default().insert((repair.rank(), id));

@@ -286,7 +286,11 @@ impl ControllerState {
 
     /// A piece that was built before its node restarted may be gone, and no inventory would have checked it.
     pub(super) fn abandon_jobs_of(&mut self, node: NodeId) {
-        self.jobs.involving(node).into_iter().for_each(|extent| self.abandon_job_on(extent));
+        for extent in self.jobs.involving(node) {
+            self.abandon_job_on(extent);
+            // If the node was only to check the job, no recheck of the node reaches the extent.
+            self.repairs.queue_repair(extent);
+        }
     }
 
     /// Abandons a rewrite that would give the extent a scheme that its policy no longer allows.
