@@ -11,6 +11,7 @@ mod layout;
 mod lineage;
 pub mod log_end;
 mod policy;
+mod roster;
 pub mod size;
 pub mod slot;
 pub mod spindle;
@@ -26,6 +27,7 @@ pub use labels::{Distance, Labels, MisspelledLabel};
 pub use layout::{Layout, LayoutError, Piece};
 pub use lineage::{ExtentSpan, Lineage, LineageError};
 pub use policy::{Policy, PolicyError, Scheme, StripedPolicies};
+pub use roster::{Hearing, MAX_RECORDER_DOMAINS, Panel, Roster};
 pub use stripe::{Codec, Geometry, PieceRun, Row, Stripe};
 pub use urgency::Urgency;
 

@@ -12,10 +12,12 @@
 //!
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
 //! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
+//! [`recorders`] has the copy of the metadata that nodes keep.
 
 mod copy;
 mod cut;
 mod promise;
+pub mod recorders;
 mod takeover;
 pub mod versions;
 

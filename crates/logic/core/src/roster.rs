@@ -1,0 +1,220 @@
+//! Who the recorders are, and how many of them each step needs. The product and the model share this arithmetic.
+//!
+//! Every rule here makes two groups overlap: those that have saved a change and those that a later leader hears, or
+//! those that know of a leader running ahead and those that say that none has.
+
+use serde::{Deserialize, Serialize};
+
+/// The most failure domains that any policy can lose.
+const MOST_FAILURES: usize = 2;
+/// This many domains outlast two that are away together with two whose disks have gone back.
+pub const MAX_RECORDER_DOMAINS: usize = 3 * MOST_FAILURES + 1;
+
+/// One set of recorders.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Panel<M> {
+    members: Vec<M>,
+    /// Every failure domain among them has this many.
+    per_domain: u8,
+    /// The members whose copies an operator has declared gone for good.
+    given_up: Vec<M>,
+}
+
+/// The recorders of a cell. While they are being changed, each step needs its number of both panels.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Roster<M> {
+    pub present: Panel<M>,
+    pub next: Option<Panel<M>>,
+}
+
+/// What a new leader has heard from a recorder.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Hearing {
+    /// It is silent, or has no copy.
+    Nothing,
+    /// It has a copy, but that may have gone back while the recorder was stopped.
+    AfterRestart,
+    Certain,
+}
+
+impl<M> Default for Roster<M> {
+    fn default() -> Self {
+        Self { present: Panel { members: Vec::new(), per_domain: 1, given_up: Vec::new() }, next: None }
+    }
+}
+
+impl<M: Clone + Ord> Panel<M> {
+    pub fn new(mut members: Vec<M>, per_domain: u8) -> Self {
+        members.sort();
+        assert!(members.is_sorted_by(|a, b| a < b), "no recorder counts twice");
+        assert!(
+            per_domain > 0 && members.len().is_multiple_of(per_domain.into()),
+            "domains have as many each"
+        );
+        Self { members, per_domain, given_up: Vec::new() }
+    }
+
+    /// Returns the members that have not been given up.
+    pub fn members(&self) -> impl Iterator<Item = &M> {
+        self.members.iter().filter(|member| !self.given_up.contains(member))
+    }
+
+    pub fn per_domain(&self) -> usize {
+        self.per_domain.max(1).into()
+    }
+
+    pub fn domains(&self) -> usize {
+        self.members.len() / self.per_domain()
+    }
+
+    /// Returns how many must have a change for it to be saved. From four domains on they span three, so they outlast any
+    /// policy. From five on, two domains can be done without.
+    pub fn savers(&self) -> usize {
+        let all = self.members.len();
+        majority(all).max(all.saturating_sub(MOST_FAILURES * self.per_domain()))
+    }
+
+    /// Returns how many must know that a leader runs ahead. So many are left after any loss that a policy survives.
+    fn warned(&self) -> usize {
+        let all = self.members.len();
+        (all + 1 - self.savers()).min(all.saturating_sub(MOST_FAILURES * self.per_domain()).max(1))
+    }
+
+    /// Returns how many may have gone back unnoticed, without harm.
+    fn may_go_back(&self) -> usize {
+        self.per_domain() * if self.domains() < MAX_RECORDER_DOMAINS { 1 } else { MOST_FAILURES }
+    }
+
+    fn count(&self, holds: impl Fn(&M) -> bool) -> usize {
+        self.members().filter(|member| holds(member)).count()
+    }
+
+    fn is_saved(&self, has_it: impl Fn(&M) -> bool) -> bool {
+        let needed = self.savers().saturating_sub(self.given_up.len());
+        self.count(has_it) >= needed.max(majority(self.members().count()))
+    }
+
+    fn has_heard_enough(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
+        let unheard = self.count(|member| hearing(member) == Hearing::Nothing);
+        let gone_back = self.count(|member| hearing(member) == Hearing::AfterRestart).min(self.may_go_back());
+        unheard == 0 || unheard + self.given_up.len() + gone_back < self.savers()
+    }
+}
+
+fn majority(all: usize) -> usize {
+    (all / 2 + 1).min(all)
+}
+
+impl<M: Clone + Ord> Roster<M> {
+    fn panels(&self) -> impl Iterator<Item = &Panel<M>> {
+        [&self.present].into_iter().chain(&self.next)
+    }
+
+    pub fn members(&self) -> std::collections::BTreeSet<&M> {
+        self.panels().flat_map(Panel::members).collect()
+    }
+
+    /// Whether a change that these recorders have would be found by every later leader.
+    pub fn is_saved(&self, has_it: impl Fn(&M) -> bool) -> bool {
+        self.panels().all(|panel| panel.is_saved(&has_it))
+    }
+
+    /// Whether some recorder that has been heard has each change that was ever saved under this roster.
+    pub fn has_heard_enough(&self, hearing: impl Fn(&M) -> Hearing) -> bool {
+        self.panels().all(|panel| panel.has_heard_enough(&hearing))
+    }
+
+    /// Whether a leader may let gateways read by changes that are not saved, once these recorders know that it does.
+    pub fn may_run_ahead(&self, is_warned: impl Fn(&M) -> bool) -> bool {
+        self.panels().all(|panel| panel.count(&is_warned) >= panel.warned().min(panel.members().count()))
+    }
+
+    /// Whether no leader can have run ahead, if these recorders say that none has.
+    pub fn rules_out_running_ahead(&self, denies_it: impl Fn(&M) -> bool) -> bool {
+        self.panels().all(|panel| panel.members.len() - panel.count(&denies_it) < panel.warned())
+    }
+
+    /// Returns whether that has changed anything.
+    pub fn give_up(&mut self, member: &M) -> bool {
+        let was_counted = self.members().contains(member);
+        for panel in [&mut self.present].into_iter().chain(&mut self.next) {
+            if panel.members().any(|counted| counted == member) {
+                panel.given_up.push(member.clone());
+            }
+        }
+        was_counted
+    }
+
+    pub fn has_given_up_any(&self) -> bool {
+        self.panels().any(|panel| !panel.given_up.is_empty())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns each roster that a cell can have, with its number of domains, and of recorders in each.
+    fn rosters() -> impl Iterator<Item = (Roster<u32>, u32, u32)> {
+        let shapes = (1..=7).map(|domains| (domains, 1)).chain((3..=5).map(|domains| (domains, 2)));
+        shapes.map(|(domains, each)| {
+            let present = Panel::new((0..domains * each).collect(), each as u8);
+            (Roster { present, next: None }, domains, each)
+        })
+    }
+
+    fn among(group: u32) -> impl Fn(&u32) -> bool {
+        move |member| group >> member & 1 == 1
+    }
+
+    fn heard_if(is_heard: impl Fn(&u32) -> bool, how: Hearing) -> impl Fn(&u32) -> Hearing {
+        move |member| if is_heard(member) { how } else { Hearing::Nothing }
+    }
+
+    #[test]
+    fn whoever_must_know_and_whoever_is_asked_overlap_by_more_than_may_have_gone_back() {
+        for (roster, domains, each) in rosters() {
+            let groups = |suffices: &dyn Fn(u32) -> bool| {
+                Vec::from_iter((0..1 << (domains * each)).filter(|&it| suffices(it)))
+            };
+            let least_overlap = |some: &[u32], others: &[u32]| {
+                some.iter()
+                    .flat_map(|one| others.iter().map(move |other| (one & other).count_ones()))
+                    .min()
+                    .unwrap()
+            };
+            let savers = groups(&|group| roster.is_saved(among(group)));
+            let heard = |how| groups(&|group| roster.has_heard_enough(heard_if(among(group), how)));
+            assert!(least_overlap(&savers, &heard(Hearing::Certain)) > 0);
+            let gone_back = each * [0, 0, 1, 1, 1, 1, 1, 2][domains as usize];
+            assert!(least_overlap(&savers, &heard(Hearing::AfterRestart)) > gone_back, "{roster:?}");
+
+            let warned = groups(&|group| roster.may_run_ahead(among(group)));
+            assert!(
+                least_overlap(&warned, &groups(&|group| roster.rules_out_running_ahead(among(group)))) > 0
+            );
+        }
+    }
+
+    #[test]
+    fn the_domains_that_a_policy_leaves_have_every_saved_change_and_can_serve_reads() {
+        for (roster, domains, each) in rosters().filter(|&(_, domains, _)| domains >= 3) {
+            let without = |lost: u32| move |member: &u32| *member >= lost * each;
+            // A policy needs a domain more than it has copies.
+            let lost = (domains - 2).min(2);
+            assert!(roster.has_heard_enough(heard_if(without(lost), Hearing::Certain)), "{roster:?}");
+            assert!(roster.may_run_ahead(without(2)), "{roster:?}");
+            assert!(roster.is_saved(without(if domains < 5 { 1 } else { 2 })), "{roster:?}");
+        }
+    }
+
+    #[test]
+    fn giving_up_a_recorder_lets_the_others_save_but_excuses_no_silent_one() {
+        let mut roster = Roster { present: Panel::new(vec![0, 1, 2, 3, 4], 1), next: None };
+        let is_left = |member: &u32| *member >= 3;
+        assert!(roster.give_up(&0) && !roster.give_up(&0) && roster.give_up(&1));
+        assert!(roster.is_saved(is_left) && !roster.has_heard_enough(heard_if(is_left, Hearing::Certain)));
+        roster.give_up(&2);
+        assert!(roster.has_heard_enough(heard_if(is_left, Hearing::AfterRestart)));
+    }
+}
