@@ -182,3 +182,17 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | Seven expected failures of P15 became three tests in `sharing.rs`. Two of P16, three of P52 and three of P20 lost their marks and have new names | These are limits now. Each test asserts the wait or the refusal, that nothing is lost, and that all goes on afterwards. All but those of P15 also assert that Weir says why |
 | `a_false_copy_from_before_version_9_is_read_around` and `a_degraded_stripe_from_before_version_9_is_repaired…` became tests in `unsigned_data.rs` | The first passes once the data has been rewritten. The second asserts the wait, its reason and its end |
 | Deleted the expected failure `one_node_s_word_does_not_cut_off_the_end_of_an_extent_from_before_version_9` | No such extent is open any more. One that was opened without credentials is a limit |
+
+## Recorders
+
+| Change | Why |
+|---|---|
+| The tests in `rollbacks.rs`, `wrong_store.rs` and `confirmed_changes.rs` that expect an old store to be refused now run in both versions | Version 9 asserts what it did. Version 10 must recover the store, and every answer is checked as before |
+| `status_does_not_advise_forgetting…`, `status_says_what_to_do_when_too_few…`, `a_quorum_member_that_is_cordoned…` and `a_volume_that_must_wait_for_dead_nodes…` run only at version 9 | They are about the refusal, the rollback quorum and a wait that version 10 does not have |
+| `forgetting_a_node_that_never_returns_ends_the_wait` forgets all four nodes, and `an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies` forgets the two that it destroys | **Weaker** on availability. A silent or blank recorder is no longer excused |
+| `a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact` has six nodes for 3 copies | With five, the whole cell now waits, for the same reason |
+| `once_those_nodes_are_lost_writes_are_refused_and_reads_go_on…` cuts off three of five and five of seven only at version 9, and has two new cases | **Weaker** on availability. A quorum that is cut off could be serving another store, so reads stop |
+| `a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns` expects the recorders' warning | That names the same node, and comes first |
+| `writes_wait_while_too_few_nodes_can_save…` lets a second pass after each node is forgotten | The command used to take that long. The last one leaves too few domains for any write |
+| Two helpers of the restore tests wait before the restore | They give up the copies, and so rely on versions that nodes now learn only by heartbeats |
+| The expected failures of M9, and of M3's wait after a failover, lost their marks | They pass |

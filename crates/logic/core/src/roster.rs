@@ -106,7 +106,7 @@ fn majority(all: usize) -> usize {
 }
 
 impl<M: Clone + Ord> Roster<M> {
-    fn panels(&self) -> impl Iterator<Item = &Panel<M>> {
+    pub fn panels(&self) -> impl Iterator<Item = &Panel<M>> {
         [&self.present].into_iter().chain(&self.next)
     }
 

@@ -4,6 +4,8 @@
 //! proves to all who asked before then that the term goes on. Snapshots are written alongside. Finding the
 //! store changed by someone else, or giving up on reaching it, ends the term for good.
 
+mod copying;
+
 use std::cell::{Cell, RefCell};
 use std::convert::Infallible;
 use std::pin::pin;
@@ -12,10 +14,12 @@ use std::time::Duration;
 
 use futures::StreamExt;
 use futures::future::{Either, pending, select};
+use futures::lock::Mutex;
 use futures::stream::FuturesOrdered;
 use weir_core::{MetadataVersion, Restoration, Term};
 use weir_host::{Instant, Signal, Task};
 
+use self::copying::RecentBatches;
 use crate::history::snapshot::Manifest;
 use crate::history::{self, CompactionLock, HEAD, Head, TermHistory, WriteError, codec, compaction, log};
 use crate::rounds::{Rounds, Swap};
@@ -92,12 +96,15 @@ struct LeaderTerm {
 
     committed: Cell<MetadataVersion>,
     log_weight: Cell<u64>,
+    recent: RefCell<RecentBatches>,
+    /// The right to write a snapshot, and the one in force. A compaction and a recovery take turns at it.
+    snapshots: Mutex<(CompactionLock, Manifest)>,
 }
 
 struct EndedRound {
     number: u64,
     metadata_version: MetadataVersion,
-    log_weight: u64,
+    batch: Vec<u8>,
 }
 
 impl Leadership {
@@ -124,11 +131,12 @@ impl Leadership {
             progress: Signal::default(),
             committed: Cell::new(head.metadata_version),
             log_weight: Cell::new(log_weight),
+            recent: RefCell::default(),
+            snapshots: Mutex::new((compaction_lock, snapshot)),
         });
         let _tasks = [
             leader_term.spawn(async |leader_term| leader_term.run_rounds(head).await),
-            leader_term
-                .spawn(async move |leader_term| leader_term.compact_log(compaction_lock, snapshot).await),
+            leader_term.spawn(async |leader_term| leader_term.compact_log().await),
         ];
         Self(Rc::new(LeaderGuard { leader_term, _tasks }))
     }
@@ -197,6 +205,10 @@ impl Leadership {
     /// Asks for a round. Once the returned position is durable, the term is known to have gone on after the call.
     pub fn next_round(&self) -> WritePosition {
         WritePosition(self.0.leader_term.ask_for_round())
+    }
+
+    pub fn has_passed(&self, mark: WritePosition) -> bool {
+        self.0.leader_term.rounds.done() >= mark.0
     }
 
     /// Waits as [`Self::durable`] does, but only for what had been queued at `mark`.
@@ -324,13 +336,13 @@ impl LeaderTerm {
         } else {
             Vec::new()
         };
-        let (head, log_weight) = (head.clone(), if batch.is_empty() { 0 } else { log::weight(&batch) });
+        let head = head.clone();
         async move {
             if swaps.is_empty() && history::read(&self.store, HEAD).await?.as_ref() != Some(&head) {
                 return Err(WriteError::Lost);
             }
             self.rounds.run(&self.store, number, swaps).await?;
-            Ok(EndedRound { number, metadata_version: head.metadata_version, log_weight })
+            Ok(EndedRound { number, metadata_version: head.metadata_version, batch })
         }
     }
 
@@ -338,32 +350,29 @@ impl LeaderTerm {
         let now = self.store.host.now();
         let gap = now - self.swapped_at.replace(now);
         if gap > LONGEST_ABSENCE && self.store.is_shared() {
-            tracing::warn!(
-                ?gap,
-                "no commit has ended for so long that leases must be recorded by the rollback quorum again"
-            );
+            tracing::warn!(?gap, "no commit has ended for so long that the store must be validated again");
             self.was_absent.set(true);
         }
-        self.committed.set(round.metadata_version);
-        self.log_weight.set(self.log_weight.get() + round.log_weight);
+        let former = self.committed.replace(round.metadata_version);
+        if !round.batch.is_empty() {
+            self.log_weight.set(self.log_weight.get() + log::weight(&round.batch));
+            self.recent.borrow_mut().push(former, round.batch);
+        }
         self.rounds.note_done(round.number);
         self.progress.raise();
     }
 
-    async fn compact_log(
-        &self,
-        mut compaction_lock: CompactionLock,
-        mut snapshot: Manifest,
-    ) -> Result<Infallible, WriteError> {
+    async fn compact_log(&self) -> Result<Infallible, WriteError> {
         let host = &self.store.host;
         loop {
             host.sleep(COMPACTION_CHECK).await;
+            let (compaction_lock, snapshot) = &mut *self.snapshots.lock().await;
             let target = self.committed.get();
             if target != snapshot.metadata_version
-                && (compaction::is_due(&snapshot, self.log_weight.get()) || host.buggify())
+                && (compaction::is_due(snapshot, self.log_weight.get()) || host.buggify())
             {
                 self.log_weight.set(0);
-                snapshot = compaction::compact(&self.store, &mut compaction_lock, snapshot, target).await?;
+                *snapshot = compaction::compact(&self.store, compaction_lock, *snapshot, target).await?;
                 tracing::info!(revision = target.revision, bytes = snapshot.size_bytes(), "took a snapshot");
             }
         }

@@ -7,6 +7,7 @@
 
 mod backup;
 mod cluster_name;
+mod copy;
 mod election;
 mod history;
 mod leadership;
@@ -15,6 +16,9 @@ mod seal;
 pub mod store;
 
 pub use backup::{Backup, Overwrite, Records, RestoreError, backup, last_restore, restore};
+pub use copy::{
+    CopyEnd, CopyError, CopyReader, MAX_FRAME_BYTES, WholeCopy, is_genuine_promise, sign_promise,
+};
 pub use election::{Fitness, Replica};
 pub use history::{Damage, Follower, ReadError};
 pub use leadership::{Deposed, Leadership, WritePosition};

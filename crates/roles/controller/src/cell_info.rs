@@ -9,10 +9,11 @@ mod directory;
 use std::time::Duration;
 
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
-use weir_core::{CellId, MetadataVersion, PieceId, SessionId, VolumeId};
+use weir_core::{CellId, MetadataVersion, PieceId, SessionId, StoreId, VolumeId};
 use weir_host::Instant;
 use weir_wire::control::Refusal;
 use weir_wire::directory::Permit;
+use weir_wire::recorder::Recovery;
 use weir_wire::{AdminError, Warning, refusal, warning};
 
 use crate::context::Context;
@@ -37,6 +38,8 @@ pub struct CellInfo {
     backup: Option<MetadataVersion>,
     has_been_shown_a_version: bool,
     has_given_up_pieces: bool,
+    /// How far the recovery has come, if a node has a copy with something that this store lacks.
+    recovery: Option<Recovery>,
     /// The last caller that knew another store, and when it called.
     foreign_caller: Option<(Instant, String)>,
     /// That store, as an operator would name it to dismiss the word of all who know it.
@@ -79,6 +82,7 @@ impl CellInfo {
             history,
             has_been_shown_a_version: false,
             has_given_up_pieces: false,
+            recovery: None,
             foreign_caller: None,
             foreign_store: String::new(),
             outdated_caller: None,
@@ -185,7 +189,7 @@ impl CellInfo {
         let Some(seen) = seen.filter(|&seen| !(self.history)(seen)) else { return Ok(()) };
         let caller: String = caller.chars().take(MAX_NAME_CHARS).collect();
         if seen.store != cx.metadata_version.store {
-            let store = format!("store-{}", seen.store);
+            let store = name_of(seen.store);
             match self.is_dismissed(&store) {
                 true => self.outdated_caller = Some((cx.now, caller)),
                 false => (self.foreign_caller, self.foreign_store) = (Some((cx.now, caller)), store),
@@ -214,6 +218,22 @@ impl CellInfo {
 
     pub fn objectors(&self) -> impl Iterator<Item = &String> {
         self.record.rolled_back.iter().chain(listed(&self.record.other_objectors))
+    }
+
+    pub fn follows(&self, seen: MetadataVersion) -> bool {
+        (self.history)(seen)
+    }
+
+    pub fn recovery(&self) -> Option<&Recovery> {
+        self.recovery.as_ref()
+    }
+
+    pub fn note_recovery(&mut self, recovery: Option<Recovery>) {
+        self.recovery = recovery;
+    }
+
+    pub fn is_store_dismissed(&self, store: StoreId) -> bool {
+        self.is_dismissed(&name_of(store))
     }
 
     pub fn is_dismissed(&self, name: &str) -> bool {
@@ -265,6 +285,13 @@ impl CellInfo {
     /// Returns why the store is not trusted and what would help, or None if it is trusted.
     pub fn stale_store(&self, now: Instant) -> Option<Warning> {
         const STOPPED: &str = "Nothing is granted, repaired or deleted.";
+        if let Some(recovery) = &self.recovery {
+            return Some(warning!(
+                StoreRecovering,
+                "The metadata store is empty or older than the nodes' copy, and is being recovered: {recovery}. {STOPPED} \
+                 `weir metadata recover` shows the progress, and can give up nodes that are gone for good."
+            ));
+        }
         if let Some(caller) = &self.record.rolled_back {
             let doubt = match self.objectors().count() {
                 1 => format!("If {caller} is not to be believed, see `weir metadata dismiss`."),
@@ -273,14 +300,14 @@ impl CellInfo {
             return Some(warning!(
                 StoreRolledBack,
                 "The metadata store is older than one that {caller} has seen. {STOPPED} \
-                 Bring back the newer store, or accept the loss by restoring a backup. {doubt}"
+                 Start the nodes that have a copy of it, bring back the newer store, or see `weir metadata recover`. {doubt}"
             ));
         }
         recent(&self.foreign_caller, now).filter(|_| !self.is_known_to_a_member).map(|caller| {
             warning!(
                 WrongStore,
                 "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
-                 Bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere. \
+                 Start the nodes that have a copy of it, bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere. \
                  If that store is gone for good with all its nodes, run `weir metadata dismiss {}`.",
                 self.foreign_store
             )
@@ -339,6 +366,10 @@ impl CellInfo {
     pub fn check_store(&self, now: Instant) -> Result<(), AdminError> {
         self.stale_store(now).map_or(Ok(()), |why| Err(refusal!(StoreRefused, "{why}")))
     }
+}
+
+fn name_of(store: StoreId) -> String {
+    format!("store-{store}")
 }
 
 fn listed(names: &Added<9, Vec<String>>) -> &[String] {

@@ -3,6 +3,8 @@
 //! A failure domain that may have lost data counts as harmed until the cluster has been healed, scrubbed and seen to
 //! have its full redundancy. Only `tolerance` domains are ever harmed at once.
 
+mod stores;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::future::poll_fn;
 use std::rc::Rc;
@@ -13,7 +15,7 @@ use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
 use weir_metastore::store::Image;
-use weir_wire::admin::{CapVolume, ListExtents, StartScrub, ThrottleNode};
+use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
 use weir_wire::disk::DiskAction;
 use weir_world::{DiskFaults, Drive, DrivesImage};
@@ -71,6 +73,8 @@ pub enum Fault {
     StoreSlow,
     /// An old copy of the metadata store is put in for a while, and then the right store is put back.
     OldStore,
+    /// The metadata store is erased, rolled back or restored from an old backup, just as a write is acknowledged.
+    LostStore,
     DiskFull,
     FailingDisk,
     /// One disk dies or drops off its bus, and a new one is put in its place while the node runs.
@@ -92,7 +96,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 38] = {
+    pub const ALL: [Fault; 39] = {
         use Fault::*;
         [
             Crash,
@@ -133,6 +137,7 @@ impl Fault {
             Blackout,
             MovedAddresses,
             WrongNames,
+            LostStore,
         ]
     };
 }
@@ -465,6 +470,7 @@ impl<'a> Nemesis<'a> {
                 Heal::Store
             }
             Fault::OldStore => return self.put_in_an_old_store(),
+            Fault::LostStore => return self.lose_the_store(),
             Fault::DiskFull => {
                 let node = self.any_node();
                 self.some_drives(node).iter().for_each(fill_up);
@@ -568,39 +574,6 @@ impl<'a> Nemesis<'a> {
             self.cluster.drives_of(node, "").iter().filter(|drive| drive.is_present()).for_each(harm);
             self.schedule_heal(Heal::Disks(node));
         }
-    }
-
-    /// The old store lacks a confirmed command, so it must give out nothing, whoever is away or restarts meanwhile.
-    fn put_in_an_old_store(&mut self) {
-        let cluster = self.cluster;
-        let name = self.volumes[0].name.clone();
-        let command = CapVolume { name, caps: Default::default(), seen: Default::default() };
-        if !(0..20).any(|_| cluster.try_ask(&command) == Some(Ok(()))) {
-            return;
-        }
-        let controllers = || cluster.shape.controllers_of(0);
-        let put_in = |store: Image| {
-            controllers().for_each(|controller| cluster.process(controller).lose_power());
-            let former = cluster.stores[0].image();
-            cluster.stores[0].replace(store);
-            controllers().for_each(|controller| cluster.ensure_running(controller));
-            former
-        };
-        let age = self.rng.random_range(0..self.old_stores.len()) * usize::from(self.rng.random::<bool>());
-        tracing::info!("putting in the store from {age} faults ago");
-        if self.rng.random_bool(0.3) {
-            cluster.black_out();
-            cluster.shape.machines().into_iter().for_each(|it| self.schedule_heal(Heal::EnsureRunning(it)));
-        }
-        let right = put_in(self.old_stores[self.old_stores.len() - 1 - age].clone());
-        for _ in 0..self.rng.random_range(1..4) {
-            self.start_requests();
-            let pause = self.rng.duration_up_to(Duration::from_secs(8));
-            self.advance(pause);
-            cluster.restart(self.any_machine());
-        }
-        tracing::info!("putting the right store back");
-        put_in(right);
     }
 
     fn any_drive(&mut self, node: usize) -> (String, Drive) {

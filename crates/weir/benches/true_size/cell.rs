@@ -16,7 +16,7 @@ use crate::owner::{Owner, Session};
 use crate::percentiles;
 use crate::rig::Rig;
 
-const VOLUMES: usize = 6000;
+pub const VOLUMES: usize = 6000;
 const WRITERS: usize = 256;
 const REBUILD_AFTER: Duration = Duration::from_secs(20);
 const PHASE_LENGTH: Duration = Duration::from_secs(5);
@@ -26,7 +26,7 @@ pub const FIRST_PIECE: u64 = 1 << 41;
 #[derive(clap::Args)]
 pub struct Flags {
     #[arg(long, default_value_t = 128)]
-    nodes: usize,
+    pub nodes: usize,
     /// The data in each extent. They are opened with 1,024, and may be sealed early
     #[arg(long, default_value_t = 1024)]
     extent_mib: u32,
@@ -81,7 +81,7 @@ pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     Ok(())
 }
 
-fn stripes(
+pub fn stripes(
     rig: &Rig,
     flags: &Flags,
     volumes: &[VolumeId],

@@ -14,6 +14,9 @@ fn formats_match_their_samples() {
         samples.of::<log::Part>("log");
         samples.of::<snapshot::Manifest>("snapshot");
         samples.of::<snapshot::Chunk>("chunk");
+        if samples.version() >= 10 {
+            samples.of::<crate::copy::Note>("note of a copy");
+        }
         samples.bytes("envelope", &codec::seal("key", &7_u8));
         let mut changes = Vec::new();
         codec::push_change(&mut changes, (b"set", Some(b"value")));

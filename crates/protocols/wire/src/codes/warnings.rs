@@ -22,6 +22,8 @@ codes! {
         StoreRolledBack = "store_rolled_back",
         /// The metadata store is empty, or not the one that a process knows, so the cell has stopped.
         WrongStore = "wrong_store",
+        /// The metadata store lacks what the nodes' copy has, and the cell has stopped until it is recovered from that.
+        StoreRecovering = "store_recovering",
         /// The refused metadata store may hold the only record of newer writes.
         StoreMustBeKept = "store_must_be_kept",
         /// Too few nodes have confirmed that the metadata store is current.

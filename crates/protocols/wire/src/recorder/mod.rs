@@ -11,6 +11,7 @@ use std::time::Duration;
 pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
+use weir_core::size::Size;
 use weir_core::{MetadataVersion, StoreId, TermNonce};
 
 crate::service! {
@@ -79,7 +80,7 @@ pub struct Mandate {
 /// How far a leader has come, as against its recorders.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Pace {
-    /// The last revision in its store.
+    /// The last revision in its store, or the highest of all while it cannot tell that no other store has taken over.
     pub revision: u64,
     /// Too few recorders can save, and it lets gateways read on the strength of changes that only its store has.
     pub runs_ahead: bool,
@@ -140,7 +141,7 @@ pub enum RecorderError {
     NoDisk,
 }
 
-/// Has the active controller replace its store with the recorders' copy, if the store is empty or lacks what they have.
+/// Asks how far the active controller has come in recovering its store from the recorders' copy, which it does unasked.
 /// The reply comes at once. Repeat the call until it is [`Recovery::Whole`].
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RecoverMetadata {
@@ -169,4 +170,22 @@ pub enum Recovery {
     },
     /// Nothing that the recorders have would help, for this reason.
     Impossible(String),
+}
+
+impl std::fmt::Display for Recovery {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        match self {
+            Self::Whole => write!(f, "the store lacks nothing"),
+            Self::WaitingFor(names) if names.is_empty() => write!(f, "waiting for nodes that have a copy"),
+            Self::WaitingFor(names) => write!(f, "waiting for the copies of some of {}", names.join(", ")),
+            Self::LedElsewhere => write!(f, "waiting until no controller with another store leads the nodes"),
+            Self::Fetching { from, done_bytes, total_bytes } => {
+                write!(f, "fetched {} of {} from {from}", Size(*done_bytes), Size(*total_bytes))
+            }
+            Self::Writing { done_bytes, total_bytes } => {
+                write!(f, "wrote {} of {} to the store", Size(*done_bytes), Size(*total_bytes))
+            }
+            Self::Impossible(why) => f.write_str(why),
+        }
+    }
 }

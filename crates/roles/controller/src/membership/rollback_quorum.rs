@@ -13,11 +13,13 @@
 //!
 //! A store that is rolled back would not wait for a node that it has never heard of. So a new node becomes a member of
 //! the quorum only once the older members have recorded its registration.
+//!
+//! In a cell that has [recorders](crate::recording), those do both: they save the change, or note that the leader runs ahead.
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::{MetadataVersion, NodeId};
+use weir_core::{MetadataVersion, NodeId, PieceId};
 use weir_host::Instant;
 use weir_wire::control::Heartbeat;
 
@@ -81,6 +83,9 @@ impl Membership {
 
     /// Whether a rollback to before `revision` would be exposed before the grace period ended early.
     pub fn is_recorded_by_quorum(&self, revision: u64) -> bool {
+        if self.has_recorders() {
+            return self.recording.is_saved_or_warned_of(revision);
+        }
         let knows = |node: &Node| node.ack.knows_revision.is_some_and(|known| known >= revision);
         count_domains(self.quorum_members().filter(|(_, node)| knows(node))) >= self.quorum()
     }
@@ -88,15 +93,25 @@ impl Membership {
     /// Returns the members that are away, if the others are too few to be a quorum.
     pub fn missing_quorum_members(&self, now: Instant) -> impl Iterator<Item = &Node> {
         let is_away = move |node: &Node| !node.is_up() && !node.answers(now);
-        let lacks_quorum =
-            count_domains(self.quorum_members().filter(|(_, node)| !is_away(node))) < self.quorum();
-        self.quorum_members().map(|(_, node)| node).filter(move |node| lacks_quorum && is_away(node))
+        let (lacks_quorum, members): (_, Vec<_>) = match self.recording.roster() {
+            Some(roster) => (
+                !roster.may_run_ahead(|name| !self.is_named_and(name, is_away)),
+                self.iter()
+                    .filter(|(_, node)| roster.members().contains(&node.record.profile.name))
+                    .collect(),
+            ),
+            None => (
+                count_domains(self.quorum_members().filter(|(_, node)| !is_away(node))) < self.quorum(),
+                self.quorum_members().collect(),
+            ),
+        };
+        members.into_iter().map(|(_, node)| node).filter(move |node| lacks_quorum && is_away(node))
     }
 
     /// Tells a few quorum members how far the store has come, so that nobody waits for heartbeats. Returns that revision.
     pub fn ask_quorum_to_record(&mut self, cx: &mut Context, cell: &CellInfo) -> u64 {
         let (revision, mut domains) = (cx.metadata_version.revision, BTreeSet::new());
-        if !self.may_spread_versions(cx.now, cell) {
+        if self.has_recorders() || !self.may_spread_versions(cx.now, cell) {
             return revision;
         }
         let at_hand =
@@ -117,7 +132,11 @@ impl Membership {
 
     /// Notes the metadata version that a heartbeat brings back. The store has been found to hold all that the node
     /// knows of.
-    pub fn note_ack(&mut self, cx: &mut Context, id: NodeId, beat: &Heartbeat) {
+    pub fn note_ack(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId, beat: &Heartbeat) {
+        // A store from before the cell had recorders must find their copies before it believes its witnesses.
+        if self.validated_with.is_none() && self.recording.reports.is_still_to_be_asked(&beat.profile.name) {
+            return;
+        }
         // Without a metadata version of this term, it may have been sent before the last term asked the node to record
         // one.
         let is_ours = |seen: &MetadataVersion| {
@@ -132,7 +151,7 @@ impl Membership {
         // A restart may have made it forget. But then it has been told again, or any rollback is older than any lease.
         if beat.answered_for >= LONGEST_LEASE {
             self.node_mut(id).ack.has_validated = true;
-            self.review_grace_period(cx);
+            self.review_grace_period(cx, cell);
         }
     }
 
@@ -143,18 +162,28 @@ impl Membership {
             ..RollbackQuorum::new(self.quorum.members, true, cx.now)
         };
         self.all.iter_mut().for_each(|node| node.ack = RevisionAck::default());
-        self.await_witnesses();
+        self.await_validation();
     }
 
-    fn review_grace_period(&mut self, cx: &mut Context) {
+    pub fn review_grace_period(&mut self, cx: &mut Context, cell: &CellInfo) {
         let Some(end) = self.quorum.grace_period_ends else { return };
         // This counts all nodes and not only members, since a node's membership may be just what has been rolled back.
-        let unvalidated = self.iter().filter(|(_, node)| !node.record.forgotten && !node.ack.has_validated);
-        let is_validated = count_domains(unvalidated) < self.quorum();
+        let unvalidated =
+            || self.iter().filter(|(_, node)| !node.record.forgotten && !node.ack.has_validated);
+        let is_validated = match self.has_recorders() {
+            // A restore forgets sessions that were saved.
+            true => self.recording.rules_out_unsaved_leases() && cell.kept_below() == PieceId(0),
+            false => count_domains(unvalidated()) < self.quorum(),
+        };
         if cx.now > end || is_validated {
             self.quorum.grace_period_ends = None;
             cx.wake();
         }
+    }
+
+    /// Whether a leader that ran ahead may have given a volume to a gateway that still reads it, and that the store lacks.
+    pub fn may_lack_a_lease(&self) -> bool {
+        self.has_recorders() && self.quorum.grace_period_ends.is_some()
     }
 
     /// Whether a grant must wait for the end of the grace period.
@@ -169,8 +198,8 @@ impl Membership {
     }
 
     pub fn watch_quorum(&mut self, cx: &mut Context, cell: &CellInfo) {
-        self.review_grace_period(cx);
-        if self.quorum.grace_period_ends.is_some() {
+        self.review_grace_period(cx, cell);
+        if self.quorum.grace_period_ends.is_some() || self.has_recorders() {
             return;
         }
         // A new node's metadata version is from after its registration, and after that of every node before it.

@@ -1,4 +1,5 @@
-//! The witnesses, which are the nodes that a new term waits for before it believes its store.
+//! The witnesses, which are the nodes that a new term waits for before it believes its store. They serve a cell of
+//! version 9, and one of version 10 until it has [recorders](crate::recording).
 //!
 //! A command is confirmed only once a quorum of witnesses has saved a metadata version from after it. A new term hears
 //! so many witnesses that the rest could not be a quorum, so one of those that it hears exposes a store that lacks the
@@ -107,13 +108,18 @@ impl Node {
         self.is_witness() && self.seat.changes_with.is_none()
     }
 
-    pub(super) fn is_in_service(&self) -> bool {
+    pub fn is_in_service(&self) -> bool {
         let is_drained = self.record.draining && self.pieces.is_empty();
         !self.record.lost && self.record.maintenance.is_none() && !is_drained
     }
 
     fn is_at_hand(&self, now: Instant) -> bool {
         self.answers(now) && self.trouble.is_none()
+    }
+
+    /// Whether it can save, or will soon be back or lost.
+    fn is_expected(&self, now: Instant) -> bool {
+        self.is_in_service() || self.is_at_hand(now)
     }
 
     /// Whether it is at hand, and not overdue with a save.
@@ -164,7 +170,9 @@ impl Membership {
     }
 
     pub fn has_witnesses_at_hand(&self, now: Instant) -> bool {
-        count_domains(self.witnesses().filter(|node| node.answers(now))) >= self.witness_quorum()
+        self.could_save(|node| node.answers(now)).unwrap_or_else(|| {
+            count_domains(self.witnesses().filter(|node| node.answers(now))) >= self.witness_quorum()
+        })
     }
 
     /// Returns the witnesses that are away or can store nothing, if the others are too few to be a quorum.
@@ -201,12 +209,17 @@ impl Membership {
     /// Has witnesses save a metadata version from after all that has been decided so far.
     pub fn ask_to_save(&mut self, cx: &mut Context, cell: &CellInfo) -> SaveTicket {
         self.last_ticket.0 += 1;
-        self.call_witnesses(cx, cell, Some(self.witness_quorum() + SPARE_WITNESSES));
+        if !self.has_recorders() {
+            self.call_witnesses(cx, cell, Some(self.witness_quorum() + SPARE_WITNESSES));
+        }
         self.last_ticket
     }
 
     /// Does the same for a change that writes with this many copies will rely on.
     pub fn ask_to_save_for_writes(&mut self, cx: &mut Context, cell: &CellInfo, copies: u8) -> SaveTicket {
+        if self.has_recorders() {
+            return self.ask_to_save(cx, cell);
+        }
         self.last_ticket.0 += 1;
         self.saves_for_writes.entry(copies).or_default().wanted = self.last_ticket;
         self.call_witnesses(cx, cell, Some(self.savers_for_writes(cx.now, copies) + SPARE_WITNESSES));
@@ -215,19 +228,21 @@ impl Membership {
 
     pub fn is_saved_for_writes(&self, ticket: SaveTicket, copies: u8) -> bool {
         self.saves_for_writes.get(&copies).is_some_and(|saves| ticket <= saves.saved)
+            || self.has_recorders() && self.is_saved(ticket)
     }
 
-    /// Counts the failure domains with a witness that can save, or that will soon be back or lost.
     fn expected_domains(&self, now: Instant) -> usize {
-        count_domains(self.witnesses().filter(|node| node.is_in_service() || node.is_at_hand(now)))
+        count_domains(self.witnesses().filter(|node| node.is_expected(now)))
     }
 
     pub fn expects_quorum(&self, now: Instant) -> bool {
-        self.expected_domains(now) >= self.witness_quorum()
+        self.could_save(|node| node.is_expected(now))
+            .unwrap_or_else(|| self.expected_domains(now) >= self.witness_quorum())
     }
 
     pub fn expects_savers_for_writes(&self, now: Instant, copies: u8) -> bool {
-        self.expected_domains(now) >= self.savers_for_writes(now, copies)
+        self.could_save(|node| node.is_expected(now))
+            .unwrap_or_else(|| self.expected_domains(now) >= self.savers_for_writes(now, copies))
     }
 
     /// Whether a writer can be told of its claim. If no write can be placed it must not wait here for its refusal, so
@@ -236,8 +251,9 @@ impl Membership {
         self.is_saved_for_writes(ticket, copies)
             || count_domains(self.all.iter().filter(|node| node.is_in_service())) < copies.into() && {
                 let domains = Domains { counted: 0, ..self.witness_domains(now, copies) };
-                count_domains(self.witnesses().filter(|node| node.seat.saved >= ticket))
-                    >= savers_for_writes(copies, &domains, self.witness_quorum())
+                self.has_recorders()
+                    || count_domains(self.witnesses().filter(|node| node.seat.saved >= ticket))
+                        >= savers_for_writes(copies, &domains, self.witness_quorum())
             }
     }
 
@@ -249,7 +265,7 @@ impl Membership {
     /// Has it saved that a witness is out of service, or counts the witness again. An earlier term's record may be one
     /// that nobody has saved.
     pub fn note_service(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
-        if self[id].is_in_service() {
+        if self[id].is_in_service() || self.has_recorders() {
             self.node_mut(id).seat.absent_with = None;
         } else if self[id].is_witness() && self[id].seat.absent_with.is_none() {
             for copies in Policy::COPIES {
@@ -336,6 +352,9 @@ impl Membership {
 
     /// Mounts may hide what nodes in doubt have saved, so those only make up for others that are not at hand.
     fn count_saves(&mut self, cx: &mut Context) {
+        if self.has_recorders() {
+            return;
+        }
         let now = cx.now;
         let (best, best_sound) = (self.saved_by(self.witnesses()), self.saved_by(self.sound_witnesses()));
         let sound_at_hand = count_domains(self.sound_witnesses().filter(|node| node.is_at_hand(now)));
@@ -356,6 +375,9 @@ impl Membership {
 
     /// Asks again for what is not saved, and lets nodes become witnesses.
     pub fn watch_witnesses(&mut self, cx: &mut Context, cell: &CellInfo) {
+        if self.has_recorders() {
+            return;
+        }
         self.ids().for_each(|id| self.note_service(cx, cell, id));
         self.call_witnesses(cx, cell, None);
         self.ids().for_each(|id| self.seat_if_back(cx, cell, id));
@@ -376,6 +398,9 @@ impl Membership {
 
     /// Begins to make a node a witness. A cell that has never had a volume has no writes that a rollback could hide.
     pub fn seat_node(&mut self, cx: &mut Context, cell: &CellInfo, id: NodeId) {
+        if self.has_recorders() {
+            return;
+        }
         let seat = &mut self.node_mut(id).seat;
         // One that was still leaving has to wait as well, since its leave may be in the store.
         (seat.standing, seat.changes_with) = (Standing::Witness, Some(SaveTicket(u64::MAX)));
@@ -388,6 +413,9 @@ impl Membership {
     /// Nodes leave one at a time, and only while a quorum is at hand. If most are cut off they all stay witnesses, so
     /// that whichever return can go on.
     pub fn excuse_a_node(&mut self, cx: &mut Context, cell: &CellInfo, volumes: &Volumes) {
+        if self.has_recorders() {
+            return;
+        }
         let has_left = |node: &Node| {
             node.record.lost && (!node.answers(cx.now) || node.trouble.is_some())
                 || node.record.draining && node.pieces.is_empty()
@@ -423,6 +451,9 @@ impl Membership {
     }
 
     pub fn record_standing(&mut self, cx: &mut Context, id: NodeId) {
+        if self.has_recorders() {
+            return;
+        }
         let node = self.node_mut(id);
         let standing = Added::always(node.seat.standing);
         if node.record.standing != standing {

@@ -14,6 +14,8 @@ pub enum Key {
     Node(NodeId),
     /// How many of the nodes are members of the rollback quorum.
     RollbackQuorum,
+    /// Who the recorders are.
+    Roster,
     /// How many nodes reach the leader.
     Reach,
     /// The quotas of all tenants.
@@ -55,6 +57,7 @@ impl Key {
         Some(match text.split_once('/').unwrap_or((text, "")) {
             ("cell", "") => Key::Cell,
             ("jury", "") => Key::RollbackQuorum,
+            ("roster", "") => Key::Roster,
             ("reach", "") => Key::Reach,
             ("quotas", "") => Key::Quotas,
             ("trash", "") => Key::TrashClock,
@@ -82,6 +85,7 @@ impl fmt::Display for Key {
         match self {
             Key::Cell => f.write_str("cell"),
             Key::RollbackQuorum => f.write_str("jury"),
+            Key::Roster => f.write_str("roster"),
             Key::Reach => f.write_str("reach"),
             Key::Quotas => f.write_str("quotas"),
             Key::TrashClock => f.write_str("trash"),

@@ -27,6 +27,7 @@ fn formats_match_their_samples() {
             issued,
             nodes,
             rollback_quorum,
+            roster,
             reach,
             quotas,
             trash_clock,
@@ -42,6 +43,7 @@ fn formats_match_their_samples() {
         } = Records::default();
         one(samples, "cell", cell);
         one(samples, "jury", rollback_quorum);
+        one(samples, "roster", roster);
         one(samples, "reach", reach);
         one(samples, "quotas", Some(quotas));
         one(samples, "trash", Some(trash_clock));

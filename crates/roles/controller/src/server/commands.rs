@@ -1,6 +1,6 @@
 //! The one way in which a call that changes something is answered, whether an operator or the directory makes it.
 //!
-//! It is carried out only by a term whose store has been validated. It is confirmed only once a quorum of witnesses has
+//! It is carried out only by a term whose store has been validated. It is confirmed only once a quorum of nodes has
 //! saved it, so no rollback of the store can undo it unnoticed. Otherwise the caller gets no answer. As after a
 //! failover, it then knows neither that the call has taken effect nor that it has not, and asks again.
 
@@ -9,7 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
-use weir_wire::admin::{GetStatus, Outcome};
+use weir_wire::admin::Outcome;
 use weir_wire::codes::UNSAVED;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::refusal;
@@ -30,23 +30,29 @@ const HOLD_STATUS_IF_ASTRAY: Duration = Duration::from_millis(500);
 pub struct Commands<'a>(pub(super) &'a Dispatcher);
 
 impl Commands<'_> {
-    /// Whether this controller leads a store that knows no node, while nodes greet it as one of several. It has then
-    /// probably been given the wrong store, and must not answer in place of the leader of the right one.
+    /// Whether this controller leads a store that knows no node, or whose nodes obey another, while nodes greet it as one of
+    /// several. It has then probably been given the wrong store, and must not answer in place of the right one's leader.
     fn is_astray(&self) -> bool {
-        let knows_no_node = |leader: &Rc<Leader>| leader.look(|state| state.nodes().ids().next().is_none());
-        self.0.leader.borrow().as_ref().is_some_and(knows_no_node)
+        let leads_no_node = |leader: &Rc<Leader>| {
+            leader.look(|state| state.nodes().ids().next().is_none() || state.is_led_elsewhere())
+        };
+        self.0.leader.borrow().as_ref().is_some_and(leads_no_node)
             && self.0.callers.borrow_mut().reach(self.0.host.now()).direct > 0
     }
 
     /// Status is how an operator learns that every controller has the wrong store. So it is answered even then, but
     /// late enough for any other leader to be first.
-    pub fn answer_status(&self, to: Responder<GetStatus>) {
+    pub fn answer_on_any_store<C: Call<Reply = Answer<T>>, T: 'static>(
+        &self,
+        to: Responder<C>,
+        step: impl FnOnce(&mut ControllerState) -> T + 'static,
+    ) {
         let is_astray = self.is_astray();
         self.0.answer(to, |leader| match is_astray {
-            false => leader.confirmed(leader.decide(ControllerState::status)).left_future(),
+            false => leader.confirmed(leader.decide(step)).left_future(),
             true => async move {
                 leader.host.sleep(HOLD_STATUS_IF_ASTRAY).await;
-                leader.confirmed(leader.decide(ControllerState::status)).await
+                leader.confirmed(leader.decide(step)).await
             }
             .right_future(),
         });

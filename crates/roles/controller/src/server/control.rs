@@ -5,11 +5,11 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
-use futures::future::ready;
+use futures::future::{ready, try_join};
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
-    LeaseGrant, NotActive, Open, Opened, Refusal, Renew, Renewal,
+    LeaseGrant, NotActive, Open, Opened, Refusal, Renew, Renewal, Seal,
 };
 use weir_wire::rpc::{Call, Responder};
 use weir_wire::versions::{Meet, Met};
@@ -27,6 +27,8 @@ const HOLD_CLAIM: Duration = Duration::from_millis(250);
 const HOLD_GRANT: Duration = Duration::from_secs(1);
 /// A call waits this long for the store to be validated.
 const HOLD_UNTIL_READY: Duration = Duration::from_millis(500);
+/// The caller has asked again by then.
+const HOLD_UNTIL_SAVED: Duration = Duration::from_secs(5);
 const HOLD_MEETING: Duration = Duration::from_millis(250);
 /// A node that is kept waiting for longer would miss its next heartbeat.
 const HOLD_HEARTBEAT: Duration = Duration::from_millis(800);
@@ -61,12 +63,18 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::Renew(Renew { seen: None, .. }, to) if dispatcher.is_for_another_store(&to) => {
             to.reply(Err(NotActive))
         }
-        ControlCall::Join(call, to) => {
-            dispatcher.answer(to, |leader| fallible(&leader, |state| state.join(call)))
-        }
+        ControlCall::Join(call @ Join { seen, .. }, to) => dispatcher.answer(to, |leader| {
+            let join = |leader: Rc<Leader>| fallible(&leader, |state| state.join(call));
+            once(leader, move |state| state.judges_sessions(seen), join)
+        }),
         ControlCall::Renew(call, to) => {
             let is_relayed = to.is_relayed();
-            dispatcher.answer(to, |leader| renew(leader, call, is_relayed));
+            let Renew { session, seen, .. } = call;
+            let is_ready = move |state: &ControllerState| {
+                state.sessions().contains_key(&session) || state.judges_sessions(seen)
+            };
+            dispatcher
+                .answer(to, |leader| once(leader, is_ready, move |leader| renew(leader, call, is_relayed)));
         }
         ControlCall::Leave(call, to) => dispatcher.answer(to, |leader| {
             leader.decide(|state| state.note_departure(call.session));
@@ -118,9 +126,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             };
             dispatcher.answer(to, |leader| once(leader, is_ready, |leader| open(leader, call)));
         }
-        ControlCall::Seal(call, to) => {
-            answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.seal(call))
-        }
+        // A takeover seals before it serves reads, so this is answered while running ahead. Losing it is as if it was never sent.
+        ControlCall::Seal(call @ Seal { volume, epoch, .. }, to) => dispatcher.answer(to, |leader| {
+            let seal = |leader: Rc<Leader>| leader.confirmed(leader.decide(|state| state.seal(call)));
+            once(leader, move |state| state.answers_owner(volume, epoch), seal)
+        }),
         ControlCall::Commit(call, to) => {
             answer_owner(dispatcher, to, (call.volume, call.epoch), |state| state.commit(call))
         }
@@ -189,7 +199,13 @@ fn answer_owner<C: Call<Reply = Answer<T>>, T: 'static>(
     step: impl FnOnce(&mut ControllerState) -> T + 'static,
 ) {
     let is_ready = move |state: &ControllerState| state.answers_owner(volume, epoch);
-    dispatcher.answer(to, |leader| once(leader, is_ready, |leader| leader.confirmed(leader.decide(step))));
+    let take = |leader: Rc<Leader>| {
+        let reply = try_join(leader.confirmed(leader.decide(step)), leader.saved(()));
+        async move {
+            leader.host.timeout(HOLD_UNTIL_SAVED, reply).await.or(Err(NotActive))?.map(|(reply, ())| reply)
+        }
+    };
+    dispatcher.answer(to, |leader| once(leader, is_ready, take));
 }
 
 fn answer_from_records<C: Call<Reply = Answer<T>>, T: 'static>(
@@ -223,6 +239,7 @@ fn heartbeat(
     is_relayed: bool,
 ) -> impl Future<Output = Answer<Result<HeartbeatReply, Refusal>>> {
     let name = beat.profile.name.clone();
+    leader.decide(|state| state.note_caller(&beat.profile));
     // The answer reveals only the node's own record. It must not wait for a slow store to commit anything else.
     let reply = match leader.decide(|state| (state.heartbeat(beat), state.has_changes())) {
         (reply @ Ok(_), has_changed) => leader.durable_for_node(&name, has_changed, reply).left_future(),
@@ -236,7 +253,7 @@ fn heartbeat(
         };
         // A node command may have carried a later metadata version to the node meanwhile.
         Ok(reply?.map(|heartbeat_reply| HeartbeatReply {
-            metadata_version: leader.leadership.metadata_version(),
+            metadata_version: leader.shown_version(),
             ..heartbeat_reply
         }))
     }
@@ -285,7 +302,7 @@ fn renew(
         };
         // A gateway would hold the version of a wrong store against the right one. It takes its first from a grant.
         let kept = seen.filter(|_| !leader.look(ControllerState::may_spread_versions));
-        let metadata_version = kept.unwrap_or(leader.leadership.metadata_version());
+        let metadata_version = kept.unwrap_or(leader.shown_version());
         Ok(reply.map(|renewal| Renewal { lease, metadata_version, ..renewal }))
     }
 }
@@ -326,7 +343,7 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
             if leader.decide(ControllerState::wait_for_grace_period) {
                 return Ok(Ok(Claimed::Wait));
             }
-            attachment.metadata_version = leader.leadership.metadata_version();
+            attachment.metadata_version = leader.shown_version();
         }
         Ok(reply)
     }
@@ -354,7 +371,7 @@ fn open(leader: Rc<Leader>, open: Open) -> impl Future<Output = Answer<Result<Op
             if !is_saved_in_time(&leader, ticket, ControllerState::is_saved_for_writes).await {
                 return Err(NotActive);
             }
-            *metadata_version = leader.leadership.metadata_version();
+            *metadata_version = leader.shown_version();
         }
         Ok(reply)
     }

@@ -78,12 +78,12 @@ async fn prepare_to_undelete(leader: &Rc<Leader>, calls: &[UndeleteVolume]) {
     hold_while(leader, |state| calls.iter().any(|call| state.must_wait_to_undelete(call.volume))).await;
 }
 
-async fn hold_while(leader: &Leader, is_waiting: impl Fn(&ControllerState) -> bool) {
+async fn hold_while(leader: &Rc<Leader>, is_waiting: impl Fn(&ControllerState) -> bool) {
     let _ = leader.host.timeout(HOLD_FOR_EVICTION, leader.wake.until(|| !leader.look(&is_waiting))).await;
 }
 
 /// Has the caller ask again, unless it is time to tell an operator why the call takes so long.
-async fn put_off<T>(leader: &Leader, volume: VolumeId) -> Outcome<T> {
+async fn put_off<T>(leader: &Rc<Leader>, volume: VolumeId) -> Outcome<T> {
     let why = leader.look(|state| state.overdue_eviction(volume)).ok_or(NotActive)?;
     leader.confirmed(Err(refusal!(ChangePending, "{why}"))).await
 }

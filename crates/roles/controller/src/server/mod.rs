@@ -9,6 +9,8 @@ mod isolation;
 mod leader;
 mod node_commands;
 mod reach;
+mod recorders;
+mod recovery;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -174,7 +176,11 @@ impl Dispatcher {
     fn leader_for<C: Call>(&self, responder: &Responder<C>) -> Option<Rc<Leader>> {
         let gets_through =
             [Join::METHOD, Renew::METHOD].contains(&C::METHOD) || !self.is_for_another_store(responder);
-        self.leader.borrow().clone().filter(|_| gets_through)
+        // A gateway would stay with this controller, though another store's leads the cell.
+        let is_passed_over = |leader: &Rc<Leader>| {
+            C::CALLERS == [Role::Gateway] && leader.look(ControllerState::is_led_elsewhere)
+        };
+        self.leader.borrow().clone().filter(|leader| gets_through && !is_passed_over(leader))
     }
 
     /// `take` runs at once, so calls take effect in the order in which they came. What it returns may wait.

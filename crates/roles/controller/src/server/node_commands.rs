@@ -1,4 +1,5 @@
-//! Calls to nodes. None leaves before the changes that led to it are durable.
+//! Calls to nodes. None leaves before the changes that led to it are durable, and none that cuts or deletes before
+//! they are saved.
 
 use std::rc::Rc;
 use std::time::Duration;
@@ -22,11 +23,16 @@ const LIMIT: Duration = Duration::from_secs(60);
 const LIMIT_PER_SLOT: Duration = Duration::from_millis(4);
 
 pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
-    // A member of the quorum is told only of what is durable already, and a lease may be waiting for it.
-    if !matches!(command, NodeCommand::RecordMetadataVersion) && leader.durable(()).await.is_err() {
+    let may_leave = match command {
+        // A member of the quorum is told only of what is durable already, and a lease may be waiting for it.
+        NodeCommand::RecordMetadataVersion => Ok(()),
+        NodeCommand::SealAndDelete(_) => leader.saved(()).await,
+        _ => leader.durable(()).await,
+    };
+    if may_leave.is_err() {
         return;
     }
-    let metadata_version = leader.leadership.metadata_version();
+    let metadata_version = leader.shown_version();
     match command {
         NodeCommand::RecordMetadataVersion => {
             if let Some(Ok(())) = ask(&leader, node, &RecordMetadataVersion { metadata_version }, 0).await {

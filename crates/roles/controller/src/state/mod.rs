@@ -13,6 +13,8 @@ mod log;
 mod lost_slots;
 mod new_policy;
 mod nodes;
+mod recorders;
+mod recovery;
 mod rescue;
 mod restore;
 mod sessions;
@@ -29,6 +31,9 @@ use std::collections::BTreeMap;
 use std::time::Duration;
 
 use rand::rngs::{SmallRng, StdRng};
+pub use recorders::RecorderEvent;
+use recovery::RecoveryState;
+pub use recovery::Replacement;
 use status::Expiries;
 pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, Term, VolumeId};
@@ -43,6 +48,7 @@ use crate::context::{Context, Effects, OWN_PAUSE};
 use crate::extents::Extents;
 use crate::membership::{Membership, SaveTicket};
 use crate::ownership::{Sessions, Tenants, Trash, Volumes};
+use crate::recording::Recording;
 use crate::records::VolumeRecord;
 use crate::space::{PieceIds, SpaceAccounts};
 use crate::standby_state::StandbyState;
@@ -56,6 +62,8 @@ pub struct TermStart {
     pub history: History,
     /// The version of the backup that was last restored.
     pub backup: Option<MetadataVersion>,
+    /// Works like `history`, but takes no version on trust after a restore.
+    pub sure_history: History,
     /// For how long, at least, the last term had committed and confirmed nothing.
     pub leaderless_interval: Duration,
     /// The source of extents' keys, if they are to get any.
@@ -65,8 +73,12 @@ pub struct TermStart {
 /// Each field guards its own invariants, and is given what it needs of the others as arguments.
 pub struct ControllerState {
     cx: Context,
+    began: Instant,
     cell: CellInfo,
     nodes: Membership,
+    /// The ticket that must be saved before the roster changes again.
+    roster_ticket: Option<SaveTicket>,
+    recovery: RecoveryState,
 
     sessions: Sessions,
     volumes: Volumes,
@@ -106,7 +118,8 @@ impl ControllerState {
         rng: SmallRng,
     ) -> Self {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
-        let TermStart { term, metadata_version, history, backup, leaderless_interval, secrets } = start;
+        let TermStart { term, metadata_version, history, sure_history, backup, leaderless_interval, secrets } =
+            start;
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
         let mut cx = Context::new(config, failure_domain, term, now, metadata_version, rng);
@@ -124,7 +137,11 @@ impl ControllerState {
                 nodes,
                 records.rollback_quorum.unwrap_or(0),
                 !records.volumes.is_empty(),
+                Recording::new(records.roster),
             ),
+            began: now,
+            roster_ticket: None,
+            recovery: RecoveryState::new(sure_history, backup.map(|it| it.revision)),
             cx,
             sessions: Sessions::new(now, records.sessions, &records.leases, leaderless_interval),
             volumes: Volumes::default(),
@@ -190,6 +207,7 @@ impl ControllerState {
         self.sort_a_slice();
         self.trash.begin_tick();
         self.watch_nodes();
+        self.watch_recorders();
         self.watch_witnesses();
         self.nodes.watch_quorum(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();

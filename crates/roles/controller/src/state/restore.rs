@@ -55,6 +55,8 @@ impl ControllerState {
     /// Call this when the store has just been validated. Nodes then learn its versions, so no later term finds the same.
     pub(super) fn finish_restore_if_nothing_is_lost(&mut self) {
         if self.cell.take_faith_in_backup()
+            // Recorders validate a backup only once an operator has given up what some of them had.
+            && !self.nodes.has_recorders()
             && self.nodes.unheard_nodes().next().is_none()
             && self.give_up_unrecorded_pieces().is_ok()
         {

@@ -1,6 +1,6 @@
 //! What a term may give out before its store has been validated, and before witnesses have saved a change.
 
-use weir_core::{Epoch, NodeId, VolumeId};
+use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::Lookup;
 use weir_wire::snapshots::volume_name_of;
@@ -37,7 +37,17 @@ impl ControllerState {
 
     /// Whether a command that was carried out now could probably be confirmed.
     pub fn takes_commands(&self) -> bool {
-        self.is_validated() && self.nodes.has_witnesses_at_hand(self.cx.now)
+        self.is_validated()
+            && self.nodes.has_witnesses_at_hand(self.cx.now)
+            && !self.is_choosing_first_recorders()
+    }
+
+    /// A store that may yet be recovered from the nodes begins no session, and denies none. A gateway that has seen more than it
+    /// has is refused at once.
+    pub fn judges_sessions(&self, seen: Option<MetadataVersion>) -> bool {
+        self.is_validated() && (self.nodes.ids().next().is_some() || self.have_all_nodes_called())
+            || self.recorders_gate().is_none() && self.cell.recovery().is_none()
+            || seen.is_some_and(|seen| !self.cell.follows(seen))
     }
 
     /// An owner's calls do not say what it has seen, so they wait until a renewal has. A caller that is not the owner
@@ -49,7 +59,8 @@ impl ControllerState {
 
     /// Whichever nodes take a new extent, every store that the witnesses would accept must wait for them.
     pub fn may_open_extents(&self) -> bool {
-        self.nodes.is_term_saved() && !self.nodes.iter().any(|(_, node)| node.is_waiting_for_seat())
+        self.nodes.is_term_saved()
+            && (self.nodes.has_recorders() || !self.nodes.iter().any(|(_, node)| node.is_waiting_for_seat()))
     }
 
     /// A store that names no node may be an empty one in place of the right one, and must not deny a volume.
@@ -111,6 +122,7 @@ impl ControllerState {
 
     pub(super) fn review_validation(&mut self) {
         let was_validated = self.is_validated();
+        self.review_recorders();
         self.nodes.review_validation(&mut self.cx, &self.cell, &self.volumes);
         if !was_validated && self.is_validated() {
             self.finish_restore_if_nothing_is_lost();

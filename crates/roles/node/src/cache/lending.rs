@@ -21,7 +21,11 @@ impl FlashCache {
             return;
         }
         let least = if bytes == 0 { 0 } else { room.device_bytes() / DEVICE_BYTES_PER_LENT_BYTE };
-        let ample = (bytes + bytes / 4).max(least).next_multiple_of(BLOCK_BYTES);
+        // A restart must come to the same amount, or the cache would lose slots with it.
+        let ample = bytes
+            .next_multiple_of(bytes.next_power_of_two().div_ceil(8))
+            .max(least)
+            .next_multiple_of(BLOCK_BYTES);
         self.lent_bytes.borrow_mut().insert(device, ample.min(room.size_bytes()));
 
         let shard =

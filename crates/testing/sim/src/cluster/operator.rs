@@ -6,7 +6,8 @@ use std::time::Duration;
 
 use weir_core::Policy;
 use weir_core::slot::BLOCK_BYTES;
-use weir_metastore::Overwrite;
+use weir_metastore::store::Image;
+use weir_metastore::{MemoryStore, Overwrite};
 use weir_wire::ErrorCode;
 use weir_wire::admin::{
     CreateVolumes, DeleteVolumes, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
@@ -159,10 +160,25 @@ impl Cluster {
         }
     }
 
-    /// Takes a backup of the first cell's store, and restores it there.
+    /// Takes a backup of the first cell's store, and restores it there as if the nodes had no copies.
     #[track_caller]
     pub fn restore_store_from_itself(&self) {
         self.restore_cell_from_itself(0);
+    }
+
+    /// Returns what an empty store holds once a backup of `image` has been restored to it.
+    pub fn restored_from(&self, image: Image) -> Image {
+        let (host, scratch) = (self.world.host(), MemoryStore::default());
+        scratch.replace(image);
+        let store = scratch.connect(&host, "test");
+        self.wait("a restore", async {
+            let backup = weir_metastore::backup(&host, store.clone()).await.expect("the store answers");
+            let Some(mut backup) = backup else { return };
+            weir_controller::restore(&mut backup).expect("the records are sound");
+            let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
+            restored.await.expect("the store answers");
+        });
+        scratch.image()
     }
 
     pub fn restore_cell_from_itself(&self, cell: usize) {
@@ -172,6 +188,7 @@ impl Cluster {
             let backup = weir_metastore::backup(&host, store.clone()).await;
             let mut backup = backup.expect("the store answers").expect("the store is not empty");
             weir_controller::restore(&mut backup).expect("the records are sound");
+            weir_controller::give_up_copies(&mut backup.records);
             let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
             restored.await.expect("the store answers");
         });

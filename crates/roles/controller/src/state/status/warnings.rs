@@ -147,7 +147,7 @@ impl ControllerState {
 
     fn warn_of_gateways(&self, warnings: &mut Vec<Warning>) {
         let missed = list(self.nodes.missing_quorum_members(self.cx.now).map(|node| node.name()));
-        if !missed.is_empty() {
+        if !missed.is_empty() && self.cell.recovery().is_none() {
             warnings.push(
                 warning!(
                     AttachingAwaitsWitnesses,

@@ -7,13 +7,25 @@ use weir_wire::{Warning, WarningCode, warning};
 
 impl ControllerState {
     pub(super) fn witness_warnings(&self) -> Vec<Warning> {
-        let mut warnings: Vec<Warning> = self.validation_warning().into_iter().collect();
-        if self.check_store().is_err() && self.nodes.has_validated_store() && self.volumes.heads() > 0 {
+        let mut warnings: Vec<Warning> = match self.nodes.has_recorders() {
+            true => self.recorder_warning(),
+            false => self.validation_warning(),
+        }
+        .into_iter()
+        .collect();
+        if self.check_store().is_err()
+            && self.cell.recovery().is_none()
+            && self.nodes.has_validated_store()
+            && self.volumes.heads() > 0
+        {
             warnings.push(warning!(
                 StoreMustBeKept,
                 "This store had been validated before that, and may hold the only record of newer writes. \
                  Keep it, and read docs/metadata-store.md before you put in another."
             ));
+        }
+        if self.nodes.has_recorders() {
+            return warnings;
         }
         let missing = list(self.nodes.missing_witnesses(self.cx.now).map(Node::name));
         if !missing.is_empty() && self.is_validated() {

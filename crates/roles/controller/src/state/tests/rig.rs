@@ -103,6 +103,7 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
             term,
             metadata_version,
             history,
+            sure_history: Box::new(|_| true),
             backup: None,
             leaderless_interval: Duration::ZERO,
             secrets,

@@ -57,6 +57,7 @@ fn writes_beyond_the_size_in_the_backup_are_lost_with_the_rest_and_show_in_no_sp
             let client = connect(&cluster);
             let written = client.write(block * BLOCK_BYTES as u64, vec![NEW; bytes].into());
             cluster.wait("a write", written).unwrap();
+            cluster.world.run_for(crate::SECOND);
         });
         accept_loss(&cluster);
         assert_eq!(read(&cluster, 0), Some(OLD));

@@ -235,7 +235,7 @@ fn nodes_that_were_rebuilt_long_ago_are_not_waited_for_after_an_outage_of_the_st
 
 #[test]
 fn a_volume_that_must_wait_for_dead_nodes_does_not_hold_up_one_with_more_copies() {
-    let cluster = Cluster::new(1, Shape::roomy(8));
+    let cluster = Cluster::before_upgrade(1, Shape::roomy(8));
     let narrow = cluster.create_volume("narrow", 8, Policy::new(2, None).unwrap(), false);
     let guests = [narrow, replicated(&cluster, 3, 8)].map(|volume| cluster.attach(&volume, 0));
     guests.iter().for_each(|guest| guest.write(0..8));

@@ -36,6 +36,8 @@ fn outdated_backup(cluster: &Cluster) -> Backup {
         Policy::new(3, None).unwrap(),
         false,
     );
+    // Nodes save the version that they have seen within this time.
+    cluster.world.run_for(4 * SECOND);
     backup
 }
 

@@ -13,7 +13,9 @@ use weir_wire::admin::{ChangePolicy, CreateVolumes, DrainNode, ExtentReport, Mai
 use weir_wire::disk::DiskAction;
 use weir_world::Drive;
 
-use crate::{SECOND, cut_off, give_up, is_read_within, replicated, write_by_giving_up};
+use crate::{
+    SECOND, cut_off, give_up, in_both_versions, is_read_within, recovering_if, replicated, write_by_giving_up,
+};
 
 const NODES: usize = 7;
 
@@ -127,7 +129,7 @@ fn forgetting_a_node_that_never_returns_ends_the_wait() {
         (0..NODES).filter(|node| !cluster.first_extent_nodes().contains(node)).take(4).collect();
     cluster.black_out();
     power_on_all_but(&cluster, &gone);
-    for &node in &gone[1..] {
+    for &node in &gone {
         assert!(!is_read_within(&cluster, &volume, 1, 400 * SECOND));
         assert!(cluster.status().warnings[0].message.contains("Forget those that are gone for good"));
         cluster.forget(node);
@@ -135,9 +137,7 @@ fn forgetting_a_node_that_never_returns_ends_the_wait() {
     assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
 
-// M3: for all that the new leader knows, those two have a later extent, which its store has lost.
 #[test]
-#[should_panic(expected = "the volume waits")]
 fn a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away() {
     let (cluster, volume) = cluster_with_a_volume(1);
     cluster.attach(&volume, 0).write(0..8);
@@ -226,8 +226,10 @@ fn a_node_that_starts_without_its_journal_and_one_that_is_slow_to_boot_do_not_le
 
 #[test]
 fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_given_up() {
-    for are_given_up in [false, true] {
-        let (cluster, volume) = cluster_with_a_volume(1);
+    for (are_given_up, recovers) in in_both_versions([false, true]) {
+        let cluster =
+            recovering_if(recovers, 1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
+        let volume = replicated(&cluster, 2, 8);
         cluster.attach(&volume, 0).write(0..8);
         let nodes: Vec<_> =
             (0..NODES).filter(|node| !cluster.first_extent_nodes().contains(node)).take(2).collect();
@@ -483,18 +485,31 @@ fn writes_wait_while_too_few_nodes_can_save_their_extent_and_status_says_so() {
 
             match do_they_return {
                 true => cluster.world.heal(),
-                false => (0..silent).for_each(|node| give_up(&cluster, node)),
+                false => (0..silent).for_each(|node| {
+                    give_up(&cluster, node);
+                    // The last ones leave too few domains for any later write.
+                    cluster.world.run_for(SECOND)
+                }),
             }
-            assert_eq!(cluster.world.try_block_on(10 * SECOND, write), Some(Outcome::Done));
+            assert_eq!(
+                cluster.world.try_block_on(10 * SECOND, write),
+                Some(Outcome::Done),
+                "{nodes} nodes, {silent} silent"
+            );
         }
     }
 }
 
 #[test]
 fn once_those_nodes_are_lost_writes_are_refused_and_reads_go_on_until_they_return_or_are_forgotten() {
-    for (nodes, copies, silent) in [(5, 2, 3), (NODES, 2, 5), (NODES, 3, 3)] {
+    // If a quorum of recorders is cut off, it could be serving another store, so reads stop too.
+    let cases = in_both_versions([(4, 2, 2), (NODES, 3, 3)]);
+    for ((nodes, copies, silent), recovers) in
+        cases.chain([((5, 2, 3), false), ((NODES, 2, 5), false), ((NODES, 2, 4), true)])
+    {
         for do_they_return in [true, false] {
-            let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
+            let cluster =
+                recovering_if(recovers, 1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(nodes) });
             let volume = replicated(&cluster, copies, 8);
             let guest = cluster.attach(&volume, 0);
             guest.write(0..8);

@@ -7,6 +7,7 @@ mod failover;
 mod finished_restores;
 mod giving_way;
 mod late_witnesses;
+mod recovery;
 mod restores;
 mod rollbacks;
 mod slow_store;

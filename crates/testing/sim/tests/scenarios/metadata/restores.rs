@@ -422,6 +422,7 @@ pub fn restore_under_running_nodes(cluster: &Cluster, mut backup: Backup) {
     let host = cluster.world.host();
     let store = cluster.stores[0].connect(&host, "test");
     weir_controller::restore(&mut backup).unwrap();
+    weir_controller::give_up_copies(&mut backup.records);
     let restored = weir_metastore::restore(&host, store, backup, Overwrite::Anything, Duration::ZERO);
     cluster.wait("a restore", restored).unwrap();
 }

@@ -11,7 +11,7 @@ use weir_wire::control::Release;
 use weir_wire::loss::AcceptLoss;
 use weir_wire::rpc::Link;
 
-use crate::{MILLISECOND, SECOND, cut_off, is_read_within, replicated};
+use crate::{MILLISECOND, SECOND, cut_off, in_both_versions, is_read_within, recovering_if, replicated};
 
 const NODES: usize = 5;
 
@@ -33,8 +33,8 @@ fn assert_accepted(cluster: &Cluster) {
 
 #[test]
 fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
-    for seed in 0..24 {
-        let cluster = Cluster::new(seed, Shape::roomy(NODES));
+    for (seed, recovers) in in_both_versions(0..24) {
+        let cluster = recovering_if(recovers, seed, Shape::roomy(NODES));
         let volume = replicated(&cluster, 3, 8);
         let guest = cluster.attach(&volume, 0);
         guest.write(0..8);
@@ -54,7 +54,9 @@ fn an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store() {
         let mut write = Box::pin(guest.begin_write(0..8));
         assert_eq!(cluster.world.try_block_on(SECOND + seed as u32 * 7 * MILLISECOND, &mut write), None);
         let right = put_in(&cluster, old);
-        assert_eq!(cluster.world.try_block_on(10 * SECOND, &mut write), None, "seed {seed}");
+        // Nodes that are reached have the old store recovered a moment later.
+        let time = if recovers && !is_ignorant { 3 * SECOND } else { 10 * SECOND };
+        assert_eq!(cluster.world.try_block_on(time, &mut write), None, "seed {seed}");
         assert_eq!(cluster.extents().len(), extents, "seed {seed}");
 
         put_in(&cluster, right);
@@ -84,8 +86,10 @@ fn a_store_that_no_node_has_validated_finds_no_volume_and_takes_no_command() {
 
 #[test]
 fn a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one() {
-    for (is_empty, is_refused_by_then) in [(false, false), (false, true), (true, false), (true, true)] {
-        let cluster = Cluster::new(1, Shape::roomy(NODES));
+    for ((is_empty, is_refused_by_then), recovers) in
+        in_both_versions([(false, false), (false, true), (true, false), (true, true)])
+    {
+        let cluster = recovering_if(recovers, 1, Shape::roomy(NODES));
         let volume = replicated(&cluster, 2, 8);
         let wrong = if is_empty { Image::default() } else { cluster.stores[0].image() };
         cluster.attach(&volume, 0).write(0..8);
@@ -95,7 +99,7 @@ fn a_gateway_that_starts_beside_a_wrong_store_accepts_the_right_one() {
         (0..NODES).filter(|_| is_refused_by_then).for_each(|node| cluster.ensure_running(Node(node)));
         cluster.world.run_for(10 * SECOND);
         cluster.ensure_running(Gateway(0));
-        assert!(!is_read_within(&cluster, &volume, 0, 10 * SECOND));
+        assert_eq!(is_read_within(&cluster, &volume, 0, 10 * SECOND), recovers && is_refused_by_then);
 
         put_in(&cluster, right);
         cluster.heal();
@@ -185,9 +189,8 @@ fn no_write_is_acknowledged_in_an_extent_that_a_validated_store_lacks() {
     }
 }
 
-// M9: the other nodes validate the old store, as they must if that node is dead.
+/// The other nodes validate the old store, as they must if that node is dead.
 #[test]
-#[should_panic(expected = "The metadata store is older")]
 fn the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one() {
     let cluster = Cluster::new(1, Shape::roomy(NODES));
     let volume = replicated(&cluster, 2, 8);

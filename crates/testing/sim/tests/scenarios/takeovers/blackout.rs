@@ -298,7 +298,8 @@ fn two_copies_that_are_rolled_back_unnoticed_lose_nothing_if_the_third_returns_w
 #[test]
 fn a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact() {
     for (copies, rebuild_after) in [(2, 600 * SECOND), (3, 600 * SECOND), (2, LOST_AFTER), (3, LOST_AFTER)] {
-        let cluster = Cluster::new(1, Shape { rebuild_after, ..shape_with_slow_loss(1) });
+        // With fewer nodes, the whole cell would wait for the two that it lacks.
+        let cluster = Cluster::new(1, Shape { rebuild_after, ..Shape::roomy(3 + usize::from(copies)) });
         let (volume, homes) = black_out_under_load(&cluster, copies);
         homes.iter().skip(2).for_each(|&node| cluster.destroy(node));
         power_on_all_but(&cluster, homes[0]);

@@ -19,8 +19,10 @@ fn an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies() {
         cluster.black_out();
 
         homes.remove(survivor);
-        homes.into_iter().for_each(|node| cluster.destroy(node));
+        homes.iter().for_each(|&node| cluster.destroy(node));
         cluster.heal();
+        // For all that the leader knows, those two had saved a change with a third whose disks have gone back.
+        homes.iter().for_each(|&node| cluster.forget(node));
         cluster.attach(&volume, 1).verify(0..8);
     }
 }
@@ -325,8 +327,9 @@ fn a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_misse
         cluster.destroy(node);
         cluster.forget(node);
     }
+    let advice = format!("Bring back some of n{}, or", homes[0]);
     cluster.wait_until("status to say what would help", || {
-        cluster.status().warnings.iter().any(|warning| warning.message.contains("start the node"))
+        cluster.status().warnings.iter().any(|warning| warning.message.contains(&advice))
     });
 
     cluster.ensure_running(Node(homes[0]));

@@ -1,0 +1,205 @@
+//! What nodes have said about their copies. Only labels and promises that controllers have signed get here.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use weir_core::{Hearing, StoreId};
+use weir_host::Instant;
+use weir_wire::recorder::{Ballot, Label, Standing};
+
+use super::{Errand, IN_TOUCH_FOR};
+use crate::membership::MAX_NODES;
+use crate::ownership::LONGEST_LEASE;
+
+/// A node that has stopped calling is no longer asked for its copy, unless it is a recorder.
+const CALLER_COUNTS_FOR: Duration = Duration::from_secs(5);
+/// A node that has failed to take a copy is not made a recorder for this long.
+const PASSED_OVER_FOR: Duration = Duration::from_secs(5);
+/// A leader that has not called for this long has stopped giving leases, and no standby of its own has taken over.
+const LED_FOR: Duration = Duration::from_secs(5);
+
+#[derive(Default)]
+struct Report {
+    /// The errand that `label` comes from. Answers may be noted out of order.
+    serial: u64,
+    label: Option<Label>,
+    has_restarted: bool,
+    /// The last errand with a ballot that it has obeyed.
+    obeyed: Option<Errand>,
+    denies_lead: bool,
+    led_until: Option<Instant>,
+}
+
+struct Caller {
+    address: String,
+    called_at: Instant,
+    has_been_asked: bool,
+    failed_at: Option<Instant>,
+}
+
+#[derive(Default)]
+pub struct Reports {
+    all: BTreeMap<String, Report>,
+    /// The nodes that call this controller, whether or not it accepts them.
+    callers: BTreeMap<String, Caller>,
+    /// For each recorder, a revision that it is to reach, and when that was set.
+    goals: BTreeMap<String, (u64, Instant)>,
+    /// The labels whose copies have turned out to be something else.
+    false_labels: BTreeMap<String, Label>,
+    outdated_serial: u64,
+    highest_ballot: u64,
+}
+
+impl Reports {
+    /// Returns whether the node is new.
+    pub fn note_caller(&mut self, now: Instant, name: &str, address: &str) -> bool {
+        if let Some(caller) = self.callers.get_mut(name) {
+            address.clone_into(&mut caller.address);
+            caller.called_at = now;
+            return false;
+        }
+        let caller =
+            Caller { address: address.into(), called_at: now, has_been_asked: false, failed_at: None };
+        self.callers.len() < MAX_NODES && self.callers.insert(name.into(), caller).is_none()
+    }
+
+    pub fn callers(&self) -> impl Iterator<Item = &String> {
+        self.callers.keys()
+    }
+
+    pub fn address_of(&self, name: &str) -> Option<&String> {
+        self.callers.get(name).map(|caller| &caller.address)
+    }
+
+    pub fn is_still_to_be_asked(&self, name: &str) -> bool {
+        self.callers.get(name).is_some_and(|caller| !caller.has_been_asked)
+    }
+
+    pub fn could_record(&self, now: Instant, name: &str) -> bool {
+        self.callers.get(name).is_some_and(|it| it.failed_at.is_none_or(|at| now - at > PASSED_OVER_FOR))
+    }
+
+    /// Drops what is known of the nodes that no longer call, or are no longer called.
+    pub fn prune(&mut self, now: Instant, is_called: impl Fn(&String) -> bool) {
+        self.callers.retain(|_, caller| now - caller.called_at < CALLER_COUNTS_FOR);
+        self.all.retain(|name, _| is_called(name));
+        self.goals.retain(|name, _| is_called(name));
+    }
+
+    pub(super) fn forget_up_to(&mut self, serial: u64) {
+        (self.all, self.goals, self.outdated_serial) = (BTreeMap::new(), BTreeMap::new(), serial);
+        self.callers.values_mut().for_each(|caller| caller.has_been_asked = false);
+    }
+
+    fn note_answer(&mut self, name: &str, errand: Errand, label: Option<Label>) -> Option<&mut Report> {
+        (errand.serial > self.outdated_serial).then_some(())?;
+        self.callers.get_mut(name).into_iter().for_each(|caller| caller.has_been_asked = true);
+        let label = label.filter(|label| self.false_labels.get(name) != Some(label));
+        let report = Some(self.all.entry(name.into()).or_default()).filter(|it| it.serial < errand.serial)?;
+        (report.serial, report.label) = (errand.serial, label);
+        report.obeyed = errand.ballot.and(Some(errand));
+        Some(report)
+    }
+
+    pub fn note_standing(&mut self, now: Instant, name: &str, errand: Errand, standing: Standing) {
+        standing.kept.promise.iter().for_each(|promise| self.note_ballot(promise.ballot));
+        standing.kept.label.iter().for_each(|label| self.note_ballot(label.ballot));
+        if let Some(report) = self.note_answer(name, errand, standing.kept.label) {
+            report.has_restarted = standing.has_restarted;
+            report.denies_lead |= errand.ballot.is_some() && standing.in_step_for >= LONGEST_LEASE;
+            report.led_until = standing.leaderless_for.map(|it| now + LED_FOR.saturating_sub(it));
+        }
+    }
+
+    pub fn note_shipped(&mut self, name: &str, errand: Errand, label: Label) {
+        self.note_answer(name, errand, Some(label));
+    }
+
+    pub fn note_ballot(&mut self, ballot: Ballot) {
+        self.highest_ballot = self.highest_ballot.max(ballot.number);
+    }
+
+    /// A node that does not answer may have another disk by now. What it has promised or taken was true all the same.
+    pub fn note_silence(&mut self, name: &str) {
+        self.callers.get_mut(name).into_iter().for_each(|caller| caller.has_been_asked = true);
+        if self.all.get(name).is_some_and(|report| report.obeyed.is_none()) {
+            self.all.remove(name);
+        }
+    }
+
+    pub fn note_failure_to_record(&mut self, now: Instant, name: &str) {
+        self.callers.get_mut(name).into_iter().for_each(|caller| caller.failed_at = Some(now));
+    }
+
+    pub fn note_false_label(&mut self, name: &str, label: Label) {
+        self.all.remove(name);
+        self.false_labels.insert(name.into(), label);
+    }
+
+    pub(super) fn note_lag(&mut self, now: Instant, name: &str, has: Option<u64>, saved: u64) {
+        let goal = self.goals.entry(name.into()).or_insert((saved, now));
+        if has >= Some(goal.0) {
+            *goal = (saved, now);
+        }
+    }
+
+    pub(super) fn lag_of(&self, now: Instant, name: &str) -> Duration {
+        self.goals.get(name).map_or(Duration::ZERO, |&(_, set_at)| now - set_at)
+    }
+
+    pub(super) fn highest_ballot(&self) -> u64 {
+        self.highest_ballot
+    }
+
+    pub fn has_answered(&self, name: &str) -> bool {
+        self.all.contains_key(name)
+    }
+
+    pub fn label_of(&self, name: &str) -> Option<&Label> {
+        self.all.get(name)?.label.as_ref()
+    }
+
+    pub fn labels(&self) -> impl Iterator<Item = (&String, &Label)> {
+        self.all.iter().filter_map(|(name, report)| Some((name, report.label.as_ref()?)))
+    }
+
+    pub fn best(&self, store: StoreId) -> Option<(&String, &Label)> {
+        self.labels().filter(|(_, label)| label.version.store == store).max_by_key(|(_, label)| label.rank())
+    }
+
+    /// With a ballot, the node counts only if it has promised that.
+    pub fn hearing(&self, name: &str, store: StoreId, ballot: Option<Ballot>) -> Hearing {
+        let counts = self.label_of(name).is_some_and(|label| label.version.store == store)
+            && ballot.is_none_or(|ballot| self.has_promised(name, ballot));
+        match self.all.get(name).filter(|_| counts) {
+            None => Hearing::Nothing,
+            Some(report) if report.has_restarted => Hearing::AfterRestart,
+            Some(_) => Hearing::Certain,
+        }
+    }
+
+    fn obeyed(&self, name: &str) -> Option<Errand> {
+        self.all.get(name)?.obeyed
+    }
+
+    pub(super) fn has_promised(&self, name: &str, ballot: Ballot) -> bool {
+        self.obeyed(name).is_some_and(|errand| errand.ballot == Some(ballot))
+    }
+
+    pub(super) fn has_heard_pace_since(&self, name: &str, serial: u64) -> bool {
+        self.obeyed(name).is_some_and(|errand| errand.serial >= serial && errand.pace.is_some())
+    }
+
+    pub fn is_in_touch(&self, now: Instant, name: &str) -> bool {
+        self.obeyed(name).is_some_and(|errand| now - errand.sent_at < IN_TOUCH_FOR)
+    }
+
+    pub(super) fn denies_lead(&self, name: &str) -> bool {
+        self.all.get(name).is_some_and(|report| report.denies_lead)
+    }
+
+    /// Whether a leader with a validated store may still be calling the node.
+    pub fn is_led(&self, now: Instant, name: &str) -> bool {
+        self.all.get(name).and_then(|report| report.led_until).is_some_and(|until| now < until)
+    }
+}

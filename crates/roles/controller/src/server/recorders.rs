@@ -1,0 +1,267 @@
+//! Calls the recorders: asks what they have, ships the changes to them, and shortens their copies.
+//!
+//! Each node has a task of its own, so a slow one holds up nobody. Whatever is committed while a call is under way goes
+//! with the next.
+
+use std::cell::RefCell;
+use std::collections::BTreeMap;
+use std::convert::Infallible;
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use futures::future::{Either, join, select};
+use futures::lock::Mutex;
+use weir_core::MetadataVersion;
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_host::{Backoff, Task};
+use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, is_genuine_promise, sign_promise};
+use weir_wire::recorder::{Ballot, Canvass, CopyId, Label, Mandate, Record, RecorderError};
+use weir_wire::rpc::{Addressee, Call, Link};
+
+use super::leader::Leader;
+use crate::recording::Errand;
+use crate::state::RecorderEvent;
+
+/// A recorder is called this often, so that each side knows that the other is there.
+const CALL_EVERY: Duration = Duration::from_secs(1);
+const CALL_AGAIN: Backoff = Backoff { first: Duration::from_millis(20), longest: Duration::from_millis(200) };
+const SHIP_AGAIN: Backoff = Backoff { first: Duration::from_millis(100), longest: Duration::from_secs(2) };
+/// A link notices a dead node sooner. This is for one whose disk hangs.
+const LIMIT: Duration = Duration::from_secs(10);
+/// A copy grows by at least this much between two compactions.
+const LEAST_GROWTH_BYTES: u64 = 256 << 10;
+
+/// Keeps one task for each node that is to be called.
+pub async fn attend_to_all(leader: Rc<Leader>) {
+    let (mut tasks, compacting) = (BTreeMap::<String, Task>::new(), Rc::new(Mutex::new(())));
+    loop {
+        leader
+            .wake
+            .until(|| leader.look(|state| !state.nodes_to_canvass().into_iter().eq(tasks.keys())))
+            .await;
+        let names: Vec<String> = leader.look(|state| state.nodes_to_canvass().into_iter().cloned().collect());
+        tasks.retain(|name, _| names.contains(name));
+        for name in names {
+            tasks.entry(name).or_insert_with_key(|name| {
+                let (recorder, compacting) = (RecorderLink::new(&leader, name), compacting.clone());
+                leader.host.spawn_scoped(async move {
+                    join(recorder.keep_in_touch(), recorder.keep_shipping(&compacting)).await;
+                })
+            });
+        }
+    }
+}
+
+/// Only nodes of version 10 are called, and a cell of version 9 asks them for nothing but what they have.
+pub fn gate() -> Gate<10> {
+    Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders")
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Failure {
+    #[error("it does not answer")]
+    Silent,
+    #[error(transparent)]
+    Refused(#[from] RecorderError),
+    #[error(transparent)]
+    Store(#[from] ReadError),
+    #[error("the ballot is no longer in force")]
+    Outdated,
+}
+
+pub struct RecorderLink {
+    leader: Rc<Leader>,
+    name: String,
+    link: RefCell<Option<Link>>,
+}
+
+/// A copy or a draft, and the version whose whole state it holds.
+type Shipped = (CopyEnd, MetadataVersion);
+
+impl RecorderLink {
+    pub fn new(leader: &Rc<Leader>, name: &str) -> Self {
+        Self { leader: leader.clone(), name: name.into(), link: RefCell::default() }
+    }
+
+    pub async fn call<C, T>(&self, call: &C, payload: Bytes) -> Result<(T, Bytes), Failure>
+    where
+        C: Call<Reply = Result<T, RecorderError>>,
+    {
+        let (leader, name) = (&self.leader, &self.name);
+        let address = leader.look(|state| state.address_of_recorder(name).cloned()).ok_or(Failure::Silent)?;
+        self.link.borrow_mut().take_if(|link| link.address() != address);
+        let connect = || {
+            Link::new(&leader.host, &address)
+                .meant_for(Addressee::node_of_any_cell(name))
+                .with_relays(leader.relays())
+        };
+        let pending = self.link.borrow_mut().get_or_insert_with(connect).call_with(call, payload);
+        let reply = leader.host.timeout(LIMIT, pending).await.ok().and_then(Result::ok);
+        let (reply, payload) = reply.ok_or(Failure::Silent)?;
+        Ok((reply?, payload))
+    }
+
+    fn note(&self, event: RecorderEvent) {
+        self.leader.decide(|state| state.note_recorder(&self.name, event));
+        self.leader.recorded.raise();
+    }
+
+    fn note_if_outvoted(&self, errand: Errand, failure: &Failure) {
+        if let Failure::Refused(RecorderError::Outvoted(promise)) = failure
+            && Some(promise.ballot) > errand.ballot
+            && is_genuine_promise(&*self.leader.seal, promise)
+        {
+            self.note(RecorderEvent::Outvoted(errand, promise.ballot));
+        }
+    }
+
+    /// The call must follow at once, so that calls leave in the order of their serials.
+    async fn errand(&self) -> Result<(Errand, Option<Mandate>), Failure> {
+        let leader = &self.leader;
+        leader.known_to_lead().await.map_err(|_| Failure::Outdated)?;
+        let errand @ Errand { serial, pace, .. } = leader.decide(|state| state.errand_to(&self.name));
+        let store = leader.leadership.metadata_version().store;
+        let promise = errand.ballot.map(|ballot| sign_promise(&*leader.seal, store, ballot));
+        Ok((errand, promise.map(|promise| Mandate { promise, serial, pace })))
+    }
+
+    /// Returns the node's label, if it has one that a controller wrote.
+    async fn canvass(&self) -> Result<Option<Label>, Failure> {
+        let ((errand, mandate), seal) = (self.errand().await?, &*self.leader.seal);
+        let reply = self.call(&Canvass { gate: gate(), mandate }, Bytes::new()).await;
+        let (mut standing, _) = reply.inspect_err(|failure| {
+            self.note_if_outvoted(errand, failure);
+            self.note(RecorderEvent::Silent);
+        })?;
+        standing.kept.promise.take_if(|promise| !is_genuine_promise(seal, promise));
+        standing.kept.label.take_if(|label| CopyEnd::at(label, &self.name, seal).is_none());
+        let label = standing.kept.label.clone();
+        self.note(RecorderEvent::Answered(errand, standing));
+        Ok(label)
+    }
+
+    async fn keep_in_touch(&self) {
+        let (leader, mut failures) = (&self.leader, 0);
+        let news = || leader.look(|state| state.recording().news_for(&self.name));
+        loop {
+            let told = news();
+            failures = if self.canvass().await.is_ok() { 0 } else { failures + 1 };
+            let pause = if failures == 0 { CALL_EVERY } else { CALL_AGAIN.after(failures - 1) };
+            let _ = leader.host.timeout(pause, leader.recorded.until(|| news() != told)).await;
+        }
+    }
+
+    fn ballot(&self) -> Option<Ballot> {
+        self.leader.look(|state| state.recording().ships_to(state.now(), &self.name))
+    }
+
+    async fn keep_shipping(&self, compacting: &Mutex<()>) {
+        let (host, mut refusals) = (&self.leader.host, 0);
+        loop {
+            let (ballot, began) = (self.leader.recorded.until_some(|| self.ballot()).await, host.now());
+            let Err(failure) = self.ship(ballot, compacting).await;
+            tracing::debug!(node = self.name, %failure, "cannot ship the metadata");
+            if matches!(failure, Failure::Silent | Failure::Refused(_)) {
+                self.note(RecorderEvent::FailedToRecord);
+            }
+            // A refusal may come only at the end of a whole draft, which is too much work to repeat at once.
+            let is_refused_again = matches!(failure, Failure::Refused(_)) && host.now() - began < LIMIT;
+            refusals = if is_refused_again { refusals + 1 } else { 0 };
+            let has_ended = self.leader.recorded.until(|| self.ballot() != Some(ballot));
+            let _ = host.timeout(SHIP_AGAIN.after(refusals), has_ended).await;
+        }
+    }
+
+    async fn ship(&self, ballot: Ballot, compacting: &Mutex<()>) -> Result<Infallible, Failure> {
+        let (leadership, seal) = (&self.leader.leadership, &*self.leader.seal);
+        let label = self.canvass().await?.filter(|label| leadership.surely_follows(label.version));
+        let mut resumed =
+            label.and_then(|label| Some((CopyEnd::at(&label, &self.name, seal)?, label.version)));
+        if let Some(copy) = &mut resumed {
+            match self.catch_up(ballot, copy).await {
+                Err(Failure::Store(ReadError::Damaged(_)) | Failure::Refused(RecorderError::Full)) => {
+                    resumed = None
+                }
+                outcome => outcome?,
+            }
+        }
+        let mut copy = match resumed {
+            Some(copy) => copy,
+            None => self.complete(ballot, self.draft(ballot).await?).await?,
+        };
+        loop {
+            while !copy.0.is_due_for_compaction(LEAST_GROWTH_BYTES) && !self.leader.host.buggify() {
+                self.ship_next(ballot, &mut copy).await?;
+            }
+            // Changes go on reaching the old copy while its draft waits for its turn and is written.
+            let draft = {
+                let draft = async {
+                    let _turn = compacting.lock().await;
+                    self.draft(ballot).await
+                };
+                let go_on = async {
+                    loop {
+                        self.ship_next(ballot, &mut copy).await?;
+                    }
+                };
+                let (Either::Left((draft, _)) | Either::Right((draft, _))) =
+                    select(pin!(draft), pin!(go_on)).await;
+                draft?
+            };
+            copy = self.complete(ballot, draft).await?;
+        }
+    }
+
+    async fn ship_next(&self, ballot: Ballot, copy: &mut Shipped) -> Result<(), Failure> {
+        let leader = &self.leader;
+        let has_lost_it = || leader.look(|state| state.recording().reports.label_of(&self.name).is_none());
+        select(pin!(leader.leadership.committed_beyond(copy.1)), pin!(leader.recorded.until(has_lost_it)))
+            .await;
+        self.catch_up(ballot, copy).await
+    }
+
+    async fn draft(&self, ballot: Ballot) -> Result<Shipped, Failure> {
+        let mut end = CopyEnd::of_draft(CopyId(self.leader.host.random()));
+        let send = async |changes: Vec<u8>| self.send(ballot, &mut end, &changes, None).await;
+        let version = self.leader.leadership.read_state(&*self.leader.seal, send).await?;
+        Ok((end, version))
+    }
+
+    /// Gives a draft its first label, which makes it the copy.
+    async fn complete(&self, ballot: Ballot, mut draft: Shipped) -> Result<Shipped, Failure> {
+        self.catch_up(ballot, &mut draft).await.map(|()| draft)
+    }
+
+    async fn catch_up(&self, ballot: Ballot, (end, version): &mut Shipped) -> Result<(), Failure> {
+        let (changes, latest) = self.leader.leadership.changes_since(*version, &*self.leader.seal).await?;
+        *version = latest;
+        self.send(ballot, end, &changes, Some(latest)).await
+    }
+
+    /// With a version, the last frame has a label.
+    async fn send(
+        &self,
+        ballot: Ballot,
+        end: &mut CopyEnd,
+        mut changes: &[u8],
+        version: Option<MetadataVersion>,
+    ) -> Result<(), Failure> {
+        loop {
+            let (errand, mandate) = self.errand().await?;
+            let mandate = mandate.filter(|_| self.ballot() == Some(ballot)).ok_or(Failure::Outdated)?;
+            let (first, rest) = changes.split_at(changes.len().min(MAX_FRAME_BYTES));
+            let (at, frame) = (end.bytes, end.frame(first));
+            let version = version.filter(|_| rest.is_empty());
+            let label = version.map(|version| end.label(ballot, version, &self.name, &*self.leader.seal));
+            let call = Record { gate: gate(), mandate, copy: end.id, at, label };
+            self.call(&call, frame).await.inspect_err(|failure| self.note_if_outvoted(errand, failure))?;
+            call.label.into_iter().for_each(|label| self.note(RecorderEvent::Shipped(errand, label)));
+            if rest.is_empty() {
+                return Ok(());
+            }
+            changes = rest;
+        }
+    }
+}

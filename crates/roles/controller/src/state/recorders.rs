@@ -1,0 +1,205 @@
+//! Keeps the recorders' part in step with the nodes and the cell: whom to call, when the store is validated, and who records.
+
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use weir_core::compat::Gate;
+use weir_core::{NodeId, Panel};
+use weir_wire::control::NodeProfile;
+use weir_wire::recorder::{Ballot, Label, Standing};
+
+use super::ControllerState;
+use crate::membership::{MAX_TEXT_BYTES, SaveTicket};
+use crate::recording::{Candidate, Errand, Fitness, Recording, choose_panel};
+
+const FIRST_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
+
+/// How a call to a recorder has ended.
+pub enum RecorderEvent {
+    Answered(Errand, Standing),
+    Shipped(Errand, Label),
+    Outvoted(Errand, Ballot),
+    Silent,
+    FailedToRecord,
+    GaveFalseCopy(Label),
+}
+
+impl ControllerState {
+    pub fn recording(&self) -> &Recording {
+        &self.nodes.recording
+    }
+
+    pub fn note_caller(&mut self, NodeProfile { name, address, software, .. }: &NodeProfile) {
+        if software.version >= 10 && name.len().max(address.len()) <= MAX_TEXT_BYTES {
+            let is_new = self.nodes.recording.reports.note_caller(self.cx.now, name, address);
+            self.cx.wake_if(is_new);
+        }
+    }
+
+    /// Returns the nodes to call about their copies. A store that is not validated may not know who the recorders are.
+    pub fn nodes_to_canvass(&self) -> BTreeSet<&String> {
+        let callers = (!self.is_validated()).then(|| self.recording().reports.callers());
+        let all = self.recording().recipients().chain(callers.into_iter().flatten());
+        all.filter(|name| self.is_validated() || !self.left_out().contains(name)).collect()
+    }
+
+    /// A caller that is refused must not draw the calls away from the node whose name it has.
+    pub fn address_of_recorder(&self, name: &str) -> Option<&String> {
+        let node = self.nodes.named(name).ok().map(|id| &self.nodes[id]);
+        let told = self.recording().reports.address_of(name);
+        told.filter(|_| node.is_none_or(|node| !node.answers(self.cx.now)))
+            .or(node.map(|node| &node.record.profile.address))
+    }
+
+    pub fn errand_to(&mut self, name: &str) -> Errand {
+        self.nodes.recording.errand_to(&self.cx, name)
+    }
+
+    pub fn note_recorder(&mut self, name: &str, event: RecorderEvent) {
+        let (now, reports) = (self.cx.now, &mut self.nodes.recording.reports);
+        match event {
+            RecorderEvent::Answered(errand, standing) => reports.note_standing(now, name, errand, standing),
+            RecorderEvent::Shipped(errand, label) => reports.note_shipped(name, errand, label),
+            RecorderEvent::Silent => reports.note_silence(name),
+            RecorderEvent::FailedToRecord => reports.note_failure_to_record(now, name),
+            RecorderEvent::GaveFalseCopy(label) => reports.note_false_label(name, label),
+            RecorderEvent::Outvoted(errand, ballot) => {
+                reports.note_ballot(ballot);
+                if errand.ballot == self.recording().news_for(name).0 {
+                    self.restart_grace_period();
+                }
+            }
+        }
+        self.review_validation();
+    }
+
+    /// Returns a ticket that has been taken since this was last called, and that recorders must save.
+    pub fn take_new_ticket(&mut self) -> Option<SaveTicket> {
+        self.nodes.take_new_ticket()
+    }
+
+    pub fn note_ticket_saved(&mut self, ticket: SaveTicket) {
+        self.nodes.note_saved_by_recorders(&mut self.cx, ticket);
+        self.change_roster();
+    }
+
+    pub(super) fn review_recorders(&mut self) {
+        // Each promise up to a quorum is examined, in case the disk of an earlier one goes back.
+        if !self.is_validated() || !self.recording().is_shipping() {
+            self.review_need_of_recovery();
+        }
+        let has_roster = self.recording().roster().is_some();
+        if self.check_store().is_err() || !has_roster && !self.is_validated() {
+            // Whoever objects may have a better copy, which must not be written over.
+            if self.recording().has_ballot() {
+                self.nodes.await_validation();
+            }
+            return;
+        }
+        if !self.recording().has_ballot() && self.may_have_heard_only_forgotten_recorders() {
+            return;
+        }
+        self.nodes.recording.advance(&self.cx);
+        self.nodes.review_grace_period(&mut self.cx, &self.cell);
+        self.change_roster();
+    }
+
+    /// Forgetting recorders lets fewer than a quorum save changes. If the forgotten ones are started again, they agree with a
+    /// store from before that. So the others get a moment to answer. And they are waited for if no volume would survive their
+    /// loss anyway, unless a leader has only just been calling those that are heard.
+    fn may_have_heard_only_forgotten_recorders(&self) -> bool {
+        let (Some(roster), reports) = (self.recording().roster(), &self.recording().reports) else {
+            return false;
+        };
+        let unheard = self.unheard_recorders();
+        let is_heard = |name: &String| !unheard.contains(name);
+        let copies = self.volumes.copies_in_use().max();
+        !roster.is_saved(is_heard) && self.cx.now - self.began < FIRST_ANSWERS_WITHIN
+            || copies.is_some_and(|copies| self.nodes.count_unheard_domains(&unheard) >= copies.into())
+                && !roster
+                    .members()
+                    .into_iter()
+                    .any(|name| is_heard(name) && reports.is_led(self.cx.now, name))
+    }
+
+    pub fn watch_recorders(&mut self) {
+        let called = BTreeSet::from_iter(self.nodes_to_canvass().into_iter().cloned());
+        self.nodes.recording.reports.prune(self.cx.now, |name| called.contains(name));
+        if self.recorders_gate().is_some() && self.is_validated() {
+            self.nodes.recording.watch_recorders(self.cx.now);
+            let panel = self.best_panel();
+            self.nodes.recording.want(panel);
+            self.change_roster();
+            self.cx.wake_if(self.nodes.recording.is_changing());
+        }
+    }
+
+    pub(super) fn recorders_gate(&self) -> Option<Gate<10>> {
+        Gate::open(self.cell.cluster_version()).ok()
+    }
+
+    fn best_panel(&self) -> Option<Panel<String>> {
+        let (now, recording, members) = (self.cx.now, self.recording(), self.recording().members());
+        let candidates = self.nodes.iter().filter_map(|(_, node)| {
+            let NodeProfile { name, labels, flash_bytes, .. } = &node.record.profile;
+            let is_in_service = node.is_in_service() && !node.record.draining;
+            let is_at_hand = node.is_up() && node.answers(now) && recording.reports.could_record(now, name);
+            let fitness = match members.contains(name) {
+                true if !is_in_service => Fitness::OutOfService,
+                true if recording.is_due_for_replacement(now, name) => Fitness::Lagging,
+                true => Fitness::Serving,
+                false if is_in_service && is_at_hand => Fitness::Available,
+                false => return None,
+            };
+            Some(Candidate { name, domain: &node.domain, labels, fitness, has_flash: *flash_bytes > 0 })
+        });
+        choose_panel(&Vec::from_iter(candidates))
+    }
+
+    /// Whether a new cell is still making recorders of the nodes that have just joined. Its first volume waits for that.
+    pub(super) fn is_choosing_first_recorders(&self) -> bool {
+        let members = self.recording().roster().map_or(0, |roster| roster.present.members().count());
+        self.cell.has_never_had_volumes()
+            && self.recorders_gate().is_some()
+            && self.best_panel().is_some_and(|panel| panel.members().count() > members)
+    }
+
+    /// Each step waits until the last is saved. Before the first, the witnesses save that the cell may have recorders.
+    fn change_roster(&mut self) {
+        let Some(gate) = self.recorders_gate().filter(|_| self.is_validated()) else { return };
+        if !self.nodes.has_recorders() && self.nodes.awaits_witnesses() {
+            return;
+        }
+        let last = self.roster_ticket.unwrap_or_else(|| self.ask_to_save());
+        let is_settled =
+            self.nodes.is_saved(last) && self.nodes.is_term_saved() && !self.recording().is_stalled();
+        let has_changed = is_settled && self.nodes.recording.change_roster(&mut self.cx, gate);
+        if has_changed {
+            self.nodes.dismiss_witnesses(&mut self.cx);
+        }
+        self.roster_ticket = Some(if has_changed { self.ask_to_save() } else { last });
+    }
+
+    /// Whether the store waits for a recorder that answers, and has no copy.
+    pub(super) fn awaits_lost_copy_on(&self, id: NodeId) -> bool {
+        let name = &self.nodes[id].record.profile.name;
+        !self.is_validated()
+            && self.nodes.has_recorders()
+            && self.recording().reports.has_answered(name)
+            && self.unheard_recorders().contains(name)
+    }
+
+    /// Call this when an operator has given up a disk of the node, which may have had its copy.
+    pub fn give_up_lost_copy_on(&mut self, id: NodeId) {
+        if self.awaits_lost_copy_on(id) && self.check_store().is_ok() {
+            self.give_up_copy_on(id);
+        }
+    }
+
+    pub(super) fn give_up_copy_on(&mut self, id: NodeId) {
+        if let Some(gate) = self.recorders_gate() {
+            let name = self.nodes[id].name().to_owned();
+            self.nodes.recording.give_up(&mut self.cx, gate, &name);
+        }
+    }
+}

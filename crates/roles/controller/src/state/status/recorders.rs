@@ -1,0 +1,55 @@
+//! What waits for the recorders, and what would end the wait.
+
+use weir_wire::{Warning, WarningCode, warning};
+
+use super::warnings::list;
+use crate::state::ControllerState;
+
+impl ControllerState {
+    pub(super) fn recorder_warning(&self) -> Option<Warning> {
+        // Nodes that refuse the store are unheard too, and must not be forgotten for that.
+        self.check_store().ok()?;
+        if self.is_validated() { self.stall_warning() } else { self.canvass_warning() }
+    }
+
+    fn stall_warning(&self) -> Option<Warning> {
+        let (now, recording) = (self.cx.now, self.recording());
+        (recording.is_stalled() || !self.nodes.has_witnesses_at_hand(now)).then_some(())?;
+        let is_away = |name: &str| !self.nodes.is_named_and(name, |node| node.answers(now));
+        let lags = |name: &str| match recording.ships_to(now, name) {
+            Some(_) => !recording.keeps_up(now, name),
+            None => !recording.reports.is_in_touch(now, name),
+        };
+        let members = recording.members().into_iter().map(String::as_str);
+        let missing = list(members.filter(|name| is_away(name) || lags(name)));
+        let warning = warning!(
+            ChangesUnsaved,
+            "Too few nodes can save a change to the metadata, so no command is confirmed, and writes wait. \
+             Bring back some of {missing}, or forget those that are gone for good."
+        );
+        (!missing.is_empty()).then(|| warning.nodes(missing.iter()))
+    }
+
+    fn canvass_warning(&self) -> Option<Warning> {
+        let unheard = Some(self.unheard_recorders()).filter(|unheard| !unheard.is_empty())?;
+        let (blank, silent): (Vec<&str>, Vec<&str>) =
+            unheard.iter().map(String::as_str).partition(|name| self.recording().reports.has_answered(name));
+        let mut text = String::from(
+            "No volume is served and no command is taken until more nodes have confirmed that the metadata store is current.",
+        );
+        if !silent.is_empty() {
+            text += &format!(
+                " Start {}, or let them reach the controller. Forget those that are gone for good.",
+                list(silent.into_iter())
+            );
+        }
+        if !blank.is_empty() {
+            text += &format!(
+                " Only the former disks of {} could tell. Bring them back. If one is gone, give it up with \
+                 `weir disk remove`, or forget its node.",
+                list(blank.into_iter())
+            );
+        }
+        Some(Warning::new(WarningCode::StoreUnvalidated, text).nodes(unheard.iter().map(String::as_str)))
+    }
+}

@@ -1,0 +1,70 @@
+//! The faults in which the metadata store loses what it held.
+
+use std::time::Duration;
+
+use rand::Rng;
+use rand::seq::IndexedRandom;
+use weir_metastore::store::Image;
+use weir_wire::admin::CapVolume;
+
+use super::{Heal, Nemesis};
+use crate::random_choices::RandomChoices;
+
+impl Nemesis<'_> {
+    /// The old store lacks a confirmed command, so it must give out nothing until it has been recovered.
+    pub(super) fn put_in_an_old_store(&mut self) {
+        let cluster = self.cluster;
+        let name = self.volumes[0].name.clone();
+        let command = CapVolume { name, caps: Default::default(), seen: Default::default() };
+        if !(0..20).any(|_| cluster.try_ask(&command) == Some(Ok(()))) {
+            return;
+        }
+        let controllers = || cluster.shape.controllers_of(0);
+        let put_in = |store: Image| {
+            controllers().for_each(|controller| cluster.process(controller).lose_power());
+            let former = cluster.stores[0].image();
+            cluster.stores[0].replace(store);
+            controllers().for_each(|controller| cluster.ensure_running(controller));
+            former
+        };
+        let age = self.rng.random_range(0..self.old_stores.len()) * usize::from(self.rng.random::<bool>());
+        tracing::info!("putting in the store from {age} faults ago");
+        if self.rng.random_bool(0.3) {
+            cluster.black_out();
+            cluster.shape.machines().into_iter().for_each(|it| self.schedule_heal(Heal::EnsureRunning(it)));
+        }
+        let right = put_in(self.old_stores[self.old_stores.len() - 1 - age].clone());
+        for _ in 0..self.rng.random_range(1..4) {
+            self.start_requests();
+            let pause = self.rng.duration_up_to(Duration::from_secs(8));
+            self.advance(pause);
+            cluster.restart(self.any_machine());
+        }
+        tracing::info!("putting the right store back");
+        put_in(right);
+    }
+
+    /// The right store never comes back, so whatever it had must be recovered from the nodes.
+    pub(super) fn lose_the_store(&mut self) {
+        let cluster = self.cluster;
+        let old = self.old_stores.choose(&mut self.rng).expect("one is taken before each fault").clone();
+        let (how, image) = match self.rng.random_range(0..3) {
+            // A blank node would take an empty store for that of a new cell, and would have to be erased again.
+            0 if self.harmed.is_empty() => ("erasing", Image::default()),
+            1 => ("restoring", cluster.restored_from(old)),
+            _ => ("rolling back", old),
+        };
+        self.run_until_an_acknowledgement();
+        tracing::info!("{how} the store");
+        let stopped = match self.rng.random_range(0..3) {
+            0 => cluster.shape.machines(),
+            1 => cluster.shape.controllers_of(0).collect(),
+            _ => Vec::new(),
+        };
+        for machine in stopped {
+            cluster.process(machine).lose_power();
+            self.schedule_heal(Heal::EnsureRunning(machine));
+        }
+        cluster.stores[0].replace(image);
+    }
+}

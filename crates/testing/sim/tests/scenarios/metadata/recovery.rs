@@ -1,0 +1,361 @@
+//! The metadata store is erased, goes back or is restored, and the controller recovers it from the nodes' copies.
+
+use std::rc::Rc;
+
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_metastore::MemoryStore;
+use weir_metastore::store::Image;
+use weir_sim::Machine::{Controller, Gateway, Node};
+use weir_sim::{Cluster, Outcome, Shape, Volume};
+use weir_wire::WarningCode;
+use weir_wire::loss::AcceptLoss;
+use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
+use weir_wire::rpc::{Addressee, Link};
+
+use crate::{MILLISECOND, SECOND, copies, cut_off, is_read_within, plain_client, replicated};
+
+fn gate() -> Gate<10> {
+    Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
+}
+
+fn patient(nodes: usize) -> Shape {
+    Shape { rebuild_after: 3600 * SECOND, ..Shape::roomy(nodes) }
+}
+
+fn written(cluster: &Cluster, copies: u8) -> Rc<Volume> {
+    let volume = replicated(cluster, copies, 8);
+    cluster.attach(&volume, 0).write(0..8);
+    volume
+}
+
+fn recover(cluster: &Cluster, without: &[usize]) -> Recovery {
+    let without = without.iter().map(|&node| Node(node).to_string()).collect();
+    cluster.ask(&RecoverMetadata { gate: gate(), without })
+}
+
+fn warns(cluster: &Cluster, code: WarningCode) -> bool {
+    cluster.status().warnings.iter().any(|warning| warning.code == code)
+}
+
+fn label_on(cluster: &Cluster, node: usize) -> Option<Label> {
+    let link = Link::new(&cluster.world.host(), &Node(node).address());
+    let link = link.meant_for(Addressee::node_of_any_cell(&Node(node).to_string()));
+    cluster.wait("an answer", link.call(&Canvass { gate: gate(), mandate: None })).ok()?.ok()?.kept.label
+}
+
+/// Returns the nodes whose copies are up to date, in a cell that is at rest.
+fn recorders(cluster: &Cluster) -> Vec<usize> {
+    let ranks = Vec::from_iter((0..cluster.shape.nodes()).map(|node| Some(label_on(cluster, node)?.rank())));
+    (0..ranks.len())
+        .filter(|&node| ranks[node].is_some() && Some(&ranks[node]) == ranks.iter().max())
+        .collect()
+}
+
+fn erase_in_a_blackout(cluster: &Cluster, away: &[usize]) {
+    cluster.black_out();
+    cluster.stores[0].replace(Image::default());
+    cluster.heal_but_for(away);
+}
+
+#[test]
+fn an_empty_older_or_restored_store_is_caught_up_unaided() {
+    for seed in 0..18 {
+        let cluster =
+            Cluster::new(seed, Shape { controllers: 3, ..Shape::roomy([4, 7, 10][seed as usize / 6]) });
+        let volume = replicated(&cluster, 2, 400);
+        cluster.attach(&volume, 0).write(0..400);
+        let old = cluster.stores[0].image();
+        let late = cluster.create_volume("late", 8, copies(2), false);
+        cluster.attach(&late, 1).write(0..8);
+        let snapshot = cluster.snapshot(&late, "one");
+        (0..4).for_each(|_| cluster.attach(&volume, 0).write(0..400));
+        cluster.world.run_for(20 * SECOND);
+        let wrong = [Image::default(), old.clone(), cluster.restored_from(old)];
+        cluster.attach(&volume, 0).write(0..50);
+
+        match seed % 2 {
+            0 => cluster.black_out(),
+            _ => cluster.shape.controllers_of(0).for_each(|it| cluster.process(it).lose_power()),
+        }
+        cluster.stores[0].replace(wrong[seed as usize % 3].clone());
+        cluster.heal();
+        assert!(is_read_within(&cluster, &late, 1, 20 * SECOND), "seed {seed}");
+        cluster.read_back(&volume, 1);
+        cluster.verify_snapshot(&snapshot, 0);
+        cluster.attach(&volume, 0).write(0..400);
+        cluster.settle();
+        assert_eq!((recover(&cluster, &[]), cluster.status().warnings), (Recovery::Whole, Vec::new()));
+    }
+}
+
+#[test]
+fn a_guest_keeps_its_connection_while_an_erased_store_is_recovered() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(5) });
+    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+    for _ in 0..3 {
+        guest.write(0..8);
+        cluster.stores[0].replace(Image::default());
+        cluster.world.run_for(15 * SECOND);
+        guest.verify(0..8);
+    }
+}
+
+#[test]
+fn a_store_from_before_the_upgrade_is_caught_up() {
+    for seed in 0..4 {
+        let cluster = Cluster::before_upgrade(seed, Shape::roomy(9));
+        let volume = written(&cluster, 3);
+        let old = cluster.stores[0].image();
+        assert_eq!(recorders(&cluster), [0; 0], "a cell of version 9 keeps no copies");
+        cluster.finish_upgrade();
+        cluster.world.run_for(5 * SECOND);
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.black_out();
+        cluster.stores[0].replace(if seed % 2 == 0 { old } else { cluster.restored_from(old) });
+        cluster.heal();
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
+fn recovery_waits_for_enough_recorders_and_names_them() {
+    let cluster = Cluster::new(1, patient(7));
+    let volume = written(&cluster, 3);
+    erase_in_a_blackout(&cluster, &[1, 3, 5]);
+    assert!(!is_read_within(&cluster, &volume, 0, 60 * SECOND));
+    assert_eq!(recover(&cluster, &[]), Recovery::WaitingFor(["n1", "n3", "n5"].map(String::from).into()));
+    assert!(warns(&cluster, WarningCode::StoreRecovering));
+    cluster.ensure_running(Node(3));
+    cluster.wait_until("the recovery", || recover(&cluster, &[]) == Recovery::Whole);
+    cluster.heal();
+    cluster.read_back(&volume, 0);
+}
+
+#[test]
+fn a_recovery_that_is_interrupted_at_any_moment_is_taken_up_again() {
+    let cluster = Cluster::new(1, patient(4));
+    let volume = written(&cluster, 2);
+    cluster.stores[0].set_faults(|faults| faults.latency = 20 * MILLISECOND);
+    for step in 0..60 {
+        cluster.black_out();
+        cluster.stores[0].replace(Image::default());
+        cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+        cluster.world.run_for(SECOND + step * 10 * MILLISECOND);
+        cluster.restart(Controller(0));
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
+fn recorders_that_die_one_after_another_are_replaced_and_do_not_mislead_when_they_boot_first() {
+    let cluster = Cluster::new(1, Shape::roomy(15));
+    let volume = written(&cluster, 3);
+    cluster.world.run_for(30 * SECOND);
+    let first = recorders(&cluster);
+    assert_eq!(first.len(), 7);
+    for &node in &first {
+        cluster.process(Node(node)).lose_power();
+        cluster.world.run_for(20 * SECOND);
+        cluster.attach(&volume, 0).write(0..8);
+    }
+    erase_in_a_blackout(&cluster, &Vec::from_iter((0..15).filter(|node| !first.contains(node))));
+    assert!(!is_read_within(&cluster, &volume, 0, 60 * SECOND));
+    cluster.heal_but_for(&first);
+    cluster.read_back(&volume, 0);
+}
+
+#[test]
+fn copies_that_are_lost_with_their_flash_are_made_again() {
+    let cluster = Cluster::new(1, Shape { has_spare_flash: true, ..Shape::roomy(4) });
+    let volume = written(&cluster, 2);
+    cluster.world.run_for(30 * SECOND);
+    for node in 0..4 {
+        cluster.drives_of(node, "flash").iter().for_each(|drive| drive.fail());
+        cluster.world.run_for(30 * SECOND);
+    }
+    cluster.stores[0].replace(Image::default());
+    cluster.world.run_for(10 * SECOND);
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn a_copy_stays_short_however_much_changes() {
+    let cluster = Cluster::new(1, Shape { max_extent_slots: 16, ..Shape::roomy(4) });
+    let volume = replicated(&cluster, 2, 400);
+    let (guest, mut seen) = (cluster.attach(&volume, 0), Vec::new());
+    while seen.len() < 3 {
+        guest.write(0..400);
+        let label = label_on(&cluster, 0).unwrap();
+        assert!(label.bytes < 512 << 10);
+        seen.push(label.copy);
+        seen.dedup();
+    }
+    erase_in_a_blackout(&cluster, &[]);
+    cluster.read_back(&volume, 1);
+}
+
+/// The owner goes on writing to the extents that it has, while the store alone learns that they are sealed.
+#[test]
+fn writes_that_are_acknowledged_while_the_leader_runs_ahead_outlast_the_store() {
+    let mut acknowledged = 0;
+    for seed in 0..12 {
+        let cluster = Cluster::new(seed, patient(7));
+        let volume = replicated(&cluster, 2, 64);
+        let guest = cluster.attach(&volume, 0);
+        (0..4).for_each(|_| guest.write(0..64));
+        let open = Vec::from_iter(cluster.extents().into_iter().rev().take(2).flat_map(|it| it.nodes));
+        (0..7)
+            .map(Node)
+            .filter(|node| !open.contains(&node.to_string()))
+            .take(3)
+            .for_each(|it| cut_off(&cluster, it));
+        for block in 0..64 {
+            let is_ahead = warns(&cluster, WarningCode::ChangesUnsaved);
+            match cluster.world.try_block_on(SECOND, guest.begin_write(block..block + 1)) {
+                Some(Outcome::Done) => acknowledged += u32::from(is_ahead),
+                _ => break,
+            }
+            cluster.world.run_for(100 * MILLISECOND);
+        }
+        cluster.world.run_for(30 * SECOND);
+        erase_in_a_blackout(&cluster, &[]);
+        cluster.read_back(&volume, 1);
+    }
+    assert!(acknowledged > 0);
+}
+
+#[test]
+fn a_reader_that_got_its_volume_while_the_leader_ran_ahead_sees_nothing_stale_after_a_rollback() {
+    for seed in 0..12 {
+        let cluster = Cluster::new(seed, patient(7));
+        let volume = replicated(&cluster, 3, 8);
+        let writer = cluster.attach(&volume, 0);
+        writer.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        let (old, homes) = (cluster.stores[0].image(), cluster.first_extent_nodes());
+        (0..7).filter(|node| !homes.contains(node)).take(3).for_each(|node| cut_off(&cluster, Node(node)));
+        cut_off(&cluster, Gateway(0));
+        let reader = cluster.attach(&volume, 1);
+        reader.verify(0..8);
+
+        cluster.process(Controller(0)).lose_power();
+        cluster.stores[0].replace(old);
+        cluster.heal();
+        cut_off(&cluster, Gateway(1));
+        cluster.world.try_block_on(seed as u32 * SECOND / 2, writer.begin_write(0..8));
+        cluster.world.try_block_on(SECOND, reader.begin_read(0..8));
+    }
+}
+
+/// The second controller has an empty store, a copy of the first, or a backup of it.
+#[test]
+fn of_two_live_stores_one_goes_on_and_no_write_is_lost() {
+    for seed in 0..18 {
+        let cluster = Cluster::new(seed, Shape { controllers: 2, ..patient([3, 5, 9][seed as usize / 6]) });
+        let volume = written(&cluster, 2);
+        let (first, old) = (cluster.active_controller(), cluster.stores[0].image());
+        let second = cluster.shape.controllers_of(0).find(|&other| other != first).unwrap();
+        cluster.process(second).crash();
+        let guest = cluster.attach(&volume, 0);
+        guest.write(0..8);
+
+        let (other, store) = (cluster.world.start(&second.to_string()), MemoryStore::default());
+        store.replace([Image::default(), old.clone(), cluster.restored_from(old)][seed as usize % 3].clone());
+        let config = weir_controller::Config::new(other.name(), &second.address());
+        let running = weir_controller::run(other.host(), config, store.connect(&other.host(), "other"));
+        other.spawn(async move { drop(running.await) });
+        match seed % 2 {
+            0 => cluster.process(first).pause(),
+            _ => (0..cluster.shape.nodes())
+                .map(Node)
+                .chain([second, Gateway(1)])
+                .for_each(|it| cluster.partition(first, it)),
+        }
+        cluster.partition(Gateway(0), second);
+        cluster.world.run_for(5 * SECOND);
+        assert!(is_read_within(&cluster, &volume, 1, 30 * SECOND), "seed {seed}");
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.world.try_block_on(SECOND, guest.begin_read(0..8));
+
+        cluster.world.heal();
+        cluster.process(first).resume();
+        cluster.world.try_block_on(10 * SECOND, guest.begin_write(0..4));
+        for gateway in [0, 1, 0] {
+            cluster.read_back(&volume, gateway);
+            cluster.attach(&volume, gateway).write(0..8);
+            cluster.world.run_for(10 * SECOND);
+        }
+        let ask = |it: weir_sim::Machine| {
+            let (link, call) = (
+                Link::new(&cluster.world.host(), &it.address()),
+                RecoverMetadata { gate: gate(), without: Vec::new() },
+            );
+            cluster.wait("an answer", link.call(&call)).unwrap().unwrap()
+        };
+        assert_eq!([first, second].map(ask), [Recovery::LedElsewhere, Recovery::Whole], "seed {seed}");
+    }
+}
+
+#[test]
+fn twelve_nodes_in_four_domains_serve_after_a_blackout_without_two_that_hold_nothing() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { nodes_per_machine: 3, ..patient(12) });
+        let volume = written(&cluster, 3);
+        cluster.stop_gateway(0);
+        cluster.world.run_for(10 * SECOND);
+        let homes = Vec::from_iter(cluster.extents().into_iter().flat_map(|extent| extent.nodes));
+        let mut away = recorders(&cluster);
+        away.retain(|&node| !homes.contains(&Node(node).to_string()));
+        away.dedup_by_key(|node| *node / 3);
+        away.truncate(2);
+        erase_in_a_blackout(&cluster, &away);
+        cluster.read_back(&volume, 0);
+        cluster.attach(&volume, 0).write(0..8);
+    }
+}
+
+#[test]
+fn a_cell_of_three_waits_if_the_store_and_one_node_go_back_and_another_loses_its_copy() {
+    let cluster = Cluster::new(1, patient(3));
+    let volume = replicated(&cluster, 2, 8);
+    cluster.process(Node(2)).lose_power();
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    let (old, image) = (cluster.stores[0].image(), cluster.image_of(0));
+    cluster.attach(&volume, 0).write(0..8);
+    cluster.black_out();
+    cluster.stores[0].replace(old);
+    cluster.roll_back(0, &image);
+    cluster.destroy(1);
+    cluster.heal();
+    assert!(!is_read_within(&cluster, &volume, 1, 120 * SECOND));
+    assert_eq!(recover(&cluster, &[]), Recovery::WaitingFor(vec!["n1".into()]));
+}
+
+#[test]
+fn leaving_out_recorders_that_were_needed_puts_the_volumes_in_doubt_until_that_is_accepted() {
+    for kind in 0..4 {
+        let cluster = Cluster::new(1, patient(7));
+        let volume = written(&cluster, 3);
+        let old = cluster.stores[0].image();
+        cluster.world.run_for(30 * SECOND);
+        let homes = Vec::from_iter(cluster.extents().into_iter().flat_map(|extent| extent.nodes));
+        let gone = Vec::from_iter((0..7).filter(|&node| !homes.contains(&Node(node).to_string())).take(3));
+        cluster.black_out();
+        let last = cluster.stores[0].image();
+        let stores =
+            [Image::default(), cluster.restored_from(old), cluster.restored_from(last.clone()), last];
+        cluster.stores[0].replace(stores[kind].clone());
+        cluster.heal_but_for(&gone);
+        assert!(!is_read_within(&cluster, &volume, 0, 30 * SECOND));
+
+        cluster.wait_until("the recovery", || recover(&cluster, &gone) == Recovery::Whole);
+        assert!(warns(&cluster, WarningCode::LossAwaitsAcceptance));
+        assert!(cluster.wait("a read", plain_client(&cluster, 0, "disk").read(0, 4096)).is_err());
+        let id = cluster.report_on(&volume).info.id;
+        cluster.ask(&AcceptLoss { gate: Gate::ALWAYS, volume: id, request: 1 }).unwrap();
+        cluster.world.run_for(15 * SECOND);
+        cluster.read_back(&volume, 1);
+        cluster.attach(&volume, 1).write(0..8);
+    }
+}

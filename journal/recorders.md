@@ -1,0 +1,60 @@
+# Keeping the metadata on nodes
+
+## The problem
+
+An erased etcd took its whole cell with it, though every disk was sound. A backup did not help a busy cell. At 21f389c9, six volumes of 128 MiB took 500 op/s each for two minutes after a backup,
+and after the restore none of their blocks could be read. At 100 op/s, 15% of the blocks read as older bytes.
+
+Witnesses already synced the metadata's version before a command or an extent was given out. They could only refuse a store. Seals, checkpoints and changes of layout waited for etcd alone, and those are what delete pieces.
+
+## The options
+
+None but the last was built.
+
+| Option | Why not |
+|---|---|
+| Pieces describe themselves, and a scan rebuilds the store | Names, snapshots and deletions need a replicated log anyway. A scan of tags [serves older bytes](bug-restore-hangs-the-volume.md) |
+| Commit on the nodes, and drop etcd | It deletes the most. But a fault in new consensus code would then lose data by itself, and every cell would have to be moved |
+| **Commit in etcd, and then ship to a few nodes** | A fault in the new code loses nothing unless etcd is lost too. Two histories can fork, so it needs ballots and a joint change of members all the same |
+
+[The design page](../docs/recorders.md) has the rules.
+
+## Smaller choices
+
+- **Recovery needs no command.** The result is the exact state, so an operator has nothing to decide. The price is that a controller with the wrong store can take the cell while the right leader is away.
+  That is safe only if the old leader stops giving leases, so a lease now needs recorders that have answered within 3 s. In a cell of five, reads used to go on with three nodes cut off from the leader, and no longer do.
+- **A draft is read from the store,** as a snapshot with the log folded in. The leader's own state is decoded, and encoding 100 MiB of it would have to hold it still.
+- **A new term adds to the copies that are there,** from the store's log. The digest is a chain whose last link is in the label, so nothing is read back.
+- **The roster is an ordinary record,** and not part of the label. Twenty long names would not fit there. A recovery fetches the best copy first, and learns from it whom to wait for.
+- **The store is replaced in one transaction.** A restore wipes the store first, and one that is interrupted needs an operator. A recovery writes its snapshot beside the old state while its term goes on.
+- **Only saved versions are shown.** A node that had seen an unsaved one would refuse what is recovered. Taking all earlier versions on trust, as a restore does, would have hidden a recovery that did lose something. This also ended M9.
+- **Reads go on without a quorum.** Four nodes with 3 copies must serve reads with two dead, and two of four cannot be a quorum. Only the seal of a takeover is answered unsaved. A checkpoint is not, since a trim may be acknowledged on it.
+
+## What the model found
+
+The model shares the quorums' arithmetic and the recorder's rules with the product. Its first version had one store that is replaced, and passed with three recorders. Adding a second live store, and a fourth recorder, showed that three more rules were needed.
+
+| Without this rule | What happened |
+|---|---|
+| Every promise up to a quorum is examined, and not only those that validate the store | With four recorders, two validate. The third promise came from a recorder with the other leader's change, and was taken without a look. One old disk then let both histories be saved |
+| A restart is forgiven only by a leader that a quorum obeys | An overtaken leader brought a disk that had gone back up to its own old state. That recorder then counted as certain, and a recovery from two of four lost a saved change |
+| A blank recorder is filled only while enough others obey | It had forgotten its promise, and gave the overtaken leader a quorum of two in three. This one was foreseen, and the model confirmed it |
+
+Two cases stay beyond it, because the quorums share too few members. One is two live stores with an old disk among three recorders. The other is a leader that outlives a rollback, with both an old and a blank disk among four.
+
+## What the scenarios found
+
+- After each absence from the store, the shipper slept for 200 ms as if its node had failed. A store that came back for 200 ms at a time then renewed no lease.
+- A gateway joined the empty store, and lost that session and its clients with the recovery. A store that is not validated now begins and denies no session.
+- A gateway stayed with a leader whose cell had moved to another store. Such a leader now answers gateways as a standby does.
+- A node was stopped as soon as its maintenance was confirmed, while it was still a recorder. The command now waits up to a second for the change.
+- The cache lent the copy a quarter more than it needed, and worked that out again at each start. So a restart could shrink the cache, and 2 of 20 hot blocks were cold. The amount is now rounded in a way that repeats.
+- If five of seven recorders are forgotten, the other two save changes. Started again on an old store, the five agree with it. No quorum system can tell, but witnesses waited in that case, because the silent nodes were as many as a volume has copies.
+  That wait is kept after a blackout, and dropped after a failover, where the recorders have only just heard from a leader.
+
+## Waiting after a blackout (M3)
+
+Twelve nodes in four racks served nothing while two empty nodes stayed away, because witnesses were counted by domain. With two recorders in each rack, two silent nodes and one rack that has gone back are four of eight, and a quorum is five. So the cell serves.
+
+A cell of three nodes cannot be helped. After a blackout, two answers look the same whether nothing happened, or the third node saved a change with one of them whose disk has since gone back. The same holds for two of five.
+A blank node used to be excused from that, which served older bytes. It now counts as silent, so such a cell needs one command where it used to need none.
