@@ -13,7 +13,9 @@
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
 //! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
 //! [`recorders`] has the copy of the metadata that nodes keep.
+//! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
+pub mod commits;
 mod copy;
 mod cut;
 mod promise;
