@@ -196,3 +196,11 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | `writes_wait_while_too_few_nodes_can_save…` lets a second pass after each node is forgotten | The command used to take that long. The last one leaves too few domains for any write |
 | Two helpers of the restore tests wait before the restore | They give up the copies, and so rely on versions that nodes now learn only by heartbeats |
 | The expected failures of M9, and of M3's wait after a failover, lost their marks | They pass |
+## Twin frames
+
+| Gone or changed | In its place | Verdict |
+|---|---|---|
+| `a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted`, for the very last commit | The same before `upgrade finish`. After it, `the_last_small_append_survives_damage_to_any_sector_of_its_frame_or_its_twin` | Stricter: the slot must come back |
+| The tests in `damage.rs` that spoil every copy of a frame | They spoil those in the journal, and leave the twin | As strict: they left the receipt too |
+| The same test with a torn receipt | It spoils both receipts and both twins | As strict |
+| A lone append costs three pages, and a probe waits twice for flash | Four pages, and once | They state the design |

@@ -32,6 +32,9 @@ const LONG_HALF_LIFE: f64 = 4.0;
 /// nothing about their own worth. So they may replace what was read once or twice, but never what was read
 /// often.
 const MAX_TICKS_WITHOUT_READS: u32 = 3 * TICKS_PER_HALF_LIFE as u32;
+/// Each slot that is read pays for this many that are cached only because they were written. So a node whose guests
+/// hardly read fills its cache once, and then stops writing everything to flash twice.
+const WRITTEN_SLOTS_PER_READ_SLOT: u32 = 8;
 
 /// Runs that have room but are not written yet. Each must be passed to [`Cache::filled`].
 pub type Reserved = Runs;
@@ -47,6 +50,8 @@ pub struct Cache {
     probes: Probes,
     victims: Victims,
     filling_slots: u32,
+    /// How many more slots may be cached only because they were written. It never exceeds the size of the cache.
+    credit_for_written: u32,
 }
 
 impl Cache {
@@ -69,6 +74,7 @@ impl Cache {
             probes: Probes::new(slots),
             victims: Victims::new(rng),
             filling_slots: 0,
+            credit_for_written: slots,
         }
     }
 
@@ -91,6 +97,8 @@ impl Cache {
     pub fn read(&mut self, piece: PieceId, slots: Range<u32>, promotion: &Promotion) -> Runs {
         self.probes.note_read(piece, slots.clone());
         self.ticks_since_read = 0;
+        let earned = slots.len() as u32 * WRITTEN_SLOTS_PER_READ_SLOT;
+        self.credit_for_written = self.credit_for_written.saturating_add(earned).min(self.slots);
         self.raise(piece, slots, promotion)
     }
 
@@ -240,12 +248,14 @@ impl Cache {
         for &Range { start: mut first, end } in missing {
             while first < end {
                 let slots = (end - first).min(MAX_RUN_SLOTS);
-                if !self.make_room(slots, candidate) {
+                let is_written = origin == Origin::Written;
+                if is_written && self.credit_for_written < slots || !self.make_room(slots, candidate) {
                     return reserved;
                 }
                 let like = Run { piece, first, address: 0, slots, is_filling: true, origin, priority };
                 let run = self.index.place(like);
                 self.filling_slots += run.slots;
+                self.credit_for_written -= if is_written { run.slots } else { 0 };
                 first = run.end();
                 reserved.push(run);
             }

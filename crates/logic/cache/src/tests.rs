@@ -136,6 +136,18 @@ fn writes_that_nobody_reads_do_not_push_out_what_is_being_read() {
 }
 
 #[test]
+fn without_reads_writes_fill_the_cache_only_once() {
+    let mut cache = cache(100);
+    let rewrite = |cache: &mut Cache| {
+        cache.forget(PieceId(9), 0..u32::MAX);
+        offer(cache, PieceId(9), 0, Heat::UNREAD)
+    };
+    assert_eq!((0..300).filter(|_| rewrite(&mut cache)).count(), 100);
+    read(&mut cache, PieceId(8), 0);
+    assert!(rewrite(&mut cache));
+}
+
+#[test]
 fn a_large_write_takes_free_room_but_evicts_nothing() {
     let mut cache = cache(100);
     assert_eq!((0..200).filter(|&granule| offer(&mut cache, PIECE, granule, Heat::BULK)).count(), 96);

@@ -12,6 +12,7 @@
 //! | `health`, `watchdog` | Whether the device has failed, and how that is noticed |
 //! | `stand_in` | A device that makes the one below it as slow as a data sheet says, or faulty on order |
 
+mod alarm;
 mod config;
 mod device;
 mod dispatch;
@@ -21,6 +22,7 @@ mod scheduler;
 mod stand_in;
 mod watchdog;
 
+pub use alarm::Alarm;
 pub use config::{DeviceConfig, LocalDisks, StandInModel};
 pub use device::Device;
 pub use dispatch::DeviceStats;

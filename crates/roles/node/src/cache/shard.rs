@@ -41,7 +41,7 @@ pub struct Shard {
 impl Shard {
     pub(super) fn new(host: &Host, region: CacheRegion, lent_bytes: u64) -> Rc<Self> {
         let layout = Layout::new(&region.bytes, region.identity);
-        let mut cache = Cache::new(layout.slots_before(region.bytes.end - lent_bytes), host.rng());
+        let mut cache = Cache::new(layout.slots_before(region.end - lent_bytes), host.rng());
         cache.begin_restoring();
         Rc::new(Self {
             host: host.clone(),

@@ -4,7 +4,7 @@
 
 use bytes::Bytes;
 use weir_core::PieceId;
-use weir_core::compat::max_encoded_bytes;
+use weir_core::compat::{Added, Gate, max_encoded_bytes};
 use weir_core::slot::{self, SLOT_BYTES};
 use weir_device::PAGE_BYTES;
 
@@ -15,7 +15,7 @@ use crate::format::{
 
 /// The most bytes that a header's fixed fields and metadata versions take. [`RUN_BYTES`] is the most for each
 /// run.
-const BASE_HEADER_BYTES: usize = 234;
+const BASE_HEADER_BYTES: usize = 245;
 const RUN_BYTES: usize = 16;
 /// The most new segments that one commit takes.
 const MAX_SEGMENTS: usize = 64;
@@ -57,6 +57,10 @@ pub struct EncodedFrame {
 }
 
 impl EncodedFrame {
+    pub fn has_twin(&self) -> bool {
+        self.header.twinned_at.get().is_some()
+    }
+
     pub fn end_in_segment(&self, geometry: &FlashGeometry) -> usize {
         (self.offset - geometry.segment_offset(self.segment)) as usize + self.bytes
     }
@@ -124,6 +128,16 @@ impl Batch {
             taken += count;
         }
         taken
+    }
+
+    /// Has the commit written twice, if it is one frame that is small enough. Nothing may be added after this.
+    pub fn add_twin_if_small(&mut self, gate: Gate<10>) {
+        if let [frame] = &mut self.frames[..]
+            && Frames::unpadded_bytes(frame.header_bytes, frame.slots) <= self.geometry.twin_bytes()
+        {
+            let offset = self.geometry.segment_offset(frame.segment) + frame.offset as u64;
+            frame.header.twinned_at = Added::new(gate, offset);
+        }
     }
 
     pub fn encode(self, frames: Frames) -> Vec<EncodedFrame> {

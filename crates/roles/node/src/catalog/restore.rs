@@ -5,10 +5,10 @@
 //! can claim the same pages. The table's wins, because it lies on the same device as they do.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
-use rustc_hash::FxHashMap;
+use rustc_hash::{FxHashMap, FxHashSet};
 use weir_core::PieceId;
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_host::Instant;
@@ -39,6 +39,11 @@ pub struct Restore {
     /// For each piece that may have slots in the journal: the index of the first, and the addresses found so far.
     tails: FxHashMap<PieceId, (u32, Vec<Address>)>,
     rot: Rot,
+    /// A piece with slots in a frame after this one has a record or is `accounted_for`, unless a frame has been lost.
+    covered_sequence: u64,
+    accounted_for: FxHashSet<PieceId>,
+    unrecorded: BTreeSet<PieceId>,
+    any_spindle: Option<DeviceId>,
 }
 
 impl SpindleState {
@@ -57,7 +62,7 @@ impl SpindleState {
             Some(_) if self.is_rolled_back() && record.is_none_or(|record| record.destaged_slots > 0) => {
                 false
             }
-            Some(table) => logged.sequence > table.covered_sequence(),
+            Some(table) => logged.sequence > table.covered_sequence().max(table.overtaken_sequence()),
             None => {
                 let needs_journal =
                     |it: &Record| !it.sealed || it.destaged_slots < it.capacity_slots || it.rewriting;
@@ -72,6 +77,15 @@ impl Restore {
     pub fn new(spindles: Vec<SpindleState>, changes: impl Iterator<Item = LoggedChange>) -> Self {
         let mut by_spindle = BTreeMap::<DeviceId, Vec<LoggedChange>>::new();
         changes.for_each(|logged| by_spindle.entry(logged.spindle).or_default().push(logged));
+        let covered =
+            |spindle: &SpindleState| spindle.table.as_ref().map_or(u64::MAX, Table::covered_sequence);
+        let covered_sequence = spindles.iter().map(covered).max().unwrap_or(u64::MAX);
+        let in_tables =
+            spindles.iter().flat_map(|it| &it.table).flat_map(|it| &it.batches).flat_map(|it| &it.changes);
+        let deleted = in_tables.filter(|change| matches!(change, Change::Delete(_)));
+        let logged = by_spindle.values().flatten().map(|logged| &logged.change);
+        let accounted_for = deleted.chain(logged).map(Change::piece).collect();
+        let any_spindle = spindles.first().map(|spindle| spindle.id);
         let (mut catalog, mut recent) = (Catalog::default(), Vec::new());
         for spindle in spindles {
             let changes = by_spindle.remove(&spindle.id).unwrap_or_default();
@@ -87,6 +101,10 @@ impl Restore {
             catalog,
             recent,
             rot: Rot::default(),
+            covered_sequence,
+            accounted_for,
+            unrecorded: BTreeSet::new(),
+            any_spindle,
         }
     }
 
@@ -114,6 +132,12 @@ impl Restore {
     /// Frames must be noted in the order in which they were written.
     pub fn note_frame(&mut self, frame: ScannedFrame, receipt: u64) {
         let has_receipt = frame.sequence == receipt;
+        if frame.sequence > self.covered_sequence {
+            let pieces = frame.runs.iter().map(|run| run.piece);
+            self.unrecorded.extend(
+                pieces.filter(|id| !self.catalog.pieces.contains_key(id) && !self.accounted_for.contains(id)),
+            );
+        }
         self.rot.note(frame);
         if has_receipt {
             self.rot.confirm_before(u64::MAX);
@@ -147,6 +171,15 @@ impl Restore {
             for (id, (first, addresses)) in self.tails {
                 catalog.restore_tail(id, first, addresses, &mut deferred_frees, now);
                 catalog.note_rot(id, &self.rot);
+            }
+        }
+        // Such a piece would otherwise pass for one that was never written.
+        let shortened = self.unrecorded.into_iter().filter(|&id| self.rot.has_shortened(id, 0));
+        for (id, spindle) in shortened.zip(self.any_spindle.into_iter().cycle()) {
+            tracing::warn!(piece = %id, "a piece's record has been lost");
+            let empty = Piece::new(spindle, Default::default(), 0, State::Closed);
+            if catalog.restore_record(spindle, &empty.record(id, true)) {
+                catalog.record(id);
             }
         }
         // Nothing is written to these pages before the first commit, which saves the shorter records.

@@ -2,7 +2,7 @@
 //!
 //! ```text
 //! spindle   | label | spare page | table area 0 | table area 1 | pages of pieces ...     |
-//! flash     | label | journal segment | journal segment | ... | cache ...      | receipt |
+//! flash     | label | journal segment | journal segment | ... | cache ... | twins | receipts |
 //! ```
 
 use std::ops::Range;
@@ -30,6 +30,9 @@ const MAX_SEGMENT_PAGES: u64 = 4096;
 /// A summary takes one page for this many of its segment. A smaller segment has none, since its journal is
 /// small enough to be scanned.
 const PAGES_PER_SUMMARY_PAGE: u64 = 64;
+/// A twin has up to eight slots. To write more twice would take longer than a receipt does. A tiny device has smaller ones.
+const MAX_TWIN_PAGES: u64 = 9;
+const DEVICE_PAGES_PER_TWIN_PAGE: u64 = 64;
 
 #[derive(Clone, Copy, Debug)]
 pub struct FlashGeometry {
@@ -70,13 +73,34 @@ impl FlashGeometry {
         self.segment_offset(segment) + self.summary_bytes as u64
     }
 
-    /// The bytes of the device that are left to the cache.
-    pub fn cache(&self) -> Range<u64> {
-        self.segment_offset(self.segments)..self.receipt_offset()
+    /// Whether a frame of this size could lie at that offset of the device.
+    pub fn fits_frame(&self, offset: u64, bytes: usize) -> bool {
+        let in_journal = offset.checked_sub(Self::JOURNAL_OFFSET).filter(|&at| at < self.journal_bytes());
+        in_journal.map(|at| at as usize % self.segment_bytes).is_some_and(|at| {
+            at.is_multiple_of(PAGE_BYTES) && at >= self.summary_bytes && at + bytes <= self.segment_bytes
+        })
     }
 
-    /// The page that names the last frame whose appends may have been acknowledged.
-    pub fn receipt_offset(&self) -> u64 {
-        self.size_bytes - PAGE
+    /// The bytes of the device for which the cache is laid out, as they were in version 9. It keeps nothing beyond
+    /// [`FlashGeometry::cache_end`].
+    pub fn cache(&self) -> Range<u64> {
+        self.segment_offset(self.segments)..self.receipt_offset(0)
+    }
+
+    pub fn cache_end(&self) -> u64 {
+        self.twin_offset(1)
+    }
+
+    pub fn twin_bytes(&self) -> usize {
+        (self.size_bytes / PAGE / DEVICE_PAGES_PER_TWIN_PAGE).min(MAX_TWIN_PAGES) as usize * PAGE_BYTES
+    }
+
+    /// Twins have the places 0 and 1, counted from the end of the device. So have receipts.
+    pub fn twin_offset(&self, place: u64) -> u64 {
+        self.receipt_offset(1) - (place + 1) * self.twin_bytes() as u64
+    }
+
+    pub fn receipt_offset(&self, place: u64) -> u64 {
+        self.size_bytes - (place + 1) * PAGE
     }
 }

@@ -4,12 +4,12 @@
 //! a large segment is full, a summary of its frames is written too, which spares recovery from reading its slots.
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::UnknownFormat;
+use weir_core::compat::{Added, UnknownFormat};
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES};
 use weir_core::{Incarnation, PieceId};
 use weir_device::PAGE_BYTES;
 
-use super::frame::{SLOT_ALIGNMENT, counter};
+use super::frame::{Prefix, SLOT_ALIGNMENT, counter};
 use super::{Change, DeviceId, FlashGeometry, Frames, Membership, Mismatch, Salt, SavedMetadataVersions};
 
 /// The usual bytes that one copy of a summary takes for each change. [`USUAL_RUN_BYTES`] is the same for each
@@ -67,9 +67,40 @@ pub struct JournalHeader {
     pub changes: Vec<(DeviceId, Change)>,
     /// The runs that the frame's slots belong to, in order.
     pub runs: Vec<Run>,
+    /// The offset on the device of a frame that has a twin. The two have the same bytes.
+    pub twinned_at: Added<10, u64>,
 }
 
 impl JournalHeader {
+    /// Returns the header and the size of the frame at the start of `bytes`, if all of its slots are intact.
+    pub fn of_whole_frame(
+        frames: Frames,
+        salt: Salt,
+        bytes: &[u8],
+    ) -> Result<Option<(Self, usize)>, UnknownFormat> {
+        let whole = Self::decode(frames, bytes)?.filter(|(header, prefix)| {
+            let slots_of =
+                |&Run { piece, first, slots }| (first..first + slots).map(move |index| (piece, index));
+            let slots = bytes[prefix.slots_offset()..].chunks_exact(SLOT_BYTES);
+            header
+                .runs
+                .iter()
+                .flat_map(slots_of)
+                .zip(slots)
+                .all(|((piece, index), slot)| salt.is_intact(piece, index, slot))
+        });
+        Ok(whole.map(|(header, prefix)| (header, prefix.frame_bytes())))
+    }
+
+    /// Decodes the frame at the start of `bytes`, if its runs account for its slots.
+    fn decode(frames: Frames, bytes: &[u8]) -> Result<Option<(Self, Prefix)>, UnknownFormat> {
+        Ok(frames.decode::<Self>(bytes)?.filter(|(header, prefix)| {
+            let slots: u64 = header.runs.iter().map(|run| u64::from(run.slots)).sum();
+            let is_in_range = |run: &Run| run.first <= MAX_EXTENT_SLOTS && run.slots <= MAX_EXTENT_SLOTS;
+            slots == u64::from(prefix.slots) && header.runs.iter().all(is_in_range)
+        }))
+    }
+
     /// A frame with this header, marked by the secret, says that no frame from before the secret follows in its segment.
     pub fn end_mark() -> Self {
         Self::default()
@@ -137,13 +168,8 @@ impl SegmentContents {
         while offset < bytes.len() && ended_by.is_none_or(|secret| secret.prefix(&bytes[offset..]).is_none())
         {
             // A frame with a lower sequence is left over from an earlier use of the segment.
-            let found = frames.decode::<JournalHeader>(&bytes[offset..])?.filter(|(header, prefix)| {
-                let slots: u64 = header.runs.iter().map(|run| u64::from(run.slots)).sum();
-                let is_in_range = |run: &Run| run.first <= MAX_EXTENT_SLOTS && run.slots <= MAX_EXTENT_SLOTS;
-                header.sequence > contents.last_sequence
-                    && slots == u64::from(prefix.slots)
-                    && header.runs.iter().all(is_in_range)
-            });
+            let found = JournalHeader::decode(frames, &bytes[offset..])?
+                .filter(|(header, _)| header.sequence > contents.last_sequence);
             let Some((header, prefix)) = found else {
                 offset += PAGE_BYTES;
                 continue;
@@ -189,8 +215,9 @@ impl SegmentContents {
         end_bytes: usize,
         mut keep: impl FnMut(PieceId, u32) -> bool,
     ) {
-        let JournalHeader { sequence, first_unconfirmed, metadata_versions, membership, changes, runs } =
-            header;
+        let JournalHeader {
+            sequence, first_unconfirmed, metadata_versions, membership, changes, runs, ..
+        } = header;
         if self.first_sequence == 0 {
             self.first_sequence = sequence;
         }

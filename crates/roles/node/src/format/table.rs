@@ -4,7 +4,7 @@
 //! generation starts with a snapshot in the other. Nothing that is needed is ever overwritten.
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::UnknownFormat;
+use weir_core::compat::{Added, UnknownFormat};
 use weir_device::PAGE_BYTES;
 
 use super::frame::counter;
@@ -27,6 +27,9 @@ pub struct TableBatch {
     /// This is present in snapshots, and when the membership has changed.
     pub membership: Option<Membership>,
     pub changes: Vec<Change>,
+    /// This many frames after the covered one were being written or had failed. If they are found, their
+    /// records are older than the table's.
+    pub overtaken_frames: Added<10, u32>,
 }
 
 /// Finds the batches of an area's newest generation, stepping over damage.
@@ -95,6 +98,11 @@ impl Table {
         // If the newer snapshot is damaged, the older generation is used in its place.
         batches.append(&mut areas[newer].batches);
         Self { batches, generation, area }
+    }
+
+    pub fn overtaken_sequence(&self) -> u64 {
+        let overtaken_frames = self.batches.last().and_then(|batch| batch.overtaken_frames.get());
+        overtaken_frames.map_or(0, |&frames| self.covered_sequence() + u64::from(frames))
     }
 
     pub fn covered_sequence(&self) -> u64 {

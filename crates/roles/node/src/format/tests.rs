@@ -26,6 +26,7 @@ fn record(piece: u64) -> Change {
 fn batch(generation: u64, is_snapshot: bool, piece: u64) -> TableBatch {
     let (metadata_versions, changes) = (SavedMetadataVersions::default(), vec![record(piece)]);
     TableBatch {
+        overtaken_frames: Default::default(),
         generation,
         is_snapshot,
         covered_sequence: piece,

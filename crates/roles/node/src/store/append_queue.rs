@@ -7,13 +7,15 @@
 //! destage. So a flow must also leave some room unused, and the more it has had or wants, the more it must
 //! leave. That costs a heavy flow nothing, because destaging has long been at full speed by then.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::VecDeque;
 use std::time::Duration;
 
 use rustc_hash::FxHashMap;
 use weir_core::PieceId;
 use weir_host::Instant;
 use weir_wire::node::Flow;
+
+use super::commit::Gathering;
 
 /// What each flow has been given is halved this often.
 const HALF_LIFE: Duration = Duration::from_millis(250);
@@ -63,8 +65,13 @@ struct PieceQueue<T> {
 
 pub struct AppendQueue<T> {
     /// Calls that are for no piece share one queue.
-    pieces: BTreeMap<Option<PieceId>, PieceQueue<T>>,
+    pieces: FxHashMap<Option<PieceId>, PieceQueue<T>>,
+    /// The lists of pieces that have left the queue, and the order of the last batch, are kept for their memory.
+    spare_lists: Vec<VecDeque<T>>,
+    order: Vec<(u32, Option<PieceId>)>,
     slots: u32,
+    calls: u32,
+    gathering: Gathering,
     given_slots: FxHashMap<Flow, u32>,
     halved_at: Instant,
     light_flow_seen_at: Option<Instant>,
@@ -74,7 +81,11 @@ pub struct AppendQueue<T> {
 impl<T> Default for AppendQueue<T> {
     fn default() -> Self {
         Self {
-            pieces: BTreeMap::new(),
+            pieces: FxHashMap::default(),
+            spare_lists: Vec::new(),
+            order: Vec::new(),
+            calls: 0,
+            gathering: Gathering::default(),
             slots: 0,
             given_slots: FxHashMap::default(),
             halved_at: Instant::default(),
@@ -97,17 +108,28 @@ impl<T: Waiting> AppendQueue<T> {
     pub fn push(&mut self, piece: Option<PieceId>, flow: Flow, call: T, now: Instant) {
         let queue = self.pieces.entry(piece).or_insert_with(|| PieceQueue {
             flow,
-            calls: VecDeque::new(),
+            calls: self.spare_lists.pop().unwrap_or_default(),
             slots: 0,
             served_at: now,
         });
         queue.slots += call.slots() + 1;
         self.slots += call.slots() + 1;
+        self.calls += 1;
         queue.calls.push_back(call);
+        self.gathering.note_append(flow.id, now);
+    }
+
+    /// Returns until when the waiting calls should wait for more, if at all.
+    pub fn held_until(&self, now: Instant) -> Option<Instant> {
+        self.gathering.holds_until(self.pieces.len(), self.slots - self.calls, now)
+    }
+
+    pub fn spares_flash(&self) -> bool {
+        self.gathering.spares_flash(self.pieces.len())
     }
 
     pub fn take_all(&mut self) -> Vec<T> {
-        self.slots = 0;
+        (self.slots, self.calls) = (0, 0);
         std::mem::take(&mut self.pieces).into_values().flat_map(|queue| queue.calls).collect()
     }
 
@@ -129,12 +151,13 @@ impl<T: Waiting> AppendQueue<T> {
         mut add: impl FnMut(&mut T, u32) -> bool,
     ) -> Vec<T> {
         self.decay(now);
-        let mut order: Vec<_> =
-            self.pieces.iter().map(|(&piece, queue)| (self.given_to(queue.flow), piece)).collect();
+        self.gathering.note_commit(now);
+        let mut order = std::mem::take(&mut self.order);
+        order.extend(self.pieces.iter().map(|(&piece, queue)| (self.given_to(queue.flow), piece)));
         order.sort_unstable();
-        let mut finished = Vec::new();
+        let mut finished = Vec::with_capacity(self.calls.min(room.batch_slots) as usize);
         let (mut heavy_slots, most_heavy_slots) = (0, self.most_heavy_slots_beside_light());
-        for (_, piece) in order {
+        for (_, piece) in order.drain(..) {
             let queue = self.pieces.get_mut(&piece).expect("it has just been listed");
             let given = self.given_slots.entry(queue.flow).or_default();
             // Waiting slots count too, so that a flood is heavy from its first append.
@@ -162,9 +185,12 @@ impl<T: Waiting> AppendQueue<T> {
             room.batch_slots -= taken.min(most);
             room.free_slots -= taken.min(most);
             if queue.calls.is_empty() {
-                self.pieces.remove(&piece);
+                let left = self.pieces.remove(&piece).map(|queue| queue.calls);
+                self.spare_lists.extend(left.filter(|list| list.capacity() <= LITTLE_SLOTS as usize));
             }
         }
+        self.order = order;
+        self.calls -= finished.len() as u32;
         finished
     }
 

@@ -8,6 +8,7 @@ use std::rc::Rc;
 
 use futures::future::join_all;
 use weir_core::checksum;
+use weir_core::compat::Added;
 use weir_device::{Device, PAGE_BYTES, Tier};
 use weir_wire::node::Class;
 
@@ -172,6 +173,10 @@ impl Store {
             },
             metadata_versions: self.metadata_versions.get(),
             membership: (cursor.membership_revision != membership.revision).then(|| membership.clone()),
+            overtaken_frames: match self.commits.uncertain_frames() {
+                frames if frames == 0 || lacks_journal => Added::default(),
+                frames => Added::if_switched_on(self.metadata_versions().cluster_version, frames),
+            },
             changes: pieces.into_iter().map(|piece| catalog.change_of(piece, spindle)).collect(),
         }
     }

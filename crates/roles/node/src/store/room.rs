@@ -64,8 +64,8 @@ impl Room {
 
     /// Returns how much can be addressed. On flash that leaves a quarter to the cache, which must lend what is written.
     pub fn size_bytes(&self) -> u64 {
-        match self.disk.flash_geometry().map(|geometry| geometry.cache()) {
-            Some(cache) => (cache.end - cache.start) / 4 * 3 / BLOCK_BYTES * BLOCK_BYTES,
+        match self.disk.flash_geometry().map(|geometry| geometry.cache_end() - geometry.cache().start) {
+            Some(cache_bytes) => cache_bytes / 4 * 3 / BLOCK_BYTES * BLOCK_BYTES,
             None => self.store.room_pages_on(&self.disk) * PAGE,
         }
     }
@@ -138,7 +138,7 @@ impl Room {
         let block = bytes.start / BLOCK_BYTES;
         assert!(bytes.end <= (block + 1) * BLOCK_BYTES, "an access keeps to one block");
         if let Some(flash) = self.disk.flash_geometry() {
-            let start = flash.cache().end - (block + 1) * BLOCK_BYTES + bytes.start % BLOCK_BYTES;
+            let start = flash.cache_end() - (block + 1) * BLOCK_BYTES + bytes.start % BLOCK_BYTES;
             return Ok(Vec::from_iter(Some(start..start + (bytes.end - bytes.start))));
         }
         let first =

@@ -219,8 +219,7 @@ fn injected_latency_slows_an_unthrottled_node_until_it_is_removed() {
         rig.call(&InjectLatency { added_latency });
         let started = rig.world.elapsed();
         rig.call(&Probe::Append).unwrap();
-        // A frame and its receipt are written one after the other.
-        assert_eq!((rig.world.elapsed() - started).as_secs(), 2 * added_latency.as_secs());
+        assert_eq!((rig.world.elapsed() - started).as_secs(), added_latency.as_secs());
     }
 }
 

@@ -240,7 +240,9 @@ fn without_a_receipt_a_copy_whose_end_has_rotted_is_not_intact_but_one_whose_end
 #[test]
 fn a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rotted() {
     for (sector, is_last_commit) in (0..9).flat_map(|sector| [(sector, true), (sector, false)]) {
-        let mut rig = Rig::small(1);
+        // After the upgrade the last commit has a twin, which mends it.
+        let mut rig =
+            if is_last_commit { Rig::before_upgrade(1, config(16, 2048, false)) } else { Rig::small(1) };
         let opened = rig.incarnation();
         rig.append(1, 20, 0..1).unwrap();
         rig.append(1, 20, 1..2).unwrap();
@@ -264,9 +266,10 @@ fn a_copy_is_not_intact_whichever_sector_of_its_last_acknowledged_append_has_rot
     }
 }
 
-/// Spoils both copies of the header of each frame that starts with this slot.
+/// Spoils both copies of the header of each frame that starts with this slot. A twin lies in another place.
 fn spoil_frames_of(rig: &Rig, piece: u64, index: u32) {
-    for offset in rig.flash().find(needle(piece, index).as_bytes()) {
+    let copies = rig.flash().find(needle(piece, index).as_bytes());
+    for offset in copies.into_iter().filter(|&offset| offset < rig.flash().size_bytes() / 2) {
         rig.flash().overwrite(offset / 4096 * 4096, &[0xee; 512]);
     }
 }
@@ -357,10 +360,10 @@ fn a_copy_that_has_lost_a_frame_is_not_intact_although_the_power_cut_has_torn_th
         for (pieces, back) in (3..40).flat_map(|pieces| [(pieces, 2), (pieces, 3)]) {
             let mut rig = Rig::new(1, config(16, flash_kib, false));
             let opened = rig.incarnation();
-            // The last of these counts as unanswered, since its receipt is the one that tears.
+            // The last of these counts as unanswered, since it keeps neither a twin nor a receipt.
             (0..pieces).for_each(|piece| rig.append(piece, 20, 0..1).unwrap());
             rig.process.lose_power();
-            rig.flash().overwrite(rig.flash().size_bytes() - 4096, &[0xee; 4096]);
+            rig.flash().overwrite(rig.flash().size_bytes() - 20 * 4096, &[0xee; 20 * 4096]);
             spoil_frames_of(&rig, pieces - back, 0);
             rig.restart();
             let copy = rig.fence(pieces - back, opened).unwrap();

@@ -103,14 +103,14 @@ fn a_journal_that_is_kept_full_never_stops() {
 }
 
 #[test]
-fn a_lone_append_costs_flash_two_pages_and_a_receipt_and_the_spindles_nothing() {
+fn a_lone_append_costs_flash_two_pages_and_their_twins_and_the_spindles_nothing() {
     let rig = Rig::small(1);
     rig.append(1, 20, 0..1).unwrap();
     let before = rig.next_heartbeat().counters;
     (1..5).for_each(|at| rig.append(1, 20, at..at + 1).unwrap());
     let cost = rig.next_heartbeat().counters.since(before);
     // One more page may have saved a new metadata version.
-    assert_eq!((cost.flash_written_bytes / (3 * 4096), cost.slow_written_bytes), (4, 0));
+    assert_eq!((cost.flash_written_bytes / (4 * 4096), cost.slow_written_bytes), (4, 0));
 }
 
 #[test]

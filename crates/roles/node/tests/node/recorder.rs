@@ -113,7 +113,8 @@ fn a_damaged_page_costs_the_label_and_a_damaged_head_nothing() {
         record(&rig, 1, 0..10 * KIB, 1).unwrap();
         record(&rig, 1, 10 * KIB..18 * KIB, 2).unwrap();
         rig.process.crash();
-        rig.flash().overwrite(rig.flash().size_bytes() - (2 + page) * 4096, &[0xee; 4096]);
+        // The last 18 pages are for twins and receipts.
+        rig.flash().overwrite(rig.flash().size_bytes() - (19 + page) * 4096, &[0xee; 4096]);
         rig.restart();
         match checked_revision(&rig) {
             None => lost.push(page),

@@ -56,11 +56,17 @@ impl Store {
             }
         }
         drop(catalog);
-        for StagedCall { staged, responder, arrived } in contents.calls {
-            if staged.is_wanted(&self.catalog.borrow()) {
-                self.answer_after_receipt(Committed { responder, arrived });
+        // Receipts are marked by the secret, since guests' slots may have lain in their pages.
+        let needs_receipt = self.commits.uses_secret.get() && !frames.iter().any(EncodedFrame::has_twin);
+        for StagedCall { staged, responder, arrived, held_until } in contents.calls {
+            let gathered = held_until.min(contents.planned_at) - arrived;
+            let call = Committed { responder, arrived, gathered, sequence: self.commits.durable_sequence() };
+            if !staged.is_wanted(&self.catalog.borrow()) {
+                call.responder.reply(Err(NodeError::Closed));
+            } else if needs_receipt {
+                self.commits.receipts.answer_after_next(call);
             } else {
-                responder.reply(Err(NodeError::Closed));
+                self.acknowledge(call, now);
             }
         }
     }

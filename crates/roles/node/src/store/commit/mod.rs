@@ -5,23 +5,33 @@
 //! spindles' tables instead.
 
 mod finish;
+mod gathering;
 mod outdated;
 mod plan;
 mod receipt;
 mod secret;
 
 use std::cell::{Cell, RefCell};
+use std::future::poll_fn;
+use std::io;
 use std::rc::Rc;
+use std::task::Poll;
 
 use bytes::Bytes;
-use futures::future::join_all;
+use futures::future::{join, join_all};
+pub use gathering::Gathering;
+pub use receipt::NextPlaces;
+use receipt::Receipts;
 use tokio::sync::{Mutex, oneshot};
 use weir_core::PieceId;
-use weir_host::Signal;
+use weir_device::Alarm;
+use weir_device::Device;
+use weir_host::{Instant, Signal};
 use weir_wire::node::{Class, Flow, NodeError};
 
-use super::append::StagedCall;
+use super::append::{AppendResponder, Staged, StagedCall};
 use super::append_queue::AppendQueue;
+use super::disk::Disk;
 use super::{Phase, Store};
 use crate::catalog::{EncodedFrame, JournalSlot};
 
@@ -55,10 +65,7 @@ pub struct Commits {
     failed_frames: RefCell<Vec<(u64, usize)>>,
     /// Whether new frames are marked by the secret of the journal's device.
     uses_secret: Cell<bool>,
-    awaiting_receipt: RefCell<Vec<receipt::Committed>>,
-    /// The sequence of the last frame that has completed a call in this journal and this incarnation, or zero.
-    receipt_sequence: Cell<u64>,
-    receipt_is_due: Signal,
+    receipts: Receipts,
 }
 
 /// The last destaged slot of a piece, which must be in the journal while its last page is written again.
@@ -70,8 +77,14 @@ pub struct RewriteCopy {
 }
 
 impl Commits {
-    pub fn after_recovery(last_sequence: u64, first_unconfirmed: u64, uses_secret: bool) -> Self {
+    pub fn after_recovery(
+        last_sequence: u64,
+        first_unconfirmed: u64,
+        uses_secret: bool,
+        next_places: NextPlaces,
+    ) -> Self {
         Self {
+            receipts: Receipts::beginning_at(next_places),
             uses_secret: Cell::new(uses_secret),
             membership_is_unlogged: Cell::new(true),
             // The gap tells the next recovery that the frames before it may be torn.
@@ -86,6 +99,16 @@ impl Commits {
         self.durable_sequence.get()
     }
 
+    /// How many frames after the last durable one are being written, or have failed.
+    pub fn uncertain_frames(&self) -> u32 {
+        (self.last_sequence.get() - self.durable_sequence.get()) as u32
+    }
+
+    /// Keeps new frames from getting a sequence that a table claims to have overtaken.
+    pub fn skip_to(&self, sequence: u64) {
+        self.last_sequence.update(|last| last.max(sequence));
+    }
+
     pub fn ended_count(&self) -> u64 {
         self.ended_count.get()
     }
@@ -98,10 +121,18 @@ impl Commits {
         self.appends.borrow().admits(piece)
     }
 
-    pub fn stage(&self, flow: Flow, call: StagedCall) {
-        let (piece, arrived) = (call.staged.piece, call.arrived);
-        self.appends.borrow_mut().push(piece, flow, call, arrived);
-        self.work.raise();
+    pub fn stage(&self, flow: Flow, staged: Staged, responder: AppendResponder, now: Instant) {
+        let mut appends = self.appends.borrow_mut();
+        let (piece, was_empty, held_until) = (staged.piece, appends.is_empty(), appends.held_until(now));
+        appends.push(
+            piece,
+            flow,
+            StagedCall { staged, responder, arrived: now, held_until: held_until.unwrap_or(now) },
+            now,
+        );
+        if was_empty || held_until.is_none() || appends.held_until(now).is_none() {
+            self.work.raise();
+        }
     }
 
     pub fn stage_moves(&self, moves: Vec<(JournalSlot, Bytes)>) {
@@ -121,7 +152,7 @@ impl Commits {
     pub fn forget_journal(&self) {
         self.failed_frames.take();
         self.uses_secret.set(false);
-        self.receipt_sequence.set(0);
+        self.receipts.forget_journal();
         self.durable_sequence.set(self.last_sequence.get());
     }
 }
@@ -167,7 +198,7 @@ impl Store {
     pub(super) async fn commit_for_ever(self: Rc<Self>) {
         let commits = &self.commits;
         loop {
-            commits.work.until(|| commits.is_asked.get() || self.has_slots_to_log()).await;
+            self.next_commit_is_due().await;
             let _lock = commits.lock.lock().await;
             self.begin_using_secret().await;
             self.erase_outdated_segments().await;
@@ -185,6 +216,21 @@ impl Store {
         }
     }
 
+    async fn next_commit_is_due(&self) {
+        let (commits, mut alarm) = (&self.commits, Alarm::default());
+        poll_fn(|cx| {
+            let appends = commits.appends.borrow();
+            let held_until = appends.held_until(self.host.now()).filter(|_| !appends.is_empty());
+            if commits.is_asked.get() || held_until.is_none() && self.has_slots_to_log() {
+                return Poll::Ready(());
+            }
+            commits.work.register(cx);
+            alarm.set(&self.host, held_until, cx);
+            Poll::Pending
+        })
+        .await
+    }
+
     /// Writes one batch to the journal, and returns whether the metadata versions and all records are
     /// durable.
     async fn commit_to_journal(&self) -> bool {
@@ -196,12 +242,7 @@ impl Store {
         let Some((batch, contents)) = self.next_batch() else { return false };
         let (frames, began) = (batch.encode(mark), self.host.now());
         frames.last().inspect(|frame| self.commits.last_sequence.set(frame.header.sequence));
-        let write =
-            |frame: &EncodedFrame| device.write_durably(Class::Client, frame.offset, frame.parts.clone());
-        let outcome = match &frames[..] {
-            [only] => write(only).await,
-            _ => join_all(frames.iter().map(write)).await.into_iter().collect(),
-        };
+        let outcome = self.write_frames(&journal, device, &frames).await;
         self.commits.appends.borrow_mut().note_commit(self.host.now() - began);
         if outcome.is_err() {
             self.undo(&frames, contents);
@@ -210,6 +251,27 @@ impl Store {
         let has_all_records = contents.has_all_records;
         self.apply(&journal, &frames, contents);
         has_all_records
+    }
+
+    async fn write_frames(&self, journal: &Disk, device: &Device, frames: &[EncodedFrame]) -> io::Result<()> {
+        let write =
+            |frame: &EncodedFrame, offset| device.write_durably(Class::Client, offset, frame.parts.clone());
+        match frames {
+            [only] if only.has_twin() => {
+                let places = &self.commits.receipts.next_places;
+                let geometry = journal.flash_geometry().expect("a journal is on flash");
+                let twin_offset = geometry.twin_offset(places.get().twin);
+                let (frame, twin) = join(write(only, only.offset), write(only, twin_offset)).await;
+                let both = frame.and(twin);
+                match both {
+                    Ok(()) => places.update(|next| NextPlaces { twin: 1 - next.twin, ..next }),
+                    Err(_) => self.commits.failed_frames.borrow_mut().push((twin_offset, only.bytes)),
+                }
+                both
+            }
+            [only] => write(only, only.offset).await,
+            _ => join_all(frames.iter().map(|frame| write(frame, frame.offset))).await.into_iter().collect(),
+        }
     }
 
     /// Commits by a checkpoint of every table. The caller must hold the lock. Returns whether the metadata

@@ -4,6 +4,7 @@ use bytes::Buf;
 use tokio::sync::oneshot;
 use weir_core::PieceId;
 use weir_core::slot::{self, SLOT_BYTES};
+use weir_host::Instant;
 
 use super::RewriteCopy;
 use crate::catalog::{Batch, Catalog, JournalSlot, RESERVE_FOR_COMPACTION, RESERVE_FROM_APPENDS, Segments};
@@ -19,6 +20,7 @@ const MAX_BATCH_SLOTS: u32 = 1024;
 /// What a batch holds. Its runs are the moves and the copies for rewrites, of one slot each, and then the appended ones.
 #[derive(Default)]
 pub struct Contents {
+    pub planned_at: Instant,
     pub has_all_records: bool,
     pub has_membership: bool,
     pub records: Vec<(PieceId, DeviceId)>,
@@ -57,7 +59,8 @@ impl Store {
             metadata_versions: self.metadata_versions.get(),
             ..Default::default()
         };
-        let (mut batch, mut contents) = (Batch::new(segments, header), Contents::default());
+        let (mut batch, mut contents) =
+            (Batch::new(segments, header), Contents { planned_at: self.host.now(), ..Contents::default() });
         let room = batch_limits_of(segments);
 
         self.add_records(&mut catalog, &mut batch, &mut contents);
@@ -74,7 +77,13 @@ impl Store {
                     contents.rewrites.push(done);
                 }
             }
+            let spares_flash = commits.appends.borrow().spares_flash();
             contents.calls = self.add_appends(&catalog, room, &mut batch);
+            let wants_twin =
+                !contents.calls.is_empty() && !spares_flash && commits.receipts.are_all_written();
+            if let Some(gate) = self.twins_gate().filter(|_| wants_twin && commits.uses_secret.get()) {
+                batch.add_twin_if_small(gate);
+            }
         }
         Some((batch, contents))
     }

@@ -1,67 +1,126 @@
-//! Answers the calls of a commit only once a second write, the **receipt**, says that the commit was durable.
+//! Answers the calls of a commit only once the far end of the device has evidence of it too.
 //!
-//! Without it, rot in the last commit before a stop would look like a write that a power cut has torn, and the copy would
-//! vouch for less than was acknowledged. The next commit does not wait for it, and one receipt covers all commits so far.
+//! Without that, rot in the last commit before a stop would look like a write that a power cut has torn, and the copy
+//! would vouch for less than was acknowledged. There are two kinds, which `weir-model`'s `commits` checks.
+//!
+//! - A **twin** is a second copy of a small frame, written at the same time. A start restores the frame from it.
+//! - A **receipt** is written after the commit, and says that it was durable. The next commit does not wait for it, and
+//!   one receipt covers all commits so far.
+//!
+//! Each kind has two places that take turns, so that a power cut never tears the evidence of the last answer.
 
+use std::cell::{Cell, RefCell};
+use std::collections::VecDeque;
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
+use weir_core::compat::{Added, Gate};
 use weir_device::Device;
-use weir_host::Instant;
+use weir_host::{Instant, Signal};
 use weir_wire::node::{Appended, Class, NodeError};
 
 use crate::store::Store;
 use crate::store::append::AppendResponder;
 use crate::store::disk::Disk;
 
+#[derive(Default)]
+pub struct Receipts {
+    /// The calls stay here while their receipt is being written.
+    awaiting: RefCell<VecDeque<Committed>>,
+    /// The sequence of the last frame that has needed a receipt in this journal and this incarnation, or zero.
+    sequence: Cell<u64>,
+    is_due: Signal,
+    pub next_places: Cell<NextPlaces>,
+}
+
+/// Which of its two places the next of each kind goes to.
+#[derive(Clone, Copy, Default)]
+pub struct NextPlaces {
+    pub twin: u64,
+    pub receipt: u64,
+}
+
 /// A call whose slots are durable.
 pub struct Committed {
     pub responder: AppendResponder,
     pub arrived: Instant,
+    pub gathered: Duration,
+    pub sequence: u64,
+}
+
+impl Receipts {
+    pub fn beginning_at(next_places: NextPlaces) -> Self {
+        Self { next_places: Cell::new(next_places), ..Self::default() }
+    }
+
+    /// A twin must wait for this, or its calls would be answered before earlier ones.
+    pub fn are_all_written(&self) -> bool {
+        self.awaiting.borrow().is_empty()
+    }
+
+    pub fn answer_after_next(&self, call: Committed) {
+        self.sequence.set(call.sequence);
+        self.awaiting.borrow_mut().push_back(call);
+        self.is_due.raise();
+    }
+
+    pub fn forget_journal(&self) {
+        self.sequence.set(0);
+    }
 }
 
 impl Store {
-    /// Version 8 has no receipts. They are marked by the secret, since its cache has put guests' slots in their page.
-    pub(super) fn answer_after_receipt(&self, call: Committed) {
-        if self.commits.uses_secret.get() {
-            self.commits.receipt_sequence.set(self.commits.durable_sequence());
-            self.commits.awaiting_receipt.borrow_mut().push(call);
-            self.commits.receipt_is_due.raise();
-        } else {
-            self.answer(call, true);
-        }
+    /// Version 9 knows no twins, and only the first place for receipts.
+    pub(super) fn twins_gate(&self) -> Option<Gate<10>> {
+        Gate::open(self.metadata_versions().cluster_version).ok()
     }
 
     pub(in crate::store) async fn write_receipts_for_ever(self: Rc<Self>) {
-        let commits = &self.commits;
+        let receipts = &self.commits.receipts;
         loop {
-            commits.receipt_is_due.until(|| !commits.awaiting_receipt.borrow().is_empty()).await;
-            let calls = commits.awaiting_receipt.take();
+            receipts.is_due.until(|| !receipts.are_all_written()).await;
+            let sequence = receipts.sequence.get();
             let journal = self.journal().expect("calls are refused when their journal is given up");
             let is_written = match journal.permit().and_then(|permit| journal.for_writing(permit)) {
                 Ok(device) => self.write_receipt(&journal, device).await.is_ok(),
                 Err(_) => false,
             };
-            calls.into_iter().for_each(|call| self.answer(call, is_written));
+            self.answer_up_to(sequence, is_written);
         }
     }
 
     /// Writes the latest receipt, if the disk has the journal and this incarnation has needed one there.
     pub(in crate::store) async fn write_receipt(&self, disk: &Disk, device: &Device) -> io::Result<()> {
-        let sequence = self.commits.receipt_sequence.get();
-        let has_receipt = sequence > 0 && self.membership.borrow().journal == Some(disk.id);
+        let Receipts { sequence, next_places, .. } = &self.commits.receipts;
+        let has_receipt = sequence.get() > 0 && self.membership.borrow().journal == Some(disk.id);
         let Some(geometry) = disk.flash_geometry().filter(|_| has_receipt) else { return Ok(()) };
-        let receipt = self.mark_of(disk).encode(&sequence);
-        device.write_durably(Class::Client, geometry.receipt_offset(), vec![receipt]).await
+        let place = self.twins_gate().map_or(0, |_| next_places.get().receipt);
+        let receipt = self.mark_of(disk).encode(&sequence.get());
+        device.write_durably(Class::Client, geometry.receipt_offset(place), vec![receipt]).await?;
+        next_places.update(|next| NextPlaces { receipt: 1 - place, ..next });
+        Ok(())
     }
 
     pub(in crate::store) fn refuse_calls_without_receipt(&self) {
-        self.commits.awaiting_receipt.take().into_iter().for_each(|call| self.answer(call, false));
+        self.answer_up_to(u64::MAX, false);
     }
 
-    fn answer(&self, Committed { responder, arrived }: Committed, is_acknowledged: bool) {
-        let appended =
-            Appended { room: self.catalog.borrow().journal_room(), took: self.host.now() - arrived };
-        responder.reply(if is_acknowledged { Ok(appended) } else { Err(NodeError::DiskFailed) });
+    fn answer_up_to(&self, sequence: u64, is_acknowledged: bool) {
+        let (mut awaiting, now) = (self.commits.receipts.awaiting.borrow_mut(), self.host.now());
+        while let Some(call) = awaiting.pop_front_if(|call| call.sequence <= sequence) {
+            match is_acknowledged {
+                true => self.acknowledge(call, now),
+                false => call.responder.reply(Err(NodeError::DiskFailed)),
+            }
+        }
+    }
+
+    pub(super) fn acknowledge(&self, call: Committed, now: Instant) {
+        call.responder.reply(Ok(Appended {
+            room: self.catalog.borrow().journal_room(),
+            took: now - call.arrived,
+            gathered: Added::if_switched_on(self.metadata_versions().cluster_version, call.gathered),
+        }));
     }
 }

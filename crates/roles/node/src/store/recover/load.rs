@@ -14,6 +14,7 @@ use crate::format::{
     FlashGeometry, Frames, JournalHeader, LoggedChange, Membership, Salt, SavedMetadataVersions,
     ScannedFrame, SegmentContents, SpindleGeometry, Table, TableArea,
 };
+use crate::store::commit::NextPlaces;
 
 const READ_ATTEMPTS: u32 = 8;
 /// With more bad sectors than this in one read, the device is taken to have failed.
@@ -96,6 +97,7 @@ pub struct JournalRecords {
     pub uses_secret: bool,
     /// The last frame that is known to have been durable, or zero.
     pub receipt: u64,
+    pub next_places: NextPlaces,
     /// Whether a frame cannot be found that is too recent for any summary or length to tell what it held.
     pub has_hole: bool,
 }
@@ -131,8 +133,9 @@ fn has_hole(oldest_first: &[Found], may_lack_lengths: bool, receipt: u64) -> boo
         if first.follows_hole || !may_lack_lengths || place == 0 || first.sequence < closing_commit {
             return first.follows_hole;
         }
-        let may_follow_tear = first.first_unconfirmed < first.sequence && receipt < first.sequence;
-        if *oldest_first[place - 1].sequences.end() + 1 != first.sequence && !may_follow_tear {
+        let last_before = *oldest_first[place - 1].sequences.end();
+        let may_follow_tear = first.first_unconfirmed < first.sequence && receipt <= last_before;
+        if last_before + 1 != first.sequence && !may_follow_tear {
             return !first.has_membership;
         }
     }
@@ -141,7 +144,19 @@ fn has_hole(oldest_first: &[Found], may_lack_lengths: bool, receipt: u64) -> boo
 
 impl JournalReader<'_> {
     pub async fn read_records(self) -> io::Result<JournalRecords> {
-        let (mut records, mut order, mut membership_sequence) = (JournalRecords::default(), Vec::new(), 0);
+        let evidence = self.read_evidence().await?;
+        let mut records = self.read_frames(evidence.sequence).await?;
+        if let Some(twin) = evidence.newest_twin.filter(|twin| twin.sequence >= records.last_sequence)
+            && self.restore_frame(twin).await?
+        {
+            records = self.read_frames(evidence.sequence).await?;
+        }
+        Ok(JournalRecords { next_places: evidence.next_places, ..records })
+    }
+
+    async fn read_frames(self, receipt: u64) -> io::Result<JournalRecords> {
+        let mut records = JournalRecords { receipt, ..JournalRecords::default() };
+        let (mut order, mut membership_sequence) = (Vec::new(), 0);
         let mut segments = std::pin::pin!(self.read_segments((0..self.geometry.segments).collect(), true));
         // Empty segments are used in order, so only the first that looks empty can be a head without its first frame.
         let mut may_hide_head = self.secret.is_some();
@@ -179,11 +194,6 @@ impl JournalReader<'_> {
             records.uses_secret = self.frames_of(&self.read_start(newest.segment).await?).0 == secret.0;
         }
         records.ends = self.ends_before_secret(&order).await?;
-        if let Some(secret) = self.secret {
-            let page = read_with_retries(self.device, self.geometry.receipt_offset(), PAGE_BYTES).await?;
-            let receipt = secret.decode::<u64>(&page).map_err(io::Error::other)?;
-            records.receipt = receipt.map_or(0, |(sequence, _)| sequence);
-        }
         // Where no segment has a summary, the commit after the head's first has the lengths.
         let is_head_new = order.last().and_then(|head| head.frames.as_ref()).is_some_and(|it| it.len() == 1);
         let may_lack_lengths = records.uses_secret && (is_head_new || self.geometry.summary_bytes > 0);

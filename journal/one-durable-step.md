@@ -1,0 +1,47 @@
+# A small write takes one durable step
+
+[The receipt](bug-guessed-log-end.md#wide-rot-in-a-nodes-very-last-commit) made every append wait for two durable writes in a row, which cost a lone write 42% on a real disk.
+A small commit is now written twice at once: to the journal, and as a *twin* at the far end of the device.
+
+## Why one step needs a second copy
+
+A power cut can leave any sector of an unfinished write as garbage. So a write that was acknowledged and then damaged in one place looks exactly like one that was torn in that place.
+With one step, no evidence can tell them apart. To call both damaged needs an operator after a plain blackout, and to call both torn loses a write in silence. The only way out is to get the data back in both cases.
+
+| Option | Pages for a lone write | Verdict |
+|---|---|---|
+| Frame, then receipt | 3 | Kept for commits of more than eight slots, and for a busy node |
+| **Frame and twin together** | 4 | Chosen |
+| A page of parity in the frame itself | 3, in one request | Mends one bad page. Two bad neighbours would lose a write in silence, which the receipt noticed |
+| The next frame as the receipt | 2 | The two lie side by side, so one stretch of damage takes both |
+
+A start restores the last frame from a whole twin, and from there on treats the twin as that frame's receipt. So the rules for rot and holes did not change.
+
+## The model
+
+`weir-model`'s `commits` was written first. It has a journal that wraps round, every mixture of twins and receipts, two power cuts that tear every write in every way, and one stretch of damage at any moment.
+The design passed in 4,661,932 states with five slots. The test uses four. Each shortcut fails within 20 steps:
+
+| Shortcut | What happens |
+|---|---|
+| Answer before the receipt, or before the twin | Rot in the frame passes for a tear |
+| Send the receipt beside the frame | It outlives a torn frame, and a blackout needs an operator |
+| One place for twins | The next commit tears the twin of the last answer |
+| Begin at the first place after each start | The same, once for each start |
+| Restore any whole twin | An old one lands on a newer frame |
+| One place for receipts, as version 9 has | The next receipt is torn, and damage over two frames goes unnoticed. Receipts now take turns too |
+
+## Three older holes
+
+`a_power_cut_and_damage_in_one_place_never_hide_the_loss_of_an_acknowledged_append` does to the real node what the model does, with overlapping appends of mixed sizes.
+It and the random histories found three faults that need no twin. The model has one piece and one frame for each commit, so it could see none of them.
+
+| Fault | Mended by |
+|---|---|
+| A commit of two frames was torn, and the frame before it had rotted. The gap was put down to the tear (seed 226) | A gap is a hole if the receipt names a frame in it |
+| A lost frame held a new piece's record, and its slots were in the next segment. The piece was absent, and intact (seed 1,119). This needs a segment without a summary | Such a piece comes back empty and damaged |
+| A commit that created a piece failed, but could be read. The piece's deletion went to the table, and a crash brought the piece back (seed 93) | A table says how many unfinished frames it has overtaken |
+
+## What it costs
+
+The twins and the second receipt take 76 KiB from the end of the cache. Its layout stays as it was, so an upgrade keeps it warm.
