@@ -33,8 +33,11 @@ const LONG_HALF_LIFE: f64 = 4.0;
 /// often.
 const MAX_TICKS_WITHOUT_READS: u32 = 3 * TICKS_PER_HALF_LIFE as u32;
 /// Each slot that is read pays for this many that are cached only because they were written. So a node whose guests
-/// hardly read fills its cache once, and then stops writing everything to flash twice.
+/// hardly read does not write everything to flash twice. Large writes have a limit of their own on the node.
 const WRITTEN_SLOTS_PER_READ_SLOT: u32 = 8;
+/// Before any read, such slots may take this share of the cache, and at least 8 MiB.
+const SLOTS_PER_FIRST_CREDIT: u32 = 16;
+const LEAST_FIRST_CREDIT: u32 = 2048;
 
 /// Runs that have room but are not written yet. Each must be passed to [`Cache::filled`].
 pub type Reserved = Runs;
@@ -74,7 +77,7 @@ impl Cache {
             probes: Probes::new(slots),
             victims: Victims::new(rng),
             filling_slots: 0,
-            credit_for_written: slots,
+            credit_for_written: (slots / SLOTS_PER_FIRST_CREDIT).max(LEAST_FIRST_CREDIT).min(slots),
         }
     }
 
@@ -248,7 +251,7 @@ impl Cache {
         for &Range { start: mut first, end } in missing {
             while first < end {
                 let slots = (end - first).min(MAX_RUN_SLOTS);
-                let is_written = origin == Origin::Written;
+                let is_written = matches!(candidate, Candidate::Written);
                 if is_written && self.credit_for_written < slots || !self.make_room(slots, candidate) {
                     return reserved;
                 }

@@ -24,6 +24,11 @@ const HIGH_FILL: f32 = 0.68;
 const LOW_FILL: f32 = 0.5;
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
 const CRITICAL_FILL: f32 = 0.9;
+/// Compaction wears flash in order to save seeks, which an idle spindle can spare. So for this long after a slot has been
+/// moved, each spindle has a round whenever it has had none for [`SPARE_ROUND_AFTER`].
+const COMPACTION_IS_RECENT_FOR: Duration = Duration::from_secs(10);
+const SPARE_ROUND_AFTER: Duration = Duration::from_millis(500);
+const BETWEEN_LOOKS_FOR_SPARE_ROUNDS: Duration = Duration::from_millis(50);
 /// A piece is destaged along with the best one on its spindle if its score is at least this share of that
 /// one's.
 const MIN_SCORE_SHARE: f32 = 0.4;
@@ -79,6 +84,9 @@ pub struct Backlog {
     scheduled_slots: u32,
     /// How many pieces are scheduled on each spindle that has any.
     scheduled_pieces: FxHashMap<DeviceId, u32>,
+    last_scheduled: FxHashMap<DeviceId, Instant>,
+    spare_rounds_until: Instant,
+    next_look_for_spare_rounds: Instant,
     /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have been destaged or
     /// deleted since.
     ready: VecDeque<PieceId>,
@@ -150,6 +158,10 @@ impl Backlog {
             tail.addresses[(index - tail.first) as usize] = to;
         }
         is_there
+    }
+
+    pub fn note_compaction(&mut self, now: Instant) {
+        self.spare_rounds_until = now + COMPACTION_IS_RECENT_FOR;
     }
 
     /// Adds a slot at either end of the piece's tail.
@@ -253,6 +265,11 @@ impl Backlog {
         // A few stale entries are dropped each time, so that the queue cannot grow without bound.
         while self.ready.pop_front_if(|piece| !self.tails.contains_key(piece)).is_some() {}
         self.schedule_for_room(fill, space, now);
+        if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now) {
+            self.next_look_for_spare_rounds = now + BETWEEN_LOOKS_FOR_SPARE_ROUNDS;
+            self.schedule_rounds(SPARE_ROUND_AFTER, |_| true, fill, space, now);
+        }
+        self.last_scheduled.extend(self.due.iter().map(|&(spindle, _)| (spindle, now)));
         std::mem::take(&mut self.due)
     }
 
@@ -269,11 +286,26 @@ impl Backlog {
     /// is idle would queue small pieces ahead of those that have grown large by the time that it is free.
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
         let needs_room = |backlog: &Self| fill > CRITICAL_FILL || backlog.has_more_waiting_than(HIGH_FILL);
-        if !needs_room(self) || self.scheduled_pieces.len() >= space.writable_spindles() {
+        if needs_room(self) {
+            self.schedule_rounds(Duration::ZERO, needs_room, fill, space, now);
+        }
+    }
+
+    /// Gives a round to each idle spindle that has had none for `rest`, for as long as the journal `needs_room`.
+    fn schedule_rounds(
+        &mut self,
+        rest: Duration,
+        needs_room: impl Fn(&Self) -> bool,
+        fill: f32,
+        space: &Space,
+        now: Instant,
+    ) {
+        if self.scheduled_pieces.len() >= space.writable_spindles() {
             return;
         }
-        let on_idle_spindles =
-            self.tails.iter().filter(|(_, tail)| !self.scheduled_pieces.contains_key(&tail.spindle));
+        let has_rested = |spindle| self.last_scheduled.get(spindle).is_none_or(|&at| now - at >= rest);
+        let is_idle = |spindle| !self.scheduled_pieces.contains_key(spindle) && has_rested(spindle);
+        let on_idle_spindles = self.tails.iter().filter(|(_, tail)| is_idle(&tail.spindle));
         let mut ranked: Vec<_> =
             on_idle_spindles.map(|(&piece, tail)| (tail.score(fill, now), piece, tail.spindle)).collect();
         ranked.sort_unstable_by(|one, other| other.0.total_cmp(&one.0).then(one.1.cmp(&other.1)));
