@@ -5,8 +5,9 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{BlockDevice, Devices, Durability, PAGE_BYTES, Reach, Site, covering};
+use weir_host::device::{Devices, Durability, PAGE_BYTES, Reach, Site, covering};
 use weir_host::{Host, Task};
+use weir_wire::node::Class;
 
 use crate::dispatch::{DirectRequest, Dispatcher};
 use crate::job::Outcome;
@@ -15,7 +16,7 @@ use crate::stand_in::StandIn;
 use crate::{DeviceConfig, DeviceStats, ErrorCounts, InjectedFaults, Priority, Tier, watchdog};
 
 /// A longer durable write passes through the dispatcher, which lets the loop look at its sockets between such writes.
-const MAX_DIRECT_WRITE_BYTES: u64 = 64 << 10;
+const MAX_DIRECT_WRITE_BYTES: u64 = 160 << 10;
 
 /// A cheap handle to a device.
 ///
@@ -50,7 +51,7 @@ impl Device {
         }
         let (site, faults) = (real.site(), Rc::new(InjectedFaults::default()));
         let stand_in = StandIn::new(host, real, config.stand_in, faults.clone());
-        let dispatcher = Rc::new(Dispatcher::new(host, config.tier, Rc::new(stand_in)));
+        let dispatcher = Rc::new(Dispatcher::new(host, config.tier, stand_in));
         let tasks = [
             host.spawn_scoped(dispatcher.clone().run()),
             host.spawn_scoped(watchdog::watch(dispatcher.clone())),
@@ -77,12 +78,19 @@ impl Device {
         if wanted.is_empty() {
             return Ok(BytesMut::new());
         }
-        let start = |target: &dyn BlockDevice| target.read(offset, bytes);
-        match DirectRequest::try_issue(&self.0.dispatcher, Op::Read, who.class, bytes, start) {
-            Some(read) => read.await,
+        match self.try_read(who.class, offset, bytes) {
+            Some(read) => read.outcome().await,
             // It is boxed so that the futures of all the reads that do not wait stay small.
             None => Box::pin(self.read_queued(who, wanted)).await,
         }
+    }
+
+    /// Starts a read if it need not wait in any queue. [`DirectReads`](crate::DirectReads) waits for it.
+    pub fn try_read(&self, class: Class, offset: u64, bytes: usize) -> Option<DirectRequest> {
+        self.range(offset, bytes as u64).ok()?;
+        DirectRequest::try_issue(&self.0.dispatcher, Op::Read, class, bytes, |target| {
+            target.read(offset, bytes)
+        })
     }
 
     async fn read_queued(&self, who: Priority, wanted: Range<u64>) -> io::Result<BytesMut> {
@@ -114,14 +122,13 @@ impl Device {
         let (who, bytes) = (who.into(), bytes_in(&parts));
         if self.config().tier == Tier::Flash && (1..=MAX_DIRECT_WRITE_BYTES).contains(&bytes) {
             self.pages(offset, bytes)?;
-            let start = |target: &dyn BlockDevice| {
-                target.write(offset, std::mem::take(&mut parts), Durability::OnCompletion)
-            };
+            let start =
+                |target: &StandIn| target.write(offset, std::mem::take(&mut parts), Durability::OnCompletion);
             let dispatcher = &self.0.dispatcher;
             if let Some(write) =
                 DirectRequest::try_issue(dispatcher, Op::DurableWrite, who.class, bytes as usize, start)
             {
-                return write.await;
+                return write.outcome().await.map(drop);
             }
         }
         if bytes <= SLICE_BYTES {

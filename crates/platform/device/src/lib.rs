@@ -25,7 +25,7 @@ mod watchdog;
 pub use alarm::Alarm;
 pub use config::{DeviceConfig, LocalDisks, StandInModel};
 pub use device::Device;
-pub use dispatch::DeviceStats;
+pub use dispatch::{DeviceStats, DirectReads, DirectRequest};
 pub use job::take_bytes;
 pub use scheduler::Priority;
 pub use stand_in::InjectedFaults;

@@ -6,16 +6,80 @@
 
 use std::io;
 use std::ops::Range;
+use std::pin::Pin;
 use std::rc::Rc;
+use std::task::{Context, Poll, ready};
 
 use bytes::{Buf, Bytes, BytesMut};
-use futures::TryFutureExt;
 use futures::future::LocalBoxFuture;
+use futures::{FutureExt, TryFutureExt};
 
 /// The unit of writes and discards, and the alignment of buffers. No supported device has a larger sector.
 pub const PAGE_BYTES: usize = 4096;
 
 pub type Completion<T> = LocalBoxFuture<'static, io::Result<T>>;
+
+/// A request that has been started, and needs no allocation unless it is made from a [`Completion`]. It yields the bytes
+/// of a read, and none for any other request.
+pub struct Transfer(Progress);
+
+enum Progress {
+    Done(io::Result<BytesMut>),
+    InQueue(Rc<dyn TransferQueue>, usize),
+    Reading(Completion<BytesMut>),
+    Changing(Completion<()>),
+    Collected,
+}
+
+/// Holds requests under keys. Each is kept until its outcome has been returned, or it has been abandoned.
+pub trait TransferQueue {
+    fn poll(&self, key: usize, cx: &mut Context<'_>) -> Poll<io::Result<BytesMut>>;
+    fn abandon(&self, key: usize);
+}
+
+impl Transfer {
+    pub fn done(outcome: io::Result<BytesMut>) -> Self {
+        Self(Progress::Done(outcome))
+    }
+
+    pub fn in_queue(queue: Rc<dyn TransferQueue>, key: usize) -> Self {
+        Self(Progress::InQueue(queue, key))
+    }
+
+    pub fn reading(completion: Completion<BytesMut>) -> Self {
+        Self(Progress::Reading(completion))
+    }
+
+    pub fn changing(completion: Completion<()>) -> Self {
+        Self(Progress::Changing(completion))
+    }
+}
+
+impl Future for Transfer {
+    type Output = io::Result<BytesMut>;
+
+    #[inline]
+    fn poll(mut self: Pin<&mut Self>, cx: &mut Context<'_>) -> Poll<Self::Output> {
+        let outcome = match &mut self.0 {
+            Progress::Done(outcome) => std::mem::replace(outcome, Ok(BytesMut::new())),
+            Progress::InQueue(queue, key) => ready!(queue.poll(*key, cx)),
+            Progress::Reading(completion) => ready!(completion.poll_unpin(cx)),
+            Progress::Changing(completion) => ready!(completion.poll_unpin(cx)).map(|()| BytesMut::new()),
+            Progress::Collected => unreachable!("a future is not polled after its end"),
+        };
+        self.0 = Progress::Collected;
+        Poll::Ready(outcome)
+    }
+}
+
+impl Drop for Transfer {
+    #[inline]
+    fn drop(&mut self) {
+        if let Progress::InQueue(queue, key) = &self.0 {
+            queue.abandon(*key);
+        }
+    }
+}
 
 /// The devices of a machine.
 pub trait Devices {
@@ -56,11 +120,13 @@ pub trait BlockDevice {
     /// Reads any range, into whatever buffer suits the device best.
     ///
     /// What was never written, or was discarded, may read as anything.
-    fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
+    fn read(&self, offset: u64, bytes: usize) -> Transfer {
         let sectors = covering(offset, bytes, self.sector_bytes());
         let sector_bytes = (sectors.end - sectors.start) as usize;
         let reading = self.read_into(sectors.start, sector_bytes, aligned_buffer(sector_bytes));
-        Box::pin(reading.map_ok(move |all| trim(all, (offset - sectors.start) as usize, bytes)))
+        Transfer::reading(Box::pin(
+            reading.map_ok(move |all| trim(all, (offset - sectors.start) as usize, bytes)),
+        ))
     }
 
     /// Reads whole sectors into `into`, which is an empty [`aligned_buffer`] with room for `bytes`. Several such reads
@@ -69,7 +135,7 @@ pub trait BlockDevice {
 
     /// Writes the parts one after another. Together they cover whole pages. The device copies them first unless
     /// each part [`is_aligned`].
-    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Completion<()>;
+    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Transfer;
 
     fn sync(&self) -> Completion<()>;
 

@@ -17,7 +17,7 @@ use futures::future::try_join_all;
 use weir_core::{MetadataVersion, PieceId, StoreId, TermNonce, slot};
 use weir_device::{LocalDisks, PAGE_BYTES, StandInModel};
 use weir_host::Host;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability};
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, Transfer};
 use weir_linux::IoEngine;
 use weir_node::Config;
 use weir_wire::node::{CatchUp, Class, NodeError, Probe, Put, SealAndDelete};
@@ -202,14 +202,14 @@ impl BlockDevice for Thinned<Rc<dyn BlockDevice>> {
         self.inner.read_into(offset, bytes, into)
     }
 
-    fn write(&self, offset: u64, parts: Vec<Bytes>, _: Durability) -> Completion<()> {
+    fn write(&self, offset: u64, parts: Vec<Bytes>, _: Durability) -> Transfer {
         let mut bytes = parts.concat();
         let is_filler = |page: &[u8]| page.iter().filter(|&&byte| byte == FILLER).count() > PAGE_BYTES - 64;
         if let Some(pages) = bytes.chunks(PAGE_BYTES).position(is_filler).filter(|_| self.drops_data.get()) {
             bytes.truncate(pages * PAGE_BYTES);
         }
         match bytes.is_empty() {
-            true => Box::pin(async { Ok(()) }),
+            true => Transfer::done(Ok(BytesMut::new())),
             false => self.inner.write(offset, vec![bytes.into()], Durability::AtNextSync),
         }
     }

@@ -22,14 +22,14 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use weir_host::device::{
-    BlockDevice, Completion, Devices, Durability, Reach, Site, aligned_buffer, covering, is_aligned, trim,
+    BlockDevice, Completion, Devices, Durability, Reach, Site, Transfer, aligned_buffer, covering, is_aligned,
 };
 use weir_host::{Host, MAX_INLINE_BYTES};
 
 use self::huge_pages::{ReadBuffers, WriteBuffers};
 use self::open::{Backing, OpenDevice};
 use self::polling_threads::PollingThreads;
-use self::request::Request;
+use self::request::{Request, Wanted};
 use self::ring::{Ring, Submitter};
 use self::write_queue::WriteQueue;
 
@@ -46,19 +46,15 @@ pub enum IoEngine {
 
 /// Returns this machine's devices, for the loop of the calling thread.
 pub fn devices(host: &Host, engine: IoEngine) -> Rc<dyn Devices> {
+    let read_buffers = Rc::<ReadBuffers>::default();
     let rings = match engine {
-        IoEngine::Uring { io_threads } => Ring::start(Submitter::Loop)
+        IoEngine::Uring { io_threads } => Ring::start(Submitter::Loop, &read_buffers)
             .inspect_err(|error| tracing::warn!(%error, "cannot use io_uring; using a pool of threads"))
             .ok()
-            .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads) })),
+            .map(|own| Rc::new(Rings { own, others: PollingThreads::new(host, io_threads, &read_buffers) })),
         IoEngine::ThreadPool => None,
     };
-    Rc::new(RealDevices {
-        rings,
-        opened: Cell::new(0),
-        read_buffers: Rc::default(),
-        write_buffers: Rc::default(),
-    })
+    Rc::new(RealDevices { rings, opened: Cell::new(0), read_buffers, write_buffers: Rc::default() })
 }
 
 struct Rings {
@@ -102,32 +98,41 @@ struct RealDevice {
 }
 
 impl RealDevice {
-    fn request_to_read(&self, offset: u64, bytes: usize, into: BytesMut) -> Request {
+    fn start_read(&self, offset: u64, bytes: usize, into: BytesMut, wanted: Wanted) -> Transfer {
         assert!(into.is_empty() && into.capacity() >= bytes, "the buffer has no room for the read");
-        Request::Read { offset, bytes, into, is_file: self.device.backing != Backing::Block }
+        self.start(Request::Read {
+            offset,
+            bytes,
+            into,
+            wanted,
+            is_file: self.device.backing != Backing::Block,
+        })
     }
 
-    /// Starts the request, whether or not the future is ever polled.
-    fn start<T: 'static>(
-        &self,
-        request: Request,
-        outcome: impl FnOnce(Request) -> T + 'static,
-    ) -> Completion<T> {
+    /// Starts the request, whether or not the transfer is ever polled.
+    fn start(&self, request: Request) -> Transfer {
         let device = &self.device;
-        let (is_write, is_small) =
-            (matches!(request, Request::Write { .. }), request.remaining_bytes() < MAX_INLINE_BYTES);
+        let is_long_write = || {
+            matches!(request, Request::Write { .. })
+                && (request.remaining_bytes() >= MAX_INLINE_BYTES || self.writes.is_writing())
+        };
+        let outcome = || {
+            let buffers = self.read_buffers.clone();
+            move |request: Request| request.into_bytes(&buffers)
+        };
         match (&self.rings, device.backing) {
-            (_, Backing::Memory) if is_write && (!is_small || self.writes.is_writing()) => {
-                Box::pin(self.writes.push(device, request).map_ok(outcome))
+            (_, Backing::Memory) if is_long_write() => {
+                Transfer::reading(Box::pin(self.writes.push(device, request).map_ok(outcome())))
             }
-            (_, Backing::Memory) => Box::pin(std::future::ready(request.perform(&device.file).map(outcome))),
+            (_, Backing::Memory) => {
+                Transfer::done(request.perform(&device.file).map(|it| it.into_bytes(&self.read_buffers)))
+            }
             (Some(rings), Backing::Block | Backing::File) => {
-                let ring = rings.others.ring_for(self.nth).unwrap_or(&rings.own);
-                Box::pin(ring.push(device.clone(), request).map_ok(outcome))
+                rings.others.ring_for(self.nth).unwrap_or(&rings.own).push(device.clone(), request)
             }
             _ => {
                 let device = device.clone();
-                Box::pin(in_pool(move || request.perform(&device.file)).map_ok(outcome))
+                Transfer::reading(Box::pin(in_pool(move || request.perform(&device.file)).map_ok(outcome())))
             }
         }
     }
@@ -161,41 +166,37 @@ impl BlockDevice for RealDevice {
         Box::pin(in_pool(move || device.has_blank_true_end(bytes)))
     }
 
-    fn read(&self, offset: u64, bytes: usize) -> Completion<BytesMut> {
+    fn read(&self, offset: u64, bytes: usize) -> Transfer {
         if self.device.backing == Backing::Memory {
-            return self.read_into(offset, bytes, BytesMut::with_capacity(bytes));
+            return self.start_read(offset, bytes, BytesMut::with_capacity(bytes), Wanted::All);
         }
         // A disk reads whole physical sectors anyway, and some take far longer over a request for a part of one.
         let sectors = covering(offset, bytes, self.device.physical_sector_bytes);
         let (skipped_bytes, sector_bytes) =
             ((offset - sectors.start) as usize, (sectors.end - sectors.start) as usize);
-        let Some(lent) = self.read_buffers.take(sector_bytes) else {
-            let request = self.request_to_read(sectors.start, sector_bytes, aligned_buffer(sector_bytes));
-            return self.start(request, move |request| trim(request.into_buffer(), skipped_bytes, bytes));
-        };
-        let buffers = self.read_buffers.clone();
-        self.start(self.request_to_read(sectors.start, sector_bytes, lent), move |request| {
-            let lent = request.into_buffer();
-            let wanted = BytesMut::from(&lent[skipped_bytes..][..bytes]);
-            buffers.give_back(lent);
-            wanted
-        })
+        let part = skipped_bytes..skipped_bytes + bytes;
+        match self.read_buffers.take(sector_bytes) {
+            Some(lent) => self.start_read(sectors.start, sector_bytes, lent, Wanted::CopyOf(part)),
+            None => {
+                self.start_read(sectors.start, sector_bytes, aligned_buffer(sector_bytes), Wanted::Part(part))
+            }
+        }
     }
 
     fn read_into(&self, offset: u64, bytes: usize, into: BytesMut) -> Completion<BytesMut> {
-        self.start(self.request_to_read(offset, bytes, into), Request::into_buffer)
+        Box::pin(self.start_read(offset, bytes, into, Wanted::All))
     }
 
-    fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Completion<()> {
+    fn write(&self, offset: u64, mut parts: Vec<Bytes>, durability: Durability) -> Transfer {
         parts.retain(|part| !part.is_empty());
         if self.device.backing != Backing::Memory && !parts.iter().all(|part| is_aligned(part)) {
             parts = vec![self.write_buffers.join(&parts)];
         }
-        self.start(Request::Write { offset, parts: parts.into(), durability }, drop)
+        self.start(Request::Write { offset, parts: parts.into(), durability })
     }
 
     fn sync(&self) -> Completion<()> {
-        self.start(Request::Sync, drop)
+        Box::pin(self.start(Request::Sync).map_ok(drop))
     }
 
     fn discard(&self, offset: u64, bytes: u64) -> Completion<()> {

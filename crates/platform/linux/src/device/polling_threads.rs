@@ -11,6 +11,7 @@ use std::time::Duration;
 
 use weir_host::{Host, Instant};
 
+use super::huge_pages::ReadBuffers;
 use super::ring::{Ring, Submitter};
 
 /// The time between two decisions about whether to hand requests over.
@@ -27,6 +28,7 @@ pub struct PollingThreads {
     /// A ring that the kernel has refused is not tried again.
     rings: Vec<OnceCell<Option<Rc<Ring>>>>,
     load: Cell<Load>,
+    read_buffers: Rc<ReadBuffers>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -56,11 +58,12 @@ impl Load {
 }
 
 impl PollingThreads {
-    pub fn new(host: &Host, most: usize) -> Self {
+    pub fn new(host: &Host, most: usize, read_buffers: &Rc<ReadBuffers>) -> Self {
         Self {
             host: host.clone(),
             rings: (0..most).map(|_| OnceCell::new()).collect(),
             load: Cell::default(),
+            read_buffers: read_buffers.clone(),
         }
     }
 
@@ -68,7 +71,7 @@ impl PollingThreads {
     pub fn ring_for(&self, nth: usize) -> Option<&Rc<Ring>> {
         let ring = &self.rings[nth.checked_rem(self.rings.len())?];
         self.load.update(|load| load.after(self.host.now(), || self.host.busy_time()));
-        let start = || Ring::start(Submitter::PollingThread).ok();
+        let start = || Ring::start(Submitter::PollingThread, &self.read_buffers).ok();
         self.load.get().is_handing_over.then(|| ring.get_or_init(start).as_ref())?
     }
 }

@@ -3,11 +3,14 @@
 use std::collections::VecDeque;
 use std::fs::File;
 use std::io;
+use std::ops::Range;
 use std::os::fd::AsRawFd;
 
 use bytes::{Buf, Bytes, BytesMut};
 use smallvec::SmallVec;
-use weir_host::device::Durability;
+use weir_host::device::{Durability, trim};
+
+use super::huge_pages::ReadBuffers;
 
 /// Linux accepts no more buffers than this in one system call.
 const MAX_PARTS: usize = 1024;
@@ -18,6 +21,7 @@ pub enum Request {
         offset: u64,
         bytes: usize,
         into: BytesMut,
+        wanted: Wanted,
         /// A file that has been cut short reads as zeros beyond its end. A block device that has shrunk is broken.
         is_file: bool,
     },
@@ -28,6 +32,14 @@ pub enum Request {
         durability: Durability,
     },
     Sync,
+}
+
+/// Which of the bytes that a request reads are returned.
+pub enum Wanted {
+    All,
+    Part(Range<usize>),
+    /// The buffer is one of the [`ReadBuffers`], and goes back to them.
+    CopyOf(Range<usize>),
 }
 
 /// The system call that continues a request. It points into the request's buffers, which do not move when the
@@ -47,9 +59,17 @@ impl Request {
         }
     }
 
-    pub fn into_buffer(self) -> BytesMut {
-        let Self::Read { into, .. } = self else { unreachable!("only a read has a buffer to return") };
-        into
+    pub fn into_bytes(self, buffers: &ReadBuffers) -> BytesMut {
+        let Self::Read { into, wanted, .. } = self else { return BytesMut::new() };
+        match wanted {
+            Wanted::All => into,
+            Wanted::Part(part) => trim(into, part.start, part.len()),
+            Wanted::CopyOf(part) => {
+                let copy = BytesMut::from(&into[part]);
+                buffers.give_back(into);
+                copy
+            }
+        }
     }
 
     pub fn next_call(&mut self) -> Call {

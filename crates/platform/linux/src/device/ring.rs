@@ -9,14 +9,16 @@ use std::io;
 use std::os::fd::AsRawFd;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Poll, Waker};
+use std::task::{Context, Poll, Waker};
 
-use futures::channel::oneshot;
+use bytes::BytesMut;
 use io_uring::types::{Fd, FsyncFlags};
 use io_uring::{EnterFlags, IoUring, Probe, SubmissionQueue, opcode};
 use rustix::event::{EventfdFlags, eventfd};
 use slab::Slab;
+use weir_host::device::{Transfer, TransferQueue};
 
+use super::huge_pages::ReadBuffers;
 use super::open::OpenDevice;
 use super::request::{Call, Request};
 use crate::event_loop::EventLoop;
@@ -44,6 +46,7 @@ pub struct Ring {
     /// The keys of the operations whose next call is not in the ring yet.
     unsubmitted: RefCell<Vec<usize>>,
     driver: Cell<Option<Waker>>,
+    read_buffers: Rc<ReadBuffers>,
 }
 
 /// A request in flight. It owns all the memory that the kernel may touch, until the kernel says that it has finished.
@@ -51,11 +54,18 @@ struct Operation {
     device: Arc<OpenDevice>,
     request: Request,
     call: Option<Call>,
-    done: oneshot::Sender<io::Result<Request>>,
+    stage: Stage,
+}
+
+enum Stage {
+    InFlight(Option<Waker>),
+    /// It is in flight, and nobody wants its outcome.
+    Abandoned,
+    Finished(io::Result<()>),
 }
 
 impl Ring {
-    pub fn start(submitter: Submitter) -> io::Result<Rc<Self>> {
+    pub fn start(submitter: Submitter, read_buffers: &Rc<ReadBuffers>) -> io::Result<Rc<Self>> {
         let uring = new_uring(submitter)?;
         let completed = eventfd(0, EventfdFlags::NONBLOCK | EventfdFlags::CLOEXEC)?;
         uring.submitter().register_eventfd(completed.as_raw_fd())?;
@@ -66,6 +76,7 @@ impl Ring {
             operations,
             unsubmitted: RefCell::default(),
             driver: Cell::new(None),
+            read_buffers: read_buffers.clone(),
         });
 
         let events = EventLoop::current()?;
@@ -83,19 +94,19 @@ impl Ring {
         Ok(ring)
     }
 
-    pub fn push(
-        &self,
-        device: Arc<OpenDevice>,
-        request: Request,
-    ) -> impl Future<Output = io::Result<Request>> + use<> {
-        let (done, outcome) = oneshot::channel();
-        let key = self.operations.borrow_mut().insert(Operation { device, request, call: None, done });
+    pub fn push(self: &Rc<Self>, device: Arc<OpenDevice>, request: Request) -> Transfer {
+        let key = self.operations.borrow_mut().insert(Operation {
+            device,
+            request,
+            call: None,
+            stage: Stage::InFlight(None),
+        });
         self.unsubmitted.borrow_mut().push(key);
         if self.unsubmitted.borrow().len() == SUBMIT_EARLY_AT {
             self.drive();
         }
         self.driver.take().into_iter().for_each(Waker::wake);
-        async { outcome.await.unwrap_or_else(|_| Err(io::Error::other("the loop has ended"))) }
+        Transfer::in_queue(self.clone(), key)
     }
 
     /// Submits and collects once, and says whether there is more to do.
@@ -126,8 +137,10 @@ impl Ring {
             match unsafe { operations[key].request.advance(result) } {
                 Ok(false) => unsubmitted.push(key),
                 outcome => {
-                    let Operation { request, done, .. } = operations.remove(key);
-                    let _ = done.send(outcome.map(|_| request));
+                    match std::mem::replace(&mut operations[key].stage, Stage::Finished(outcome.map(drop))) {
+                        Stage::InFlight(waker) => waker.into_iter().for_each(Waker::wake),
+                        _ => drop(operations.remove(key)),
+                    }
                 }
             }
         }
@@ -143,6 +156,27 @@ impl Ring {
                 Some(EnterFlags::SQ_WAKEUP)
             }
             Submitter::PollingThread => has_completions.then_some(EnterFlags::GETEVENTS),
+        }
+    }
+}
+
+impl TransferQueue for Ring {
+    fn poll(&self, key: usize, cx: &mut Context<'_>) -> Poll<io::Result<BytesMut>> {
+        let mut operations = self.operations.borrow_mut();
+        if let Stage::InFlight(waker) = &mut operations[key].stage {
+            waker.get_or_insert_with(|| cx.waker().clone()).clone_from(cx.waker());
+            return Poll::Pending;
+        }
+        let Operation { request, stage: Stage::Finished(outcome), .. } = operations.remove(key) else {
+            unreachable!("nobody polls what has been abandoned")
+        };
+        Poll::Ready(outcome.map(|()| request.into_bytes(&self.read_buffers)))
+    }
+
+    fn abandon(&self, key: usize) {
+        let mut operations = self.operations.borrow_mut();
+        if let Stage::Finished(_) = std::mem::replace(&mut operations[key].stage, Stage::Abandoned) {
+            operations.remove(key);
         }
     }
 }

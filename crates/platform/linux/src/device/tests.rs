@@ -69,15 +69,20 @@ fn requests_that_are_handed_to_another_thread_get_their_own_bytes() {
     let scratch = tempfile::tempdir().unwrap();
     let test = async |_| {
         let device = Arc::new(open::open(&scratch.path().join("disk"), Some(SIZE)).unwrap());
-        let ring = Ring::start(Submitter::PollingThread).unwrap();
+        let ring = Ring::start(Submitter::PollingThread, &Rc::default()).unwrap();
         let round_trips = (0..1000).map(async |number| {
             let offset = number * PAGE_BYTES as u64;
             let parts = [page(number as u8)].into();
             ring.push(device.clone(), Request::Write { offset, parts, durability: Durability::AtNextSync })
                 .await?;
-            let read =
-                Request::Read { offset, bytes: PAGE_BYTES, into: aligned_buffer(PAGE_BYTES), is_file: true };
-            assert_eq!(ring.push(device.clone(), read).await?.into_buffer(), page(number as u8));
+            let read = Request::Read {
+                offset,
+                bytes: PAGE_BYTES,
+                into: aligned_buffer(PAGE_BYTES),
+                wanted: Wanted::All,
+                is_file: true,
+            };
+            assert_eq!(ring.push(device.clone(), read).await?, page(number as u8));
             io::Result::Ok(())
         });
         try_join_all(round_trips).await.unwrap();

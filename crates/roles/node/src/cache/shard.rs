@@ -10,8 +10,9 @@ use smallvec::SmallVec;
 use weir_cache::{Cache, Run};
 use weir_core::slot::{self, bytes_of};
 use weir_core::{Heat, PieceId};
-use weir_device::Priority;
+use weir_device::{DirectRequest, Priority};
 use weir_host::{Host, Signal};
+use weir_wire::node::Class;
 
 use super::layout::Layout;
 use crate::reads::first_damaged;
@@ -82,6 +83,24 @@ impl Shard {
         self.reading_slots.get() >= MAX_READING_SLOTS
     }
 
+    /// Starts a client's read of `slots`, if `runs` have all of them in one place and the device has room for it.
+    pub fn try_read(&self, runs: &[Run], slots: Range<u32>) -> Option<DirectRequest> {
+        let (first, last) = (runs.first()?, runs.last()?);
+        let continues = |pair: &[Run]| {
+            pair[0].end() == pair[1].first && pair[0].address + pair[0].slots == pair[1].address
+        };
+        let has_all = first.first <= slots.start && slots.end <= last.end() && runs.windows(2).all(continues);
+        if !has_all || runs.iter().any(|run| run.is_filling) {
+            return None;
+        }
+        let offset = self.layout.slot_offset(first.address + (slots.start - first.first));
+        self.region.device.try_read(Class::Client, offset, bytes_of(slots.len() as u32) as usize)
+    }
+
+    pub fn unmask(&self, piece: PieceId, first: u32, slots: &mut [u8]) {
+        self.layout.toggle_mask(piece, first, slots);
+    }
+
     /// Reads consecutive runs of one piece. If they cannot be read, or are not what the index says, it forgets them.
     pub async fn read(&self, runs: &[Run], priority: Priority) -> Option<Bytes> {
         let (first, last) = (runs.first()?, runs.last()?);
@@ -90,7 +109,7 @@ impl Shard {
         let masked = self.read_masked(runs, priority).await;
         self.reading_slots.update(|slots| slots - count);
         if let Some(mut slots) = masked {
-            self.layout.toggle_mask(first.piece, first.first, &mut slots);
+            self.unmask(first.piece, first.first, &mut slots);
             let slots = slots.freeze();
             if first_damaged(&self.host, &slots).await.is_none() {
                 return Some(slots);

@@ -39,7 +39,7 @@ impl Reader<'_> {
         }
         let arrived = self.host.now();
         // Every read is looked up before any is promoted, so that none waits for another's promotion.
-        let found = join_all(reads.iter().map(|read| self.look_up(read))).await;
+        let found = join_all(reads.iter().map(|read| self.wait_for_fills(read, self.find(read)))).await;
         let plans: Vec<_> = reads.iter().zip(found).map(|(&read, found)| self.plan(read, found)).collect();
 
         let (hits, misses): (Vec<_>, Vec<_>) =

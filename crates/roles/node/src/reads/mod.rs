@@ -3,6 +3,7 @@
 //! Reads take no locks. A cached slot that is evicted while it is being read fails its checksum, and the read goes to
 //! the store instead.
 
+mod direct;
 mod gather;
 
 use std::ops::Range;
@@ -10,6 +11,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
+pub use direct::DirectRead;
 use weir_cache::{Reserved, Runs, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_device::Priority;
@@ -64,6 +66,10 @@ fn slots_of(read: &Read) -> Range<u32> {
     read.at..read.at + read.count
 }
 
+fn is_valid(read: &Read) -> bool {
+    read.count <= MAX_CALL_SLOTS && read.at <= MAX_EXTENT_SLOTS
+}
+
 fn priority_of(read: &Read) -> Priority {
     Priority { class: read.class, flow: read.flow }
 }
@@ -79,11 +85,13 @@ pub async fn first_damaged(host: &Host, slots: &Bytes) -> Option<usize> {
 
 impl Reader<'_> {
     pub async fn read(&self, read: Read) -> Result<(Bytes, Served), NodeError> {
-        if read.count > MAX_CALL_SLOTS || read.at > MAX_EXTENT_SLOTS {
-            return Err(NodeError::Invalid);
-        }
+        self.read_found(read, is_valid(&read).then(|| self.find(&read))).await
+    }
+
+    /// Nothing has been `found` for a read that is not valid.
+    async fn read_found(&self, read: Read, found: Option<Found>) -> Result<(Bytes, Served), NodeError> {
         let arrived = self.host.now();
-        let found = self.look_up(&read).await;
+        let found = self.wait_for_fills(&read, found.ok_or(NodeError::Invalid)?).await;
         // If a read that has waited still needs the spindle, its slots are so hot that more clients ask for
         // them the longer it takes. So it gets a quiet flow's priority, and the read that it has waited for
         // shares its seek.
@@ -99,11 +107,27 @@ impl Reader<'_> {
             fetched
         };
         let slots = self.answer(&plan, fetched).await?;
-        let took = self.host.now() - arrived;
+        Ok((slots, self.served(&read, plan.is_miss, self.host.now() - arrived)))
+    }
+
+    fn served(&self, read: &Read, is_miss: bool, took: Duration) -> Served {
         if read.class == Class::Client {
-            self.cache.benefit.borrow_mut().note_read(read.count, plan.is_miss, took);
+            self.cache.benefit.borrow_mut().note_read(read.count, is_miss, took);
         }
-        Ok((slots, Served { used_spindle: plan.is_miss, took }))
+        Served { used_spindle: is_miss, took }
+    }
+
+    fn count(&self, read: &Read, is_miss: bool) {
+        if read.class == Class::Client {
+            if is_miss { &self.cache.misses } else { &self.cache.hits }.update(|count| count + 1);
+        }
+    }
+
+    /// Remembers the heat of those of a read's slots that are in the journal.
+    fn note_journaled(&self, read: &Read, slots: Range<u32>) {
+        if let Some(promotion) = read.promotion {
+            self.cache.note_journaled(read.piece, slots.start, slots.map(|_| promotion.heat));
+        }
     }
 
     /// Brings slots to flash that a reader is likely to want next, if the cache has room for them.
@@ -124,9 +148,8 @@ impl Reader<'_> {
     }
 
     /// Finds what the cache has of a read's slots, and tells it of the read.
-    async fn look_up(&self, read: &Read) -> Found {
+    fn find(&self, read: &Read) -> Found {
         let Some(shard) = self.cache.shard_for(read.piece) else { return Found::default() };
-        let find = || shard.cache.borrow().find(read.piece, slots_of(read));
         let runs = match (&read.promotion, read.class) {
             (Some(promotion), Class::Client) => {
                 shard.cache.borrow_mut().read(read.piece, slots_of(read), promotion)
@@ -134,8 +157,16 @@ impl Reader<'_> {
             (Some(promotion), Class::Warming) => {
                 shard.cache.borrow_mut().raise(read.piece, slots_of(read), promotion)
             }
-            _ => find(),
+            _ => shard.cache.borrow().find(read.piece, slots_of(read)),
         };
+        Found { shard: Some(shard), runs, has_waited: false }
+    }
+
+    /// Looks again, since other reads may have promoted the slots after they were looked for.
+    async fn wait_for_fills(&self, read: &Read, found: Found) -> Found {
+        let Some(shard) = found.shard else { return Found::default() };
+        let find = || shard.cache.borrow().find(read.piece, slots_of(read));
+        let runs = find();
         let is_filling = |runs: &Runs| runs.iter().any(|run| run.is_filling);
         // Background work does not wait, because the other read may be at the back of the clients' queue.
         // Nor does a read that needs a seek of its own anyway, or one that the journal can still answer.
@@ -179,8 +210,7 @@ impl Reader<'_> {
         plan.is_miss |= needs_spindle;
         let promotion = read.promotion.filter(|_| matches!(read.class, Class::Client | Class::Warming));
         let (Some(promotion), Some(shard)) = (promotion, &plan.shard) else { return };
-        let journaled = stored.start.max(destaged)..stored.end;
-        self.cache.note_journaled(read.piece, journaled.start, journaled.map(|_| promotion.heat));
+        self.note_journaled(read, stored.start.max(destaged)..stored.end);
         if !needs_spindle || !self.cache.benefit.borrow_mut().allow_promotion(self.host.now()) {
             return;
         }
@@ -246,9 +276,7 @@ impl Reader<'_> {
                 None => (read_alone(slots_of(read)).await?, true),
             },
         };
-        if read.class == Class::Client {
-            if is_miss { &self.cache.misses } else { &self.cache.hits }.update(|count| count + 1);
-        }
+        self.count(read, is_miss);
         Ok(slots)
     }
 }

@@ -10,13 +10,13 @@ use futures::future::join_all;
 use smallvec::SmallVec;
 use weir_core::PieceId;
 use weir_core::slot::{MAX_EXTENT_SLOTS, SLOT_BYTES, bytes_of};
-use weir_device::{PAGE_BYTES, Priority, Tier};
+use weir_device::{DirectRequest, PAGE_BYTES, Priority, Tier};
 use weir_host::Host;
 use weir_wire::node::{Class, MAX_CALL_SLOTS, NodeError};
 
 use super::Store;
 use super::disk::Disk;
-use crate::format::Address;
+use crate::format::{Address, Salt};
 use crate::reads::first_damaged;
 
 /// Slots that have been read from a device, with the salt removed.
@@ -54,6 +54,14 @@ impl Store {
         let _admitted = self.admit(&self.pending_reads, who, slots.len() as u32)?;
         let Fetched { slots, damaged } = self.fetch(piece, slots, who).await?;
         damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
+    }
+
+    /// Starts a client's read, if the slots lie together in the journal and its device has room for it.
+    pub fn try_read_journal(&self, piece: PieceId, slots: Range<u32>) -> Option<(DirectRequest, Salt)> {
+        let plan = self.plan(piece, slots).ok()?;
+        let [Part { disk: Some(disk), offset, bytes }] = &plan[..] else { return None };
+        let device = disk.for_reading().ok().filter(|_| disk.tier == Tier::Flash)?;
+        Some((device.try_read(Class::Client, *offset, *bytes)?, self.salt()))
     }
 
     /// Answers a probe with a real read of flash, so that it waits as a client's would. A node without flash

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability, Reach, Site};
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, Reach, Site, Transfer};
 
 use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
 use super::{Drive, Drives, Presence, Reads};
@@ -176,7 +176,7 @@ impl BlockDevice for Handle {
         })
     }
 
-    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Completion<()> {
+    fn write(&self, offset: u64, parts: Vec<Bytes>, durability: Durability) -> Transfer {
         let data = parts.concat();
         self.assert_fits(offset, data.len() as u64, PAGE_BYTES);
         // Half of all writes reach the drive at once, so that a crash also finds writes that have not completed.
@@ -184,7 +184,7 @@ impl BlockDevice for Handle {
             && self.drive.0.presence.get() == Presence::Working
             && self.drive.0.kernel.chance(0.5);
         let early = is_early.then(|| self.store(offset, &data));
-        self.request(false, move |handle| {
+        Transfer::changing(self.request(false, move |handle| {
             early.unwrap_or_else(|| handle.store(offset, &data))?;
             if durability == Durability::OnCompletion {
                 if handle.sync_fails() {
@@ -193,7 +193,7 @@ impl BlockDevice for Handle {
                 handle.contents.borrow_mut().persist(offset, data.len());
             }
             Ok(())
-        })
+        }))
     }
 
     fn sync(&self) -> Completion<()> {
