@@ -282,6 +282,8 @@ fn restore<'a>(granules: u32, salt: u32, pages: impl IntoIterator<Item = &'a Vec
 
 fn churn(cache: &mut Cache, rng: &mut SmallRng, granules: u32) {
     for _ in 0..granules {
+        // This pays for the write.
+        cache.read(PieceId(99), 0..1, &Promotion::default());
         offer(cache, PieceId(rng.random_range(0..40)), rng.random_range(0..20_000), Heat::UNREAD);
     }
 }

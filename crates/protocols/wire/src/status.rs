@@ -274,6 +274,8 @@ pub struct NodeLoad {
     pub cached_bytes: u64,
     /// Data in the journal that has not reached the slow tier.
     pub undestaged_bytes: u64,
+    /// How many times a day all of the node's flash would be written at the present rate.
+    pub flash_writes_per_day: Added<10, f32>,
 }
 
 macro_rules! counters {

@@ -2,13 +2,16 @@
 
 use std::time::Duration;
 
-use weir_device::Tier;
+use weir_core::compat::{Added, ClusterVersion};
+use weir_device::{Device, Tier};
 use weir_host::Instant;
 use weir_wire::status::{Counters, NodeLoad};
 
 use crate::Node;
 use crate::cache::FlashCache;
 use crate::store::Store;
+
+const DAY: Duration = Duration::from_secs(24 * 3600);
 
 #[derive(Clone, Copy)]
 pub struct CounterSample {
@@ -17,6 +20,8 @@ pub struct CounterSample {
     /// The busy times are means over the devices of each tier.
     flash_busy: Duration,
     spindle_busy: Duration,
+    flash_bytes: u64,
+    cluster_version: ClusterVersion,
 }
 
 pub fn counters(store: &Store, cache: &FlashCache) -> Counters {
@@ -43,6 +48,12 @@ impl CounterSample {
             at: node.host.now(),
             counters: counters(store, &node.cache),
             flash_busy: mean_busy(Tier::Flash),
+            flash_bytes: devices
+                .iter()
+                .filter(|device| device.config().tier == Tier::Flash)
+                .map(Device::size_bytes)
+                .sum(),
+            cluster_version: store.metadata_versions().cluster_version,
             spindle_busy: mean_busy(Tier::Slow),
         }
     }
@@ -52,7 +63,12 @@ impl CounterSample {
         let reads = (counted.flash_hits + counted.flash_misses) as f32;
         // The subtraction saturates because a mean falls when a disk is added.
         let share = |now: Duration, before| now.saturating_sub(before).div_duration_f32(window).min(1.0);
+        let flash_writes = counted.flash_written_bytes as f32 / self.flash_bytes.max(1) as f32;
         NodeLoad {
+            flash_writes_per_day: Added::if_switched_on(
+                self.cluster_version,
+                flash_writes * DAY.div_duration_f32(window),
+            ),
             reads_per_second: reads / window.as_secs_f32(),
             flash_hit_ratio: counted.flash_hits as f32 / reads.max(1.0),
             promoted_bytes_per_second: counted.promoted_bytes as f32 / window.as_secs_f32(),

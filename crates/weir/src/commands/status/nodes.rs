@@ -29,11 +29,12 @@ pub fn render(nodes: &[NodeReport], list_all: bool) -> String {
         ">hits",
         ">promoted/s",
         ">cached",
+        ">wear",
         ">flash",
         ">spindles",
         "disks",
     ]);
-    let mut footnote = "flash, spindles: the share of the time that they are busy".to_owned();
+    let mut footnote = "wear: writes of the whole flash a day, at this rate. flash, spindles: the share of the time that they are busy".to_owned();
     let mut add = |name: String, nodes: &[&NodeReport]| table.row(row(name, nodes, largest_bytes));
     if list_all || nodes.len() <= MAX_LISTED {
         nodes.iter().for_each(|node| add(name(node), &[node]));
@@ -97,6 +98,7 @@ fn row(name: String, nodes: &[&NodeReport], largest_bytes: u64) -> Vec<String> {
             if reads >= 0.5 { format!("{:.1}%", 100.0 * hits / reads) } else { "-".into() },
             Size(load(|load| load.promoted_bytes_per_second) as u64).to_string(),
             Size(bytes(|node| node.load.cached_bytes)).to_string(),
+            format!("{:.1}", load(|load| load.flash_writes_per_day.get().copied().unwrap_or(0.0))),
             percent(load(|load| load.flash_busy_share)),
             percent(load(|load| load.spindle_busy_share)),
             format!(
