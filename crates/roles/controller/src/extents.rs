@@ -1,9 +1,9 @@
 //! The table of extents, and their sizes.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::{Bound, Deref};
 
-use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Scheme, VolumeId, slot};
+use weir_core::{ExtentId, ExtentNumber, ExtentSpan, Incarnation, NodeId, Scheme, VolumeId, slot};
 use weir_wire::admin::{ExtentReport, ListExtents};
 use weir_wire::control::{Extent, ExtentState};
 use weir_wire::log_end::SPARE;
@@ -14,6 +14,7 @@ use crate::membership::Membership;
 #[derive(Default)]
 pub struct Extents {
     all: BTreeMap<ExtentId, Extent>,
+    open: BTreeSet<ExtentId>,
     raw_bytes: u64,
     open_raw_bytes: u64,
     by_scheme: BTreeMap<Scheme, SchemeTotals>,
@@ -70,7 +71,8 @@ impl Extents {
     pub fn new(all: BTreeMap<ExtentId, Extent>) -> Self {
         let mut extents = Self::default();
         all.values().for_each(|extent| extents.count(extent, |total, amount| *total += amount));
-        Self { all, ..extents }
+        let open = all.iter().filter(|(_, extent)| is_open(extent)).map(|(&id, _)| id).collect();
+        Self { all, open, ..extents }
     }
 
     pub fn within(&self, span: ExtentSpan) -> impl Iterator<Item = (&ExtentId, &Extent)> {
@@ -102,13 +104,26 @@ impl Extents {
         all.filter(move |(scheme, totals)| scheme.width() >= width && totals.extents > 0)
     }
 
+    /// Returns the incarnations of a node that the open extents name, and that a takeover may therefore ask about.
+    pub fn open_incarnations_of(&self, node: NodeId) -> Vec<Incarnation> {
+        let named_by = |id| match &self.all[id] {
+            Extent { state: ExtentState::Open { incarnations, .. }, layout, .. } => {
+                incarnations.get(layout.nodes().position(|it| it == node)?).copied()
+            }
+            _ => unreachable!("a sealed extent is listed as open"),
+        };
+        Vec::from_iter(self.open.iter().filter_map(named_by).collect::<BTreeSet<_>>())
+    }
+
     pub fn insert(&mut self, id: ExtentId, extent: Extent) {
+        self.open.extend(is_open(&extent).then_some(id));
         self.count(&extent, |total, amount| *total += amount);
         assert!(self.all.insert(id, extent).is_none(), "an extent is taken out before it is changed");
     }
 
     pub fn remove(&mut self, id: ExtentId) -> Extent {
         let extent = self.all.remove(&id).expect("the extent exists");
+        self.open.remove(&id);
         self.count(&extent, |total, amount| *total -= amount);
         extent
     }

@@ -53,7 +53,10 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
             leader.decide(|state| state.note_isolation(node, is_isolated));
         }
         NodeCommand::Inventory { serial } => {
-            let answer = ask(&leader, node, &Inventory { metadata_version }, 0).await;
+            let open_incarnations = leader.look(|state| {
+                Added::if_switched_on(state.cluster_version(), state.extents().open_incarnations_of(node))
+            });
+            let answer = ask(&leader, node, &Inventory { metadata_version, open_incarnations }, 0).await;
             leader.decide(|state| state.note_call(node, answer.is_some()));
             let list = answer.and_then(Result::ok);
             let mut answer = list.map(|list| {

@@ -91,6 +91,8 @@ pub struct Membership {
     pub journal: Option<DeviceId>,
     /// The latest incarnations, back to the last time that a device was given up or found to be rolled back.
     pub intact_incarnations: Vec<Incarnation>,
+    /// The incarnations that open extents may name. They are the last to be dropped when that list runs over.
+    pub open_incarnations: Added<10, Vec<Incarnation>>,
     /// This keeps version 8 from starting, since it would not see frames that a secret marks.
     pub has_secret: Added<9, ()>,
 }

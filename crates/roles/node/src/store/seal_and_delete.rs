@@ -12,6 +12,7 @@ impl Store {
     pub fn inventory(&self, inventory: Inventory) -> Result<PieceList, NodeError> {
         self.see(inventory.metadata_version)?;
         self.check_recovered()?;
+        self.note_open_incarnations(inventory.open_incarnations);
         Ok(PieceList {
             disk: self.disk,
             incarnation: self.incarnation,

@@ -205,7 +205,10 @@ fn a_store_that_is_foreign_or_older_than_one_that_deleted_is_refused_even_after_
     rig.restart();
     for stale in [metadata_version(8), MetadataVersion { store: StoreId(2), ..metadata_version(10) }] {
         assert_eq!(rig.call(&delete(stale, 2)), Err(NodeError::StaleStore));
-        assert_eq!(rig.call(&Inventory { metadata_version: stale }).err(), Some(NodeError::StaleStore));
+        assert_eq!(
+            rig.call(&Inventory { metadata_version: stale, open_incarnations: Default::default() }).err(),
+            Some(NodeError::StaleStore)
+        );
     }
     assert_eq!(rig.next_heartbeat().seen, Some(metadata_version(9)));
     assert_eq!(rig.read(1, 0..1), Err(NodeError::Unknown));

@@ -126,7 +126,8 @@ fn assert_recovers(crash: fn(u64, Loss) -> Crashed, seed: u64, loss: Loss) {
     rig.restart();
     rig.world.run_for(5 * SECOND);
     assert!(
-        rig.call(&Inventory { metadata_version: metadata_version(1) }).is_ok(),
+        rig.call(&Inventory { metadata_version: metadata_version(1), open_incarnations: Default::default() })
+            .is_ok(),
         "seed {seed}: the node is still recovering"
     );
     let append = rig.world.try_block_on(5 * SECOND, rig.send_append(1000, PIECE_SLOTS, 0..50, Heat::COLD));

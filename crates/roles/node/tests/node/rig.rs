@@ -255,7 +255,10 @@ impl Rig {
 
     /// Each piece with its length and the space that it takes.
     pub fn piece_list(&self) -> Vec<(u64, u32, u32)> {
-        let pieces = self.call(&Inventory { metadata_version: metadata_version(1) }).unwrap().pieces;
+        let pieces = self
+            .call(&Inventory { metadata_version: metadata_version(1), open_incarnations: Default::default() })
+            .unwrap()
+            .pieces;
         pieces.iter().map(|held| (held.piece.0, held.slots, held.reserved_slots)).collect()
     }
 

@@ -78,7 +78,8 @@ impl Cluster {
         self.wait("an inventory", async {
             let backup = weir_metastore::backup(&host, self.stores[0].connect(&host, "test")).await;
             let Backup { metadata_version, .. } = backup.ok()??;
-            Some(link.call(&Inventory { metadata_version }).await.ok()?.ok()?.pieces)
+            let inventory = Inventory { metadata_version, open_incarnations: Default::default() };
+            Some(link.call(&inventory).await.ok()?.ok()?.pieces)
         })
     }
 }

@@ -30,3 +30,29 @@ fn a_volume_with_three_copies_serves_without_one_node_although_the_spindles_of_t
         assert_eq!(outcome, Some(Outcome::Done), "{spindles} spindles: {:?}", cluster.status().warnings);
     }
 }
+
+/// One holder stays off meanwhile, so that no controller can end the log before the starts are over.
+#[test]
+fn nodes_still_vouch_for_an_open_extent_after_more_starts_than_they_remember() {
+    for has_controller in [false, true] {
+        let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(5) });
+        let volume = replicated(&cluster, 2, 64);
+        cluster.attach(&volume, 0).write(0..16);
+        let homes = cluster.first_extent_nodes();
+        cluster.black_out();
+        if has_controller {
+            cluster.shape.controllers_of(0).for_each(|machine| cluster.ensure_running(machine));
+            (0..5).filter(|node| !homes.contains(node)).for_each(|node| cluster.ensure_running(Node(node)));
+        }
+        for &node in &homes {
+            for _ in 0..135 {
+                cluster.ensure_running(Node(node));
+                cluster.world.run_for(SECOND / 2);
+                cluster.process(Node(node)).crash();
+            }
+        }
+        cluster.heal();
+        let outcome = cluster.world.try_block_on(60 * SECOND, cluster.attach(&volume, 0).begin_read(0..16));
+        assert_eq!(outcome, Some(Outcome::Done), "{:?}", cluster.status().warnings);
+    }
+}
