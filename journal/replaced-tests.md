@@ -204,3 +204,14 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | The tests in `damage.rs` that spoil every copy of a frame | They spoil those in the journal, and leave the twin | As strict: they left the receipt too |
 | The same test with a torn receipt | It spoils both receipts and both twins | As strict |
 | A lone append costs three pages, and a probe waits twice for flash | Four pages, and once | They state the design |
+## Only a command changes a node's disks
+
+| Change | Why |
+|---|---|
+| The scenarios in `disks/stand_ins.rs` and `disks/unmounted_nodes.rs` are replaced by `blank_disks.rs` and `blank_nodes.rs` | They asserted when a blank disk is taken unasked, and [none is now](disks-by-command.md). Those about late mounts asserted that nothing acknowledged is hidden. The new ones also assert that nothing is written beneath a mount |
+| In the simulator, a node that was destroyed or set back gets `node rejoin` when it is started | It is the operator's step now |
+| The node's tests of hidden disks assert a report, and that no disk is added over them. They no longer assert a drain | **Weaker:** Weir does less. `disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a_restart` checks that nothing is lost |
+| `writes_go_on_while_the_paths_of_spindles_are_away` replaces two tests in which they waited, and the test of a last spindle has lost its case of one that is astray | Such a spindle stays in service |
+| The node's tests of spare flash and of a new disk in the flags assert that nothing is formatted | They asserted that a start formats blank disks |
+| The test of a blackout that empties one flash device gives `node rejoin` | It asserted that no command is needed |
+| `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` keeps one home of the first extent and one other node, where it kept `n0` and `n1` | It forgets all the rest, and so relied on the draw not to give up both copies |

@@ -53,6 +53,9 @@ pub fn start_alone(
     let (controller, heard) = (world.start("controller"), Rc::new(Cell::new(None)));
     let (host, hearing) = (controller.host(), heard.clone());
     controller.spawn(serve(host.clone(), host.listen(CONTROLLER).unwrap(), move |call, _| {
+        if let ControlCall::WhichDisks(_, responder) = call {
+            return responder.reply(Ok(None));
+        }
         if let ControlCall::Heartbeat(heartbeat, responder) = call {
             hearing.set(Some(heartbeat.incarnation));
             let minute = Duration::from_secs(60);

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::rc::Rc;
 
 use bytes::{Bytes, BytesMut};
-use weir_host::device::{Devices, Durability, PAGE_BYTES, Reach, Site, covering};
+use weir_host::device::{Devices, Durability, PAGE_BYTES, covering};
 use weir_host::{Host, Task};
 use weir_wire::node::Class;
 
@@ -33,7 +33,6 @@ struct Shared {
     dispatcher: Rc<Dispatcher>,
     faults: Rc<InjectedFaults>,
     opening: u64,
-    site: Site,
     _tasks: [Task; 2],
 }
 
@@ -49,22 +48,18 @@ impl Device {
         if real.size_bytes() == 0 {
             return Err(io::Error::other("it has no size"));
         }
-        let (site, faults) = (real.site(), Rc::new(InjectedFaults::default()));
+        let faults = Rc::new(InjectedFaults::default());
         let stand_in = StandIn::new(host, real, config.stand_in, faults.clone());
         let dispatcher = Rc::new(Dispatcher::new(host, config.tier, stand_in));
         let tasks = [
             host.spawn_scoped(dispatcher.clone().run()),
             host.spawn_scoped(watchdog::watch(dispatcher.clone())),
         ];
-        Ok(Self(Rc::new(Shared { config, dispatcher, faults, opening: host.random(), site, _tasks: tasks })))
+        Ok(Self(Rc::new(Shared { config, dispatcher, faults, opening: host.random(), _tasks: tasks })))
     }
 
     pub fn config(&self) -> &DeviceConfig {
         &self.0.config
-    }
-
-    pub fn site(&self) -> &Site {
-        &self.0.site
     }
 
     /// Returns the device's size, which is a multiple of the page size.
@@ -219,16 +214,10 @@ impl Device {
         self.0.dispatcher.close();
     }
 
-    /// Whether the device's path has come to lead to another, which only opening it again can reach.
+    /// Whether the device's path has come to lead nowhere, or to another which only opening it again can reach.
     pub async fn is_superseded(&self) -> bool {
         let Some(target) = self.0.dispatcher.target() else { return false };
         target.is_superseded_at(&self.config().path).await.unwrap_or(false)
-    }
-
-    /// See [`BlockDevice::reach_from`].
-    pub async fn reach(&self) -> Reach {
-        let Some(target) = self.0.dispatcher.target() else { return Reach::AtItsPath };
-        target.reach_from(&self.config().path).await.unwrap_or(Reach::AtItsPath)
     }
 
     /// See [`BlockDevice::has_blank_true_end`].

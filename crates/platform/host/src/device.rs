@@ -97,19 +97,10 @@ pub trait BlockDevice {
     /// Returns the unit of reads, which is a power of two and at most [`PAGE_BYTES`].
     fn sector_bytes(&self) -> usize;
 
-    fn site(&self) -> Site {
-        Site::Unknown
-    }
-
-    /// Whether `path` leads to another device than this one. A disk that has dropped off its bus comes back as
-    /// another, and so does a file that a mount has covered.
+    /// Whether `path` leads to another device than this one, or nowhere. A disk that has dropped off its bus comes
+    /// back as another, and so does a file that a mount has covered.
     fn is_superseded_at(&self, _path: &str) -> Completion<bool> {
         Box::pin(std::future::ready(Ok(false)))
-    }
-
-    /// What has no path of its own always counts as at it.
-    fn reach_from(&self, _path: &str) -> Completion<Reach> {
-        Box::pin(std::future::ready(Ok(Reach::AtItsPath)))
     }
 
     /// Whether the last `bytes` of the whole device or file are zeros, if it was opened with another size than it has.
@@ -141,29 +132,6 @@ pub trait BlockDevice {
 
     /// Tells the device that whole pages are no longer needed. A device that cannot discard does nothing.
     fn discard(&self, offset: u64, bytes: u64) -> Completion<()>;
-}
-
-/// Whether the next start would find a file that is open now.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub enum Reach {
-    AtItsPath,
-    /// Its file system is still mounted, but its path leads elsewhere or nowhere.
-    Hidden,
-    /// Its mount has gone, or it is a block device, and its path leads elsewhere or nowhere.
-    Unmounted,
-}
-
-/// Where a device lies, which tells a replaced disk from a file beneath a mount that is late.
-#[derive(Clone, Debug, PartialEq, Eq)]
-pub enum Site {
-    /// It is no file, so no mount can hide it.
-    Device,
-    /// It is a file on the mount that these describe. Another disk that is mounted in the same way has the same `place`.
-    Mount {
-        place: String,
-        file_system: String,
-    },
-    Unknown,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]

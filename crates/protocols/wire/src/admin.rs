@@ -11,10 +11,11 @@ use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
 
 use crate::control::{Answer, VolumeInfo};
-use crate::disk::{DiskAction, DiskCommand};
+use crate::disk::DiskCommand;
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
 use crate::recorder::{RecoverMetadata, Recovery};
+use crate::rejoin::RejoinNode;
 use crate::seen::{Bearer, FindBearers, Seen};
 use crate::snapshots::{
     CloneSnapshot, CreateSnapshots, Creation, DeleteSnapshots, FindSnapshots, FlattenVolume, ListSnapshots,
@@ -54,6 +55,7 @@ crate::service! {
         425: MaintainNode by Operator => Outcome<()>,
         426: ResumeNode by Operator => Outcome<()>,
         427: CommandDisk by Operator => Outcome<()>,
+        741: RejoinNode by Operator => Outcome<Vec<AdminError>>,
         430: StartScrub by Operator => Answer<u64>,
         440: CreateSnapshots by Operator => Outcome<Creation>,
         441: ListSnapshots by Operator => Outcome<Vec<SnapshotReport>>,
@@ -319,19 +321,8 @@ pub struct ThrottleNode {
 pub struct CommandDisk {
     pub node: String,
     pub command: DiskCommand,
-}
-
-impl CommandDisk {
-    /// Says that the disks which a node had before its present ones are gone for good, which ends any doubt of those.
-    /// This must work before version 9 is switched on, so it is a removal without a path. The controller keeps it to
-    /// itself. One of version 8 has no doubts, and passes it to a node that ignores it.
-    pub fn give_up_former_disks(node: String) -> Self {
-        Self { node, command: DiskCommand { path: String::new(), action: DiskAction::Remove } }
-    }
-
-    pub fn gives_up_former_disks(&self) -> bool {
-        self.command.path.is_empty() && self.command.action == DiskAction::Remove
-    }
+    /// Without this, a disk is not given up while some data cannot be read without it.
+    pub even_with_last_copies: Added<10, ()>,
 }
 
 /// Starts to move all data off a node. The call is refused at once if the other nodes could not hold everything with

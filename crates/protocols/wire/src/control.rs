@@ -20,6 +20,7 @@ use crate::disk::Disks;
 use crate::latency::Latencies;
 use crate::loss::ReportLoss;
 use crate::lost_slots::{Losses, Survey, Surveyed};
+use crate::rejoin::{RecordedDisks, WhichDisks};
 use crate::signing::{Sign, Signed};
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
@@ -34,6 +35,7 @@ crate::service! {
         301: Ping by Controller => Answer<()>,
         302: Hello by Node as name => (),
         303: ReportExpiries by Node | Gateway | Controller as name => Answer<()>,
+        740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,
         312: Lookup by Gateway => Answer<Option<LookedUp>>,
@@ -82,6 +84,8 @@ pub enum Refusal {
     NotOwner,
     #[error("{0}")]
     Invalid(String),
+    #[error("its disks are not the ones that are on record for it")]
+    OtherDisks(Gate<10>),
 }
 
 /// The length of a lease, which a gateway counts from when it sent the renewal. It outlasts a controller failover.
@@ -187,7 +191,7 @@ pub struct HeartbeatReply {
     pub is_provisional: Added<9, ()>,
     /// Only version 9 uses this.
     pub restoration: Added<9, Restoration>,
-    /// The blank files in the heartbeat lie on the mounts that the node's record has for their paths.
+    /// Only version 9 sets or reads this.
     pub confirms_blank_files: Added<9, ()>,
 }
 

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 use std::fmt;
 
 use serde::{Deserialize, Serialize};
-use weir_core::PieceId;
 use weir_core::compat::Added;
+use weir_core::{DiskId, PieceId};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -48,8 +48,8 @@ pub struct DiskReport {
     pub size_bytes: u64,
     /// The bytes that must be moved before the disk can be removed.
     pub used_bytes: u64,
-    /// This is drawn at random when the node opens the disk, which is when its counters start from zero. A missing
-    /// disk has that of its [stand-in](Self::has_stand_in), or 0.
+    /// This is drawn at random when the node opens the disk, which is when its counters start from zero. It is
+    /// of no meaning for a missing disk.
     pub opening: u64,
     /// In a heartbeat, these count from when the disk was opened. In status, they are all that the controllers have
     /// heard of.
@@ -76,9 +76,14 @@ pub struct Disks {
     pub cluster_version: Added<10, u8>,
     /// The node has started without its journal, and has not read it since.
     pub lacks_journal: Added<9, bool>,
+    /// Only version 9 sets or reads this.
     pub mounts: Added<9, Mounts>,
-    /// The paths of the disks that are draining only because those paths no longer lead to them.
+    /// How often commands have changed the node's list of disks. This is empty while a change is not durable.
+    pub list_changes: Added<10, u64>,
+    /// The paths that no longer lead to the disks in service at them.
     pub astray: Added<9, Vec<String>>,
+    /// The paths that lead to disks whose labels have another identity than the node, each with that identity.
+    pub strangers: Added<10, BTreeMap<String, DiskId>>,
 }
 
 /// The checksums of the two descriptions of a mount.
@@ -106,7 +111,7 @@ pub struct DiskCommand {
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum DiskAction {
-    /// Adds a disk. It takes the place of a failed or missing disk with the same path.
+    /// Adds a disk, or takes a former one back with what it holds. It takes the place of a failed or missing disk with the same path.
     Add {
         tier: Tier,
         /// The size of the file, if one is to be created.
@@ -124,9 +129,14 @@ pub enum DiskAction {
 }
 
 impl DiskReport {
-    /// Whether the disk is missing, and its path leads to one that is blank or in service.
-    pub fn has_stand_in(&self) -> bool {
-        self.state == DiskState::Missing && self.opening != 0
+    /// A disk that the node's flags name and that is not one of its own is listed as failed, and with no size.
+    pub fn is_member(&self) -> bool {
+        self.size_bytes > 0
+    }
+
+    /// Whether the node lacks what it had on this disk.
+    pub fn is_lacked(&self) -> bool {
+        self.is_member() && self.state.is_lost()
     }
 }
 

@@ -22,6 +22,7 @@ pub mod names;
 pub mod node;
 pub mod outline;
 pub mod recorder;
+pub mod rejoin;
 pub mod rpc;
 #[cfg(test)]
 mod samples;

@@ -10,7 +10,9 @@
 //! A command that destroys something has a step that only looks, so that a front end can ask before it goes on.
 
 mod client;
+pub mod disks;
 pub mod extents;
+pub mod nodes;
 pub mod phrase;
 mod request;
 pub mod scrub;

@@ -104,14 +104,13 @@ impl Extents {
         all.filter(move |(scheme, totals)| scheme.width() >= width && totals.extents > 0)
     }
 
+    pub fn open(&self) -> &BTreeSet<ExtentId> {
+        &self.open
+    }
+
     /// Returns the incarnations of a node that the open extents name, and that a takeover may therefore ask about.
     pub fn open_incarnations_of(&self, node: NodeId) -> Vec<Incarnation> {
-        let named_by = |id| match &self.all[id] {
-            Extent { state: ExtentState::Open { incarnations, .. }, layout, .. } => {
-                incarnations.get(layout.nodes().position(|it| it == node)?).copied()
-            }
-            _ => unreachable!("a sealed extent is listed as open"),
-        };
+        let named_by = |id| open_incarnation(&self.all[id], node);
         Vec::from_iter(self.open.iter().filter_map(named_by).collect::<BTreeSet<_>>())
     }
 
@@ -154,6 +153,12 @@ pub fn slots(extent: &Extent) -> u32 {
     match extent.state {
         ExtentState::Open { capacity_slots: slots, .. } | ExtentState::Sealed { slots } => slots,
     }
+}
+
+/// Returns the incarnation of the node in which the extent was opened, if it is still open.
+pub fn open_incarnation(extent: &Extent, node: NodeId) -> Option<Incarnation> {
+    let ExtentState::Open { incarnations, .. } = &extent.state else { return None };
+    incarnations.get(extent.layout.nodes().position(|it| it == node)?).copied()
 }
 
 pub fn is_open(extent: &Extent) -> bool {

@@ -88,11 +88,19 @@ async fn start(
     flash: Option<StandInModel>,
 ) -> anyhow::Result<Link> {
     let address = format!("{directory}{}", std::process::id());
+    // All that this controller does is to let a new node format its disks.
+    let controller = format!("{address}-controller");
+    let _controller =
+        host.spawn_scoped(weir_wire::rpc::serve(host.clone(), host.listen(&controller)?, |call, _| {
+            if let weir_wire::control::ControlCall::WhichDisks(_, responder) = call {
+                responder.reply(Ok(None));
+            }
+        }));
     let config = Config {
         name: "n0".into(),
         listen: address.clone(),
         advertise: address.clone(),
-        controllers: vec![format!("{directory}nobody")],
+        controllers: vec![controller],
         labels: Default::default(),
         disks: DISKS.files_in(directory, flash),
         format_foreign: false,

@@ -19,7 +19,7 @@ pub struct Config {
     pub labels: Labels,
     /// The node's disks, in any order.
     pub disks: Vec<DeviceConfig>,
-    /// Whether a disk that holds something else may be formatted. A blank one always may.
+    /// Whether a node that joins with none of its own disks may format those that hold something else.
     pub format_foreign: bool,
 }
 

@@ -84,7 +84,8 @@ async fn say_hello_for_ever(host: Host, controller: String, name: String) {
     }
 }
 
-pub async fn send_for_ever(node: Rc<Node>) {
+/// Returns, and stops the store, if the controller says that these are not the disks on record.
+pub async fn send_until_turned_away(node: Rc<Node>) {
     let (host, config) = (&node.host, &node.config);
     let controllers = Controllers::new(host, &config.controllers);
     let greet = |controller: &String| {
@@ -154,7 +155,11 @@ pub async fn send_for_ever(node: Rc<Node>) {
                 }
                 if node.last_heartbeat.borrow().refusal.as_ref() != Some(&refusal) {
                     tracing::error!(%refusal, "the controller refuses this node");
-                    node.last_heartbeat.borrow_mut().refusal = Some(refusal);
+                    node.last_heartbeat.borrow_mut().refusal = Some(refusal.clone());
+                }
+                if let Refusal::OtherDisks(_) = refusal {
+                    node.is_turned_away.set(true);
+                    return node.store().stop();
                 }
             }
             Err(unreachable) => tracing::debug!(%unreachable),

@@ -83,6 +83,8 @@ pub enum Fault {
     HungDisk,
     /// Nodes lose power, and start before some of their disks have been plugged in or mounted. No disk is harmed.
     LateDisks,
+    /// Two nodes run for a while with one of each other's disks. No disk is harmed.
+    SwappedDisks,
     /// All disks of some nodes fail, hang or fill up, and later work again with all that they held.
     DiskOutage,
     /// A disk's drain is no fault. It is cancelled, perhaps halfway.
@@ -96,7 +98,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 39] = {
+    pub const ALL: [Fault; 40] = {
         use Fault::*;
         [
             Crash,
@@ -129,6 +131,7 @@ impl Fault {
             DeadDisk,
             HungDisk,
             LateDisks,
+            SwappedDisks,
             DiskOutage,
             DiskDrain,
             FlippedBits,
@@ -492,6 +495,7 @@ impl<'a> Nemesis<'a> {
                 Heal::Disks(node)
             }
             Fault::LateDisks => return self.start_without_disks(),
+            Fault::SwappedDisks => return self.swap_disks(),
             Fault::DiskOutage => return self.interrupt_disks(),
             Fault::DiskDrain => {
                 let node = self.any_node();
@@ -555,8 +559,7 @@ impl<'a> Nemesis<'a> {
             for (path, drive) in self.cluster.disks[node].all() {
                 match self.rng.random_range(0..3) {
                     0 => continue,
-                    // A node that sees only blank disks starts as a new one, and a mount would hide what it stores.
-                    1 if path != "slow/spindle-0" => drive.unmount(),
+                    1 => drive.unmount(),
                     _ => drive.unplug(),
                 }
                 tracing::info!("{path} of n{node} is late");
@@ -564,6 +567,22 @@ impl<'a> Nemesis<'a> {
             self.cluster.ensure_running(Machine::Node(node));
             self.schedule_heal(Heal::LateDisks(node));
         }
+    }
+
+    /// A harmed node is spared. With its other disks blank, it would have only the other node's.
+    fn swap_disks(&mut self) {
+        let mut nodes = self.some_nodes();
+        nodes.retain(|node| !self.harmed.contains(node));
+        let Some(&nodes) = nodes.first_chunk::<2>() else { return };
+        let (cluster, path) = (self.cluster, self.rng.one_of(["slow/spindle-0", "flash/journal"]));
+        let swap = || {
+            cluster.swap_disks(nodes, path);
+            nodes.into_iter().for_each(|node| cluster.ensure_running(Machine::Node(node)));
+        };
+        swap();
+        self.start_requests();
+        cluster.world.run_for(self.rng.duration_up_to(Duration::from_secs(12)));
+        swap();
     }
 
     fn interrupt_disks(&mut self) {

@@ -51,6 +51,9 @@ impl Rig {
             };
             let metadata_version =
                 MetadataVersion { store: StoreId(1), revision: 1, term_nonce: TermNonce(1) };
+            if let ControlCall::WhichDisks(_, responder) = call {
+                return responder.reply(Ok(None));
+            }
             if let ControlCall::Heartbeat(_, responder) = call {
                 responder.reply(Ok(Ok(HeartbeatReply {
                     restoration: Default::default(),

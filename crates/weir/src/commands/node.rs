@@ -1,19 +1,19 @@
-//! `weir node throttle`, `drain`, `maintain`, `resume` and `forget`.
+//! `weir node throttle`, `drain`, `maintain`, `resume`, `rejoin` and `forget`.
 
 use std::time::Duration;
 
-use anyhow::{Context, Result, bail, ensure};
+use anyhow::Result;
 use serde_json::json;
 use weir_admin::Client;
+use weir_admin::disks::{NodeDisk, Permissions};
+use weir_admin::nodes::find_node;
 use weir_core::compat::Added;
 use weir_core::size::Size;
-use weir_wire::admin::{CommandDisk, DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
+use weir_wire::ErrorCode;
+use weir_wire::admin::{DrainNode, ForgetNode, MaintainNode, ResumeNode, ThrottleNode};
 use weir_wire::disk::{DiskAction, DiskReport};
-use weir_wire::status::{NodeReport, NodeState, Status};
-use weir_wire::{ErrorCode, Subject, WarningCode};
 
-use super::disk::NodeDisk;
-use crate::terminal::{Consent, Output, Progress, ProgressUpdate, Unit};
+use crate::terminal::{Consent, Output, progress_bar};
 
 #[derive(clap::Subcommand)]
 pub enum Command {
@@ -43,14 +43,16 @@ pub enum Command {
         period: Duration,
     },
     /// Take a node back into service, ending its maintenance or its drain, or undoing `forget`
-    Resume {
+    Resume { name: String },
+    /// Have a running node give up the disks that it lacks, and use those that it has instead
+    Rejoin {
         name: String,
-        // It lets a node on new disks take data, a gain that has not been measured. It is off because those may be
-        // blank files that a late mount will hide. Turn it on only when the disks that the node had are gone for good.
-        // See journal/bug-late-disks.md.
-        /// Also end a doubt of its disks: those that it had before are gone for good, and not just unmounted
+        /// Erase those even if they hold something else
         #[arg(long)]
-        former_disks_gone: bool,
+        overwrite: bool,
+        /// Go ahead even if some data cannot be read without the disks that it lacks
+        #[arg(long)]
+        lose_data: bool,
     },
     /// Give a node up for good, with everything on it
     Forget {
@@ -72,6 +74,7 @@ impl Command {
         | Self::Drain { name, .. }
         | Self::Maintain { name, .. }
         | Self::Resume { name, .. }
+        | Self::Rejoin { name, .. }
         | Self::Forget { name, .. }) = &self;
         let client = client.cell_of_node(name).await?;
         match self {
@@ -94,8 +97,7 @@ impl Command {
             Self::Drain { name, wait } => {
                 client.order(&DrainNode { name: name.clone() }).await?;
                 if wait {
-                    let progress = Progress::default();
-                    until_empty(client, &name, |update| progress.show(update)).await?;
+                    client.until_node_is_empty(&name, &progress_bar(format!("Draining {name}"))).await?;
                 }
                 output.show(&json!({ "name": name, "drained": wait }), || match wait {
                     true => format!("{name} holds nothing now. Stop it, and then start it on an empty disk or run `weir node forget {name}`."),
@@ -112,21 +114,21 @@ impl Command {
                     )
                 })
             }
-            Self::Resume { name, former_disks_gone } => {
-                if former_disks_gone {
-                    client.order(&CommandDisk::give_up_former_disks(name.clone())).await?;
-                }
+            Self::Rejoin { name, overwrite, lose_data } => {
+                let rejoined = client.rejoin_node(&name, Permissions { overwrite, lose_data }).await?;
+                output.show(&rejoined, || {
+                    let notes = rejoined.left_out.iter().map(|why| format!("\nA disk is left out: {why}."));
+                    format!("{name} has rejoined with the disks that it has.{}", notes.collect::<String>())
+                })
+            }
+            Self::Resume { name } => {
                 client.order(&ResumeNode { name: name.clone() }).await?;
-                let warnings = client.status().await.map(|status| status.warnings).unwrap_or_default();
-                for doubt in warnings.iter().filter(|warning| warning.code == WarningCode::DisksInDoubt) {
-                    eprintln!("weir: {doubt}");
-                }
                 output
                     .show(&json!({ "name": name, "resumed": true }), || format!("{name} is back in service."))
             }
             Self::Forget { name, lose_data, consent } => {
                 let status = client.status().await?;
-                let held = Size(find(&status, &name)?.used_bytes);
+                let held = Size(find_node(&status, &name)?.used_bytes);
                 consent.obtain(&format!("give up {name} for good, with the {held} on it"))?;
                 let even_with_last_copies = Added::always(lose_data);
                 match client.ask(&ForgetNode { name: name.clone(), even_with_last_copies }).await? {
@@ -137,37 +139,4 @@ impl Command {
             }
         }
     }
-}
-
-/// Waits until a draining node is empty, and returns its last report.
-pub async fn until_empty(client: &Client, name: &str, tell: impl Fn(ProgressUpdate)) -> Result<NodeReport> {
-    let (mut total, mut left) = (0, 0);
-    loop {
-        let status = client.next_status().await?;
-        let node = find(&status, name)?;
-        ensure!(node.draining, "{name} is no longer being drained");
-        if node.used_bytes == 0 {
-            return Ok(node.clone());
-        }
-        ensure!(
-            node.state != NodeState::Lost,
-            "{name} was lost while draining: its pieces are being rebuilt"
-        );
-        if let Some(why) = status.warning_about(WarningCode::NodeDrainStuck, Subject::Node, name) {
-            bail!("{name} is not empty. {}", why.message.trim_end_matches('.'));
-        }
-        if node.used_bytes != left {
-            (total, left) = (node.used_bytes.max(total), node.used_bytes);
-            tell(ProgressUpdate {
-                doing: format!("Draining {name}"),
-                done: total - left,
-                total,
-                unit: Unit::Bytes,
-            });
-        }
-    }
-}
-
-pub fn find<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
-    status.nodes.iter().find(|node| node.name == name).with_context(|| format!("there is no node '{name}'"))
 }

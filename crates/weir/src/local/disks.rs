@@ -7,9 +7,10 @@ use std::path::Path;
 use anyhow::{Context, Result, ensure};
 use serde_json::json;
 use weir_admin::Client;
+use weir_admin::disks::{NodeDisk, Permissions};
 use weir_core::size::{MIB, Size};
 use weir_host::Host;
-use weir_wire::admin::{CommandDisk, DrainNode};
+use weir_wire::admin::DrainNode;
 use weir_wire::disk::DiskAction;
 
 use super::job::{self, Job, Summary};
@@ -17,13 +18,11 @@ use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::process_table::ProcessTable;
 use super::spec::{Bytes, NodeGroup};
-use super::{down, launch};
-use crate::commands::disk::NodeDisk;
-use crate::commands::node::until_empty;
+use super::{down, launch, rejoin};
 use crate::signals;
 use crate::target::Target;
 use crate::terminal::phrase::some_of;
-use crate::terminal::{Consent, Output};
+use crate::terminal::{Consent, Output, ProgressUpdate, progress_bar};
 
 const FLASH_ONE_IN: u64 = 20;
 const LEAST_USUAL_FLASH_BYTES: u64 = 4 * MIB;
@@ -164,7 +163,7 @@ async fn replace_disk(client: &Client, root: &Path, name: &str, which: &str, out
     ensure!(is_ours, "{} is not a file of this local cluster: use `weir disk`", old.path);
     if !old.state.is_lost() {
         disk.order(DiskAction::Drain).await?;
-        if let Err(error) = disk.until_empty().await {
+        if let Err(error) = disk.until_empty(&progress_bar(format!("Draining {}", old.path))).await {
             // A disk that fails while it drains can be replaced all the same.
             let (_, now) = NodeDisk::find(client, name, &old.path).await?;
             ensure!(now.state.is_lost(), error);
@@ -173,7 +172,7 @@ async fn replace_disk(client: &Client, root: &Path, name: &str, which: &str, out
     let _not_to_be_cut_short = signals::stop_request()?;
     disk.order(DiskAction::Remove).await?;
     ignoring_absence(std::fs::remove_file(path), path)?;
-    disk.add(old.tier, Some(old.size_bytes), false).await?;
+    disk.add(old.tier, Some(old.size_bytes), Permissions::default()).await?;
     output.show(&json!({ "name": name, "replaced_disk": old.path }), || {
         format!("{name} has a new, empty disk at {}.", old.path)
     })
@@ -184,20 +183,21 @@ async fn replace(client: &Client, manifest: &Manifest, member: Member, new: Node
     let (host, root, name) = (client.host(), manifest.root(), &member.to_string());
     let cell = client.cell_of_node(name).await?;
     cell.order(&DrainNode { name: name.clone() }).await?;
-    until_empty(cell, name, job::report).await?;
+    let tell = |progress| job::report(ProgressUpdate::in_bytes(format!("Draining {name}"), progress));
+    cell.until_node_is_empty(name, &tell).await?;
 
     let mut processes = ProcessTable::lock(root)?;
     // The lock may have taken a while, and somebody may have taken the node back into service.
-    let drained = until_empty(cell, name, job::report).await?;
+    let drained = cell.until_node_is_empty(name, &tell).await?;
     let _not_to_be_cut_short = signals::stop_request()?;
     down::stop(host, &processes, &[member]).await?;
     let directory = manifest.directory(member).expect("a node has a directory");
     ignoring_absence(std::fs::remove_dir_all(&directory), &directory)?;
     let capacity = Size(new.capacity.0);
     let manifest = Manifest::load(root)?.with_nodes(|nodes| nodes[member.index] = new)?;
-    launch::start(host, &manifest, &mut processes, &[member]).await?.until_back(cell, &drained).await?;
-    // Its former disks have just been erased. A controller of the last release has no doubts, and refuses this.
-    let _refused = cell.ask(&CommandDisk::give_up_former_disks(name.clone())).await?;
+    let mut launch = launch::start(host, &manifest, &mut processes, &[member]).await?;
+    rejoin::command(cell, name).await?;
+    launch.until_back(cell, &drained).await?;
     Ok(Summary {
         json: json!({ "name": name, "capacity_bytes": capacity.0 }),
         text: format!("{name} is back in service, with {capacity} of empty disk."),

@@ -20,6 +20,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, anyhow, bail, ensure};
 use futures::future::{Either, select};
 use rustix::process::Signal;
+use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 use serde_json::Value;
 use weir_host::Host;
@@ -28,7 +29,7 @@ use super::process::{Liveness, Process};
 use crate::terminal::{self, Output, Progress, ProgressUpdate};
 use crate::{files, signals};
 
-/// This environment variable marks a process as a worker.
+/// This environment variable marks a process as a worker, and names its job.
 const WORKER: &str = "WEIR_WORKER";
 const RECORDS: &str = "run/jobs";
 const POLL: Duration = Duration::from_millis(50);
@@ -91,7 +92,7 @@ impl Job<'_> {
     ) -> Result<()> {
         if is_worker() {
             let outcome = match self.until_recorded() {
-                Ok(()) => work.await,
+                Ok(_) => work.await,
                 Err(why) => Err(why),
             };
             return outcome.map_or_else(|why| Report::Failed(format!("{why:#}")), Report::Done).write();
@@ -106,6 +107,23 @@ impl Job<'_> {
                 )
             }
         }
+    }
+
+    /// Starts a worker that nobody follows.
+    pub fn start(&self, order: &impl Serialize) -> Result<()> {
+        self.start_or_join(serde_json::to_value(order)?, "weir down").map(drop)
+    }
+
+    /// Returns the job that this process is the worker of, and its order.
+    pub fn of_this_worker<T: DeserializeOwned>(root: &Path) -> Result<(Job<'_>, T)> {
+        let job = Job { root, name: std::env::var(WORKER)? };
+        let order = job.until_recorded()?;
+        Ok((job, serde_json::from_value(order)?))
+    }
+
+    /// A worker calls this last, if nobody will ask what became of it.
+    pub fn leave_no_trace(&self) -> Result<()> {
+        Ok(fs::remove_file(self.log()).and(fs::remove_file(self.record()))?)
     }
 
     /// Asks the worker to stop, and returns the job's last message once it has.
@@ -151,18 +169,17 @@ impl Job<'_> {
         files::replace(&self.log(), b"")?;
         let log = File::options().append(true).open(self.log())?;
         let mut command = Command::new(std::env::current_exe()?);
-        command.args(std::env::args_os().skip(1)).env(WORKER, "1");
+        command.args(std::env::args_os().skip(1)).env(WORKER, &self.name);
         command.process_group(0).stdin(Stdio::piped()).stdout(log.try_clone()?).stderr(log);
         Ok(command.spawn()?)
     }
 
     /// The pipe also closes if the command fails or is killed, so only the record says whether to go ahead.
-    fn until_recorded(&self) -> Result<()> {
+    fn until_recorded(&self) -> Result<Value> {
         io::copy(&mut io::stdin(), &mut io::sink())?;
         let this = Process::identify(std::process::id())?;
-        let is_recorded = running(&self.record()).is_some_and(|record| record.worker == this);
-        ensure!(is_recorded, "the job was not recorded, so nothing was done");
-        Ok(())
+        let record = running(&self.record()).filter(|record| record.worker == this);
+        Ok(record.context("the job was not recorded, so nothing was done")?.order)
     }
 
     /// Follows the job until the worker has ended, so that the next command starts a job of its own.

@@ -22,6 +22,7 @@ mod member;
 mod name;
 mod process;
 mod process_table;
+mod rejoin;
 mod restart;
 mod spec;
 mod start_barrier;

@@ -13,7 +13,7 @@ use super::member::{Member, Role};
 use super::process::Liveness;
 use super::process_table::ProcessTable;
 use super::spec::Spec;
-use super::{down, job};
+use super::{down, job, rejoin};
 use crate::signals;
 use crate::terminal::Output;
 use crate::terminal::phrase::{count, some_of};
@@ -33,6 +33,9 @@ pub struct Up {
 
 impl Up {
     pub async fn run(self, host: &Host, root: &Path, output: Output) -> Result<()> {
+        if job::is_worker() {
+            return rejoin::work(host, root).await;
+        }
         let spec = self.spec.as_deref().map(Spec::read).transpose()?;
         if spec.is_none() {
             // This comes before taking the lock, which would make a directory out of a mistyped path.
@@ -55,6 +58,11 @@ impl Up {
         let mut interrupted = pin!(signals::stop_request()?);
         let mut launch = Launch::new(host, &manifest);
         let spawned = launch.spawn_all(&absent, &mut processes);
+        let returning =
+            absent.iter().filter(|member| member.role == Role::Node && !newcomers.contains(member));
+        let returning =
+            Vec::from_iter(returning.filter_map(|&it| Some((it.to_string(), processes.process(it)?))));
+        let spawned = spawned.and(rejoin::start_worker(host, root, &returning));
         let ready = async {
             spawned?;
             launch.until_listening().await?;

@@ -45,9 +45,9 @@ pub struct Node {
     #[arg(long, value_delimiter = ',', value_name = "PATH[=SIZE],...")]
     flash_disk: Vec<DiskFlag>,
     // It saves erasing a used disk by hand, a gain that has not been measured. It is off because a wrong path would
-    // then destroy somebody's data. Turn it on for the one start that takes such a disk. See
+    // then destroy somebody's data. Turn it on for the first start of a node with such disks. See
     // journal/bug-two-paths.md.
-    /// Erase those of the disks that hold something else. Without it, only blank ones are formatted
+    /// When joining with none of its own disks, erase those that hold something else too
     #[arg(long)]
     overwrite: bool,
     // It gains a way around a kernel whose io_uring is allowed but faulty. The pool has not been measured against the

@@ -2,13 +2,10 @@
 
 use std::fs;
 use std::os::unix::fs::FileExt;
-use std::path::Path;
-use std::process::Command;
-use std::time::Duration;
 
 use serde_json::Value;
 
-use crate::support::{Cluster, Load, items, node, refuse, spec, succeed, weir};
+use crate::support::{Cluster, Load, items, node, refuse, spec, succeed};
 
 fn disk<'a>(status: &'a Value, name: &str, number: usize) -> &'a Value {
     items(&node(status, name)["disks"]).get(number).unwrap_or(&Value::Null)
@@ -73,71 +70,40 @@ fn a_file_with_something_at_its_end_is_not_formatted_although_a_larger_size_is_g
 }
 
 #[test]
-fn a_blank_file_replaces_a_missing_one_only_on_the_mount_that_that_was_on() {
-    let cluster = Cluster::start(&spec("rebuild_after = \"2s\"", &[64; 4]));
-    let (point, own_disk) = (cluster.directory("n0").join("slow"), cluster.path("disk"));
-    let start_mounted = || start_with_slow_disk(&cluster, "n0", &own_disk);
-    cluster.kill(&["n0"]);
-    fs::rename(&point, &own_disk).unwrap();
-    fs::create_dir(&point).unwrap();
-    start_mounted();
-    cluster.await_redundancy(&[]);
+fn up_lets_nodes_rejoin_whatever_has_been_removed_even_if_the_controller_comes_later() {
+    let cluster = Cluster::start(&spec("rebuild_after = \"1h\"", &[64; 4]));
     cluster.store("resting", 16, "--copies 3 --stripe none");
-
-    cluster.kill(&["n0"]);
-    cluster.run("up --detach n0");
-    let is_missing = |status: &Value| disk(status, "n0", 0)["state"] == "missing";
-    cluster.await_status("the disk is missed", is_missing);
-    std::thread::sleep(Duration::from_secs(10));
-    assert!(is_missing(&cluster.json("status")), "the file beneath the mount point has been taken");
-
-    cluster.kill(&["n0"]);
-    fs::remove_file(own_disk.join("spindle-0")).unwrap();
-    start_mounted();
-    cluster.await_status("the blank disk is taken", |status| disk(status, "n0", 0)["state"] == "active");
-    cluster.await_redundancy(&[]);
+    for (name, part) in [("n0", ""), ("n1", "slow"), ("n2", "flash")] {
+        let before = node(&cluster.json("status"), name)["incarnation"].clone();
+        cluster.kill(&[name, "c0"]);
+        fs::remove_dir_all(cluster.directory(name).join(part)).unwrap();
+        cluster.run(&format!("up --detach {name}"));
+        cluster.run("up --detach c0");
+        cluster.await_status("the node uses its blank disks", |status| {
+            node(status, name)["incarnation"] != before
+                && (0..2).all(|it| disk(status, name, it)["state"] == "active")
+        });
+        cluster.await_redundancy(&[]);
+    }
     cluster.verify("g0", "resting");
 }
 
-/// This needs to mount too. Each new directory stands for a new file system.
 #[test]
-fn only_one_node_takes_a_blank_file_on_another_file_system_until_it_is_resumed() {
-    let cluster = Cluster::start(&spec("rebuild_after = \"2s\"", &[64; 5]));
-    let state = |status: &Value, name: &str| disk(status, name, 0)["state"].clone();
-    for name in ["n0", "n1"] {
-        let (point, own_disk) = (cluster.directory(name).join("slow"), cluster.path(name));
-        cluster.kill(&[name]);
-        fs::rename(&point, &own_disk).unwrap();
-        fs::create_dir(&point).unwrap();
-        let before = node(&cluster.json("status"), name)["incarnation"].clone();
-        start_with_slow_disk(&cluster, name, &own_disk);
-        cluster.await_status("the node is back", |status| {
-            node(status, name)["incarnation"] != before && node(status, name)["state"] == "up"
-        });
-        cluster.store(&format!("after-{name}"), 16, "--copies 3 --stripe none");
-
-        cluster.kill(&[name]);
-        fs::rename(&own_disk, cluster.path(&format!("former-{name}"))).unwrap();
-        fs::create_dir(&own_disk).unwrap();
-        start_with_slow_disk(&cluster, name, &own_disk);
-        cluster.await_status("the disk is missed", |status| state(status, name) == "missing");
-        cluster.await_status("n0 has its new disk", |status| state(status, "n0") == "active");
+fn up_gives_up_no_last_copies() {
+    let (cluster, names) = (Cluster::start(&spec("", &[64; 3])), ["n0", "n1", "n2"]);
+    cluster.store("resting", 16, "--copies 2 --stripe none");
+    cluster.kill(&names);
+    names.iter().for_each(|name| fs::rename(cluster.directory(name), cluster.path(name)).unwrap());
+    cluster.run("up --detach");
+    cluster.await_status("n0 waits", |status| status.to_string().contains("weir node rejoin n0"));
+    assert!(refuse(&mut cluster.command("node rejoin n0")).contains("--lose-data"));
+    for name in names {
+        for file in ["flash/journal", "slow/spindle-0"] {
+            fs::rename(cluster.path(name).join(file), cluster.directory(name).join(file)).unwrap();
+        }
     }
-    cluster.await_status("status says why n1 waits", |status| status.to_string().contains("node resume n0"));
-    std::thread::sleep(Duration::from_secs(10));
-    assert_eq!(state(&cluster.json("status"), "n1"), "missing");
-
-    cluster.run("node resume n0 --former-disks-gone");
-    cluster.await_status("n1 has its new disk", |status| state(status, "n1") == "active");
     cluster.await_redundancy(&[]);
-    cluster.verify("g0", "after-n0");
-}
-
-fn start_with_slow_disk(cluster: &Cluster, name: &str, directory: &Path) {
-    let mut up = Command::new("unshare");
-    up.args(["--mount", "sh", "-ec", r#"mount --bind "$0" "$1"; exec "$2" up --detach "$3""#]);
-    up.arg(directory).arg(cluster.directory(name).join("slow")).arg(weir().get_program()).arg(name);
-    succeed(up.env("WEIR_CLUSTER", cluster.path("cluster")).env_remove("WEIR_CREDENTIALS"));
+    cluster.verify("g0", "resting");
 }
 
 fn replace_disks_under_load(nodes: usize, replace_working_flash: impl FnOnce(&Cluster)) {

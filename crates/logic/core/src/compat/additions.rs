@@ -22,6 +22,12 @@ impl<const V: u8> Gate<V> {
         const { assert!(V <= VERSION || cfg!(test), "raise weir_core::compat::VERSION first") };
         if cluster.get() >= V { Ok(Self(())) } else { Err(NotSwitchedOn { needed: V, cluster }) }
     }
+
+    /// Opens the gate before the switch. This is only for a message that is never stored, and whose sender knows that
+    /// the receiver has this release, or can do without an answer from one that has the last.
+    pub fn early() -> Self {
+        Self(())
+    }
 }
 
 /// Marks the versions before this release's own. It runs in no cell that has not switched them on.

@@ -22,7 +22,7 @@ use std::sync::Arc;
 use bytes::{Bytes, BytesMut};
 use futures::TryFutureExt;
 use weir_host::device::{
-    BlockDevice, Completion, Devices, Durability, Reach, Site, Transfer, aligned_buffer, covering, is_aligned,
+    BlockDevice, Completion, Devices, Durability, Transfer, aligned_buffer, covering, is_aligned,
 };
 use weir_host::{Host, MAX_INLINE_BYTES};
 
@@ -147,18 +147,9 @@ impl BlockDevice for RealDevice {
         self.device.sector_bytes
     }
 
-    fn site(&self) -> Site {
-        self.device.site.clone()
-    }
-
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
         let (device, path) = (self.device.clone(), path.to_owned());
         Box::pin(in_pool(move || device.is_superseded_at(path.as_ref())))
-    }
-
-    fn reach_from(&self, path: &str) -> Completion<Reach> {
-        let (device, path) = (self.device.clone(), path.to_owned());
-        Box::pin(in_pool(move || device.reach_from(path.as_ref())))
     }
 
     fn has_blank_true_end(&self, bytes: usize) -> Completion<bool> {

@@ -3,38 +3,8 @@
 //! A disk's file that was created there would lie on the file system beneath. A node would store data in it, and the
 //! mount would then hide that data.
 
-use std::fs::{self, File};
-use std::os::fd::AsRawFd;
-use std::os::unix::fs::MetadataExt;
+use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::UNIX_EPOCH;
-
-use weir_host::device::Site;
-
-/// Describes the mount that an open file lies on, by which directory of its file system is mounted, and where. The
-/// directory matters in a container, which has its mount point whether or not the host has mounted the disk.
-pub fn site_of(file: &File) -> Option<Site> {
-    let about_file = fs::read_to_string(format!("/proc/self/fdinfo/{}", file.as_raw_fd())).ok()?;
-    let id = about_file.lines().find_map(|line| line.strip_prefix("mnt_id:"))?.trim();
-    let table = fs::read("/proc/self/mountinfo").ok()?;
-    String::from_utf8_lossy(&table).lines().find_map(|line| match line.split(' ').collect::<Vec<_>>()[..] {
-        [listed, _parent, _device, directory, point, ..] if listed == id => Some(Site::Mount {
-            place: format!("{directory} on {point}"),
-            file_system: file_system_of(file, point)?,
-        }),
-        _ => None,
-    })
-}
-
-/// Some file systems derive their identifier from the device's number, which a new disk inherits. So the directory that
-/// is mounted is described too.
-fn file_system_of(file: &File, point: &str) -> Option<String> {
-    let identifier = rustix::fs::fstatvfs(file).ok()?.f_fsid;
-    let root = fs::metadata(point.replace("\\040", " ")).ok().map(|root| (root.ino(), root.created().ok()));
-    let (number, created) = root.unwrap_or_default();
-    let created = created.and_then(|time| time.duration_since(UNIX_EPOCH).ok()).unwrap_or_default();
-    Some(format!("{identifier} {number} {}", created.as_nanos()))
-}
 
 /// Returns the mount point above `path` that `/etc/fstab` lists, and on which nothing is mounted.
 pub fn unmounted_above(path: &Path) -> Option<PathBuf> {

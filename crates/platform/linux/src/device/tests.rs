@@ -125,9 +125,8 @@ fn a_device_knows_when_its_path_leads_to_another() {
     with_each_engine(async |devices, scratch| {
         let (device, path) = (create(&*devices, scratch).await.unwrap(), scratch.join("made/on/demand"));
         assert!(!device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
-        assert_eq!(device.reach_from(path.to_str().unwrap()).await.unwrap(), Reach::AtItsPath);
         std::fs::remove_file(&path).unwrap();
-        assert_eq!(device.reach_from(path.to_str().unwrap()).await.unwrap(), Reach::Hidden);
+        assert!(device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
         std::fs::write(&path, "").unwrap();
         assert!(device.is_superseded_at(path.to_str().unwrap()).await.unwrap());
     });
@@ -141,9 +140,9 @@ fn a_device_knows_when_its_path_can_no_longer_be_followed() {
         let path = folder.join("demand").display().to_string();
         std::fs::rename(&folder, scratch.join("aside")).unwrap();
         std::fs::write(&folder, "").unwrap();
-        assert_eq!(device.reach_from(&path).await.unwrap(), Reach::Hidden);
+        assert!(device.is_superseded_at(&path).await.unwrap());
         std::fs::remove_file(&folder).unwrap();
         std::os::unix::fs::symlink(&folder, &folder).unwrap();
-        assert_eq!(device.reach_from(&path).await.unwrap(), Reach::Hidden);
+        assert!(device.is_superseded_at(&path).await.unwrap());
     });
 }

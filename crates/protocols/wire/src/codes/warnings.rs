@@ -159,8 +159,12 @@ codes! {
         /// A gateway reaches some nodes only through others.
         NodeLinkDead = "node_link_dead",
 
-        /// Nodes have come back on other disks, over which their own could still be mounted.
-        DisksInDoubt = "disks_in_doubt",
+        /// A node runs without the disks that are on record for it, and is not let in.
+        NodeWithoutItsDisks = "node_without_its_disks",
+        /// A node's flags name a disk that is not one of its own.
+        DiskNotAdded = "disk_not_added",
+        /// A disk that has failed or is missing may have data that cannot be read without it.
+        DiskHasLastCopies = "disk_has_last_copies",
         /// A disk has failed.
         DiskFailed = "disk_failed",
         /// A disk is missing.

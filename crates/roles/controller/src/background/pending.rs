@@ -165,6 +165,7 @@ impl Repairs {
         &self.crowded
     }
 
+    #[cfg(test)]
     pub fn unplaceable(&self) -> &BTreeSet<ExtentId> {
         &self.unplaceable
     }
@@ -303,10 +304,7 @@ impl Repairs {
             let is_in_place =
                 planned.to == planned.piece.node && !env.nodes.must_leave_its_node(extent, planned.piece);
             let is_in_maintenance = target.record.maintenance.is_some() && !target.is_up() && !is_in_place;
-            !env.nodes.must_move(extent, planned.piece)
-                || target.is_leaving()
-                || target.swap.is_in_doubt
-                || is_in_maintenance
+            !env.nodes.must_move(extent, planned.piece) || target.is_leaving() || is_in_maintenance
         };
         let plan_is_outdated =
             self.pending.get(&id).is_some_and(|repair| repair.moves.iter().any(is_outdated));

@@ -17,7 +17,7 @@ use weir_wire::status::NodeState;
 
 use crate::context::Context;
 use crate::extents::{is_open, slots};
-use crate::membership::{Membership, Node, PieceFault};
+use crate::membership::{Membership, PieceFault};
 
 #[derive(Default)]
 pub struct Salvages {
@@ -38,10 +38,6 @@ struct FormerPiece {
     node: NodeId,
     /// Whether its node had it when it was last asked.
     is_held: bool,
-}
-
-fn lacks_a_disk(node: &Node) -> bool {
-    node.disks.reports.iter().any(|disk| disk.state.is_lost())
 }
 
 pub fn formers_of(extent: &Extent) -> &[Former] {
@@ -86,7 +82,7 @@ impl Salvages {
 
     pub fn watch_disks(&mut self, cx: &Context, nodes: &Membership) {
         let since = |id| self.lacking_disks.get(&id).copied().unwrap_or(cx.now);
-        let lacking = nodes.iter().filter(|(_, node)| lacks_a_disk(node));
+        let lacking = nodes.iter().filter(|(_, node)| node.lacks_a_disk());
         self.lacking_disks = lacking.map(|(id, _)| (id, since(id))).collect();
         let overdue =
             self.lacking_disks.iter().filter(|&(_, &since)| cx.now - since >= cx.config.rebuild_after);
@@ -97,7 +93,7 @@ impl Salvages {
     pub(super) fn has_vanished(&self, nodes: &Membership, piece: Piece) -> bool {
         let node = &nodes[piece.node];
         node.faults.get(&piece.id) == Some(&PieceFault::Missing)
-            && (!lacks_a_disk(node) || self.overdue.contains(&piece.node))
+            && (!node.lacks_a_disk() || self.overdue.contains(&piece.node))
     }
 
     /// Follows a change of an extent's record. There is no `old` one when a term begins, and no `new` one after a deletion.

@@ -21,7 +21,7 @@ impl Membership {
         let had_them =
             |node: &&Node| node.record.former_disks.get().is_some_and(|former| former.contains(&beat.disk));
         let owner = others().find(|node| node.record.disk == beat.disk).or_else(|| others().find(had_them));
-        match owner.map(|node| (node.name(), node.record.forgotten)) {
+        match owner.map(|node| (node.name(), node.record.forgotten && node.pieces.is_empty())) {
             None => Ok(()),
             Some((owner, true)) => Err(format!(
                 "its disks are those of {owner}, which has been forgotten: erase them for it to join"

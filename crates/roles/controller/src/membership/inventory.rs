@@ -68,8 +68,12 @@ pub struct InventoryState {
     pub compared: Option<Incarnation>,
     /// Whether that comparison was made since the node was last suspect.
     current: bool,
-    /// The newest piece that the node had when it last returned on other disks, if that was in this term.
+    /// Whether it was made since pieces last went or came back with a disk.
+    has_seen_disks: bool,
+    /// The newest piece that the node had when it last got other disks or gave up its journal, if that was in this term.
     pub(super) emptied_up_to: Option<PieceId>,
+    /// The same, if its present disks were new to it then, so that they cannot have any such piece.
+    pub(super) blank_up_to: Option<PieceId>,
     serial: u64,
     /// While an inventory is under way, these are the pieces that have got their final length since it was asked for.
     /// It cannot check them.
@@ -83,6 +87,10 @@ impl InventoryState {
         self.current
     }
 
+    pub(super) fn has_seen_disks(&self) -> bool {
+        self.has_seen_disks
+    }
+
     pub(super) fn outdate(&mut self) {
         self.current = false;
         self.retake();
@@ -90,6 +98,7 @@ impl InventoryState {
 
     /// Has an inventory taken at once, and ignores one that is under way. The node stays as it is meanwhile.
     pub(super) fn retake(&mut self) {
+        self.has_seen_disks = false;
         self.too_new = None;
         self.due = Instant::default();
         self.interval = Duration::ZERO;
@@ -175,7 +184,7 @@ impl Membership {
         };
         let progress = &mut node.inventory;
         progress.compared = Some(piece_list.incarnation);
-        progress.current = true;
+        (progress.current, progress.has_seen_disks) = (true, true);
         progress.interval = (progress.interval * 4).clamp(FIRST_REPEAT, LONGEST_REPEAT);
         progress.due = now + progress.interval;
 

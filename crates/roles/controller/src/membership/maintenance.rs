@@ -89,11 +89,9 @@ impl Membership {
                 );
             }
             NodeState::Up => {
-                self.check_knows_of_drains(cx.now, None)
-                    .and_then(|()| self.can_do_without(volumes, extents, id))
-                    .map_err(|why| {
-                        why.reworded(|why| format!("{name} cannot be spared just now: {why}")).node(name)
-                    })?;
+                self.can_do_without(volumes, extents, id).map_err(|why| {
+                    why.reworded(|why| format!("{name} cannot be spared just now: {why}")).node(name)
+                })?;
             }
             NodeState::Suspect => {}
         }

@@ -188,24 +188,6 @@ impl Membership {
         ticket <= self.saved_by_quorum
     }
 
-    /// Whether that holds even if mounts then hide the disks of all nodes in doubt.
-    pub fn is_saved_beyond_doubt(&self, ticket: SaveTicket) -> bool {
-        let savers = self.sound_witnesses().filter(|node| node.seat.saved >= ticket);
-        self.is_saved(ticket)
-            && (self.witnesses().all(|node| !node.trust.is_asked_for())
-                || count_domains(savers) >= self.witness_quorum())
-    }
-
-    fn sound_witnesses(&self) -> impl Iterator<Item = &Node> {
-        self.witnesses().filter(|node| !node.trust.is_asked_for())
-    }
-
-    /// Whether a quorum is at hand only with nodes in doubt.
-    pub fn does_quorum_rest_on_doubt(&self, now: Instant) -> bool {
-        self.has_witnesses_at_hand(now)
-            && count_domains(self.sound_witnesses().filter(|node| node.answers(now))) < self.witness_quorum()
-    }
-
     /// Has witnesses save a metadata version from after all that has been decided so far.
     pub fn ask_to_save(&mut self, cx: &mut Context, cell: &CellInfo) -> SaveTicket {
         self.last_ticket.0 += 1;
@@ -350,17 +332,14 @@ impl Membership {
         [self.last_ticket].into_iter().chain(best.map(|node| node.seat.saved)).collect()
     }
 
-    /// Mounts may hide what nodes in doubt have saved, so those only make up for others that are not at hand.
     fn count_saves(&mut self, cx: &mut Context) {
         if self.has_recorders() {
             return;
         }
         let now = cx.now;
-        let (best, best_sound) = (self.saved_by(self.witnesses()), self.saved_by(self.sound_witnesses()));
-        let sound_at_hand = count_domains(self.sound_witnesses().filter(|node| node.is_at_hand(now)));
+        let best = self.saved_by(self.witnesses());
         let mut raise = |saved: &mut SaveTicket, domains: usize| {
-            let now_saved =
-                best.get(domains).copied().unwrap_or_default().min(best_sound[domains.min(sound_at_hand)]);
+            let now_saved = best.get(domains).copied().unwrap_or_default();
             cx.wake_if(now_saved > *saved);
             *saved = now_saved.max(*saved);
         };

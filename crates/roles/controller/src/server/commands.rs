@@ -17,7 +17,6 @@ use weir_wire::rpc::{Call, Responder};
 
 use super::Dispatcher;
 use super::leader::Leader;
-use crate::membership::{Membership, SaveTicket};
 use crate::state::ControllerState;
 
 /// Every caller has given up by then, or has asked again.
@@ -68,34 +67,11 @@ impl Commands<'_> {
         self.answer_when_saved(to, Result::is_ok, take);
     }
 
-    /// Does the same for a call that only changes a node's state. Nodes in doubt may be its witnesses, since it is how an
-    /// operator deals with them, and no data is lost with it.
-    pub fn answer_about_node<C, F>(&self, to: Responder<C>, take: impl FnOnce(Rc<Leader>) -> F)
-    where
-        C: Call<Reply = Outcome<()>>,
-        F: Future<Output = Outcome<()>> + 'static,
-    {
-        self.answer_when(to, Result::is_ok, Membership::is_saved, take);
-    }
-
     /// Answers with any kind of reply, from which `may_have_changed` tells whether there is something to save.
     pub fn answer_when_saved<C, T: 'static, F>(
         &self,
         to: Responder<C>,
         may_have_changed: fn(&T) -> bool,
-        take: impl FnOnce(Rc<Leader>) -> F,
-    ) where
-        C: Call<Reply = Answer<T>>,
-        F: Future<Output = Answer<T>> + 'static,
-    {
-        self.answer_when(to, may_have_changed, Membership::is_saved_beyond_doubt, take);
-    }
-
-    fn answer_when<C, T: 'static, F>(
-        &self,
-        to: Responder<C>,
-        may_have_changed: fn(&T) -> bool,
-        is_saved: IsSaved,
         take: impl FnOnce(Rc<Leader>) -> F,
     ) where
         C: Call<Reply = Answer<T>>,
@@ -109,9 +85,7 @@ impl Commands<'_> {
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
-                if may_have_changed(&outcome)
-                    && !is_saved_within(&leader, is_saved, HOLD_FOR_WITNESSES).await?
-                {
+                if may_have_changed(&outcome) && !is_saved_within(&leader, HOLD_FOR_WITNESSES).await? {
                     return Err(NotActive);
                 }
                 Ok(outcome)
@@ -134,7 +108,7 @@ impl Commands<'_> {
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
-                if outcome.is_ok() && !is_saved_within(&leader, Membership::is_saved, HOLD_FORCED).await? {
+                if outcome.is_ok() && !is_saved_within(&leader, HOLD_FORCED).await? {
                     return Ok(Err(refusal!(Unconfirmed, "{UNSAVED}")));
                 }
                 Ok(outcome)
@@ -153,11 +127,9 @@ impl Commands<'_> {
     }
 }
 
-type IsSaved = fn(&Membership, SaveTicket) -> bool;
-
-async fn is_saved_within(leader: &Rc<Leader>, is_saved: IsSaved, limit: Duration) -> Answer<bool> {
+async fn is_saved_within(leader: &Rc<Leader>, limit: Duration) -> Answer<bool> {
     let ticket = leader.decide(ControllerState::ask_to_save);
-    let saved = leader.wake.until(|| leader.look(|state| is_saved(state.nodes(), ticket)));
+    let saved = leader.wake.until(|| leader.look(|state| state.nodes().is_saved(ticket)));
     let is_saved = leader.unless_deposed(leader.host.timeout(limit, saved)).await?.is_ok();
     // Otherwise the witnesses may have validated a successor's store first.
     leader.confirmed(is_saved).await

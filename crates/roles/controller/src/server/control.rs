@@ -46,6 +46,9 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());
             to.reply(());
         }
+        ControlCall::WhichDisks(call, to) => {
+            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.which_disks(&call))))
+        }
         ControlCall::Heartbeat(call, to) => {
             let is_relayed = to.is_relayed();
             dispatcher.callers.borrow_mut().note_heartbeat(&call.profile.name, dispatcher.host.now());

@@ -4,6 +4,7 @@ mod admin;
 mod authorization;
 mod commands;
 mod control;
+mod disks;
 mod evictions;
 mod isolation;
 mod leader;

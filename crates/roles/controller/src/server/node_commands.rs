@@ -111,7 +111,7 @@ pub async fn run(leader: Rc<Leader>, node: NodeId, command: NodeCommand) {
         }
         NodeCommand::Disk(call) => {
             if let Some(Err(why)) = ask(&leader, node, &call, 0).await {
-                tracing::warn!(disk = call.path, why, "a node has not taken the disk at the path of its own");
+                tracing::warn!(disk = call.path, why, "a node has refused a drain that was ordered");
             }
         }
     }

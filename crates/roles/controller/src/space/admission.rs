@@ -574,8 +574,7 @@ impl SpaceAccounts {
             }
             shortage => shortage.unwrap_or((now, deficit_bytes)),
         };
-        let is_recoverable =
-            has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes) || nodes.have_spindles_astray();
+        let is_recoverable = has_domains && (1..=hoped_for_bytes).contains(&deficit_bytes);
         let may_wait = now - since < if is_recoverable { TIMEOUT_WHILE_RECOVERING } else { TIMEOUT };
         let must_wait =
             may_wait || backlog.awaits_nodes || backlog.is_listing_wide_extents || backlog.is_halted;

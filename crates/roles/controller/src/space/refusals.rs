@@ -70,14 +70,7 @@ impl SpaceAccounts {
     }
 
     /// Notes that an extent could not be placed. Returns whether the clients that wait for it are to be refused.
-    pub fn gives_up(
-        &mut self,
-        now: Instant,
-        nodes: &Membership,
-        extents: &Extents,
-        policy: Policy,
-        purpose: Purpose,
-    ) -> bool {
+    pub fn gives_up(&mut self, now: Instant, extents: &Extents, policy: Policy, purpose: Purpose) -> bool {
         let index = match purpose {
             Purpose::Gc => 0,
             Purpose::Trims => 1,
@@ -89,11 +82,7 @@ impl SpaceAccounts {
             self.pending_free_bytes - self.written_off_bytes + self.building_bytes + extents.open_raw_bytes();
         let is_hopeless = self.domains < policy.copies().into()
             || (level.free_bytes <= level.checkpoint_bytes() && under_way_bytes == 0);
-        let timeout = if is_hopeless && !nodes.have_spindles_astray() {
-            TIMEOUT_WITHOUT_ROOM
-        } else {
-            TIMEOUT_WHILE_RECOVERING
-        };
+        let timeout = if is_hopeless { TIMEOUT_WITHOUT_ROOM } else { TIMEOUT_WHILE_RECOVERING };
         let best_bytes = i128::from(level.free_bytes) - i128::from(self.deficit_bytes);
 
         let wait = &mut self.waits[Self::index_of(policy.copies())].0[index];

@@ -5,12 +5,10 @@
 //! room away. A loss can, and none is kept for what a rollback shares anew. Admission then stops these trims before
 //! they take the room of overwrites.
 
-use std::borrow::Cow;
-
 use weir_core::size::Size;
 use weir_core::{NodeId, Policy, Scheme, VolumeId};
 use weir_placement::Refusal;
-use weir_placement::{Availability, OWN_MAP_BYTES, SpaceMap, shared_trim_bytes};
+use weir_placement::{OWN_MAP_BYTES, SpaceMap, shared_trim_bytes};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::SpaceAccounts;
@@ -85,41 +83,23 @@ impl SpaceAccounts {
         Ok(())
     }
 
-    pub fn check_can_drain(
-        &self,
-        volumes: &Volumes,
-        node: NodeId,
-        without: &[NodeId],
-    ) -> Result<(), AdminError> {
-        let map = self.map_without(without);
-        map.can_drain(node).map_err(with_code)?;
+    pub fn check_can_drain(&self, volumes: &Volumes, node: NodeId) -> Result<(), AdminError> {
+        self.map.can_drain(node).map_err(with_code)?;
         // A dry run is slow. The node's pieces cost at most their own size, and as much again in headroom.
         let most_lost_bytes = 2 * self.map.capacity_bytes_of(node);
         let is_ample = |copies| {
             self.room_for_trims(copies)
                 .is_none_or(|bytes| self.level(copies).free_bytes >= bytes.saturating_add(most_lost_bytes))
         };
-        match without.is_empty() && volumes.copies_in_use().all(is_ample) {
+        match volumes.copies_in_use().all(is_ample) {
             true => Ok(()),
-            false => self.check_leaves_room_for_trims(volumes, &map.after_drain(node).0),
+            false => self.check_leaves_room_for_trims(volumes, &self.map.after_drain(node).0),
         }
     }
 
-    pub fn check_can_shrink(
-        &self,
-        volumes: &Volumes,
-        node: NodeId,
-        bytes: u64,
-        without: &[NodeId],
-    ) -> Result<(), AdminError> {
-        let afterwards = self.map_without(without).after_shrinking(node, bytes).map_err(with_code)?;
+    pub fn check_can_shrink(&self, volumes: &Volumes, node: NodeId, bytes: u64) -> Result<(), AdminError> {
+        let afterwards = self.map.after_shrinking(node, bytes).map_err(with_code)?;
         self.check_leaves_room_for_trims(volumes, &afterwards)
-    }
-
-    fn map_without(&self, nodes: &[NodeId]) -> Cow<'_, SpaceMap> {
-        let mut map = Cow::Borrowed(&self.map);
-        nodes.iter().for_each(|&node| map.to_mut().set_availability(node, Availability::Gone));
-        map
     }
 
     fn check_leaves_room_for_trims(

@@ -6,7 +6,7 @@ use weir_core::compat::ClusterVersion;
 use weir_core::{Epoch, ExtentId, NodeId, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::AdminError;
-use weir_wire::admin::{CapVolume, ChangeAttachments, CommandDisk, EvictClients, ExtentReport, GrowVolume};
+use weir_wire::admin::{CapVolume, ChangeAttachments, EvictClients, ExtentReport, GrowVolume};
 use weir_wire::control::{
     AskForHandOver, Cursor, Join, LookedUp, Lookup, PollId, Refusal, Release, ReportClients, ReportExpiries,
 };
@@ -78,14 +78,6 @@ impl ControllerState {
 
     pub fn list_extents(&self, after: Option<ExtentId>) -> Vec<ExtentReport> {
         self.extents.list_extents(&self.nodes, after)
-    }
-
-    pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, AdminError> {
-        self.nodes.admit_disk_command(self.cx.now, &self.volumes, &self.space, call)
-    }
-
-    pub fn forget_ordered_drain(&mut self, id: NodeId, path: &str) {
-        self.nodes.forget_ordered_drain(id, path)
     }
 
     pub fn note_path_of_node(&mut self, name: &str, is_relayed: bool) {

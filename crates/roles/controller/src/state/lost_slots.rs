@@ -76,7 +76,7 @@ impl ControllerState {
         let mut nodes = self.nodes_with_hope(self.jobs.salvages.harmed().iter().copied());
         match nodes.any(|node| self.nodes[node].name() == name) {
             true => Err(refusal!(LastCopy,
-                "{name} may have the last copy of blocks that are lost: start it, or add --lose-data to give those up"
+                "{name} may have the last copy of blocks that are lost: start it with all its disks, or add --lose-data to give those up"
             ).node(name)),
             false => Ok(()),
         }

@@ -7,6 +7,7 @@
 mod background;
 mod calls;
 mod directory;
+mod disks;
 mod evictions;
 mod extents;
 mod log;
@@ -180,7 +181,6 @@ impl ControllerState {
         self.space.evaluate_stripes(&self.volumes, &self.versions);
         self.inherit_extents();
         self.distrust_extents_of_earlier_restores();
-        self.review_doubts();
         self.measure_members();
         self.space.note_fault(self.cx.now);
         self.review_validation();

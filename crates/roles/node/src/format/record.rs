@@ -87,6 +87,8 @@ pub struct Membership {
     #[serde(deserialize_with = "counter")]
     pub revision: u64,
     pub members: Vec<Member>,
+    /// How often commands have added or removed a member. The controller turns away a list that is older than its own.
+    pub list_changes: Added<10, u64>,
     /// The flash device whose journal is in use.
     pub journal: Option<DeviceId>,
     /// The latest incarnations, back to the last time that a device was given up or found to be rolled back.
@@ -109,7 +111,7 @@ pub struct Member {
     /// been rolled back. From version 9 on, flash has here the sequence after which the journal moved to it.
     #[serde(deserialize_with = "counter")]
     pub covered_sequence: u64,
-    /// For a file, the mount on which it was last found.
+    /// Only version 9 sets or reads this.
     pub mount: Added<9, Mount>,
     /// For flash, the incarnation that had read its journal and moved that away.
     pub left_by: Added<9, Incarnation>,

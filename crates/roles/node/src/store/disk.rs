@@ -10,7 +10,6 @@ use weir_device::{Device, Tier};
 use weir_host::{Instant, Signal, Task};
 
 use super::checkpoint::TableCursor;
-use super::stand_ins::StandIn;
 use crate::format::{DeviceId, FlashGeometry, Label, SpindleGeometry};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
@@ -20,8 +19,8 @@ pub enum Condition {
     Full(String),
     ReadOnly(String),
     Failed(String),
-    /// The disk could not be read or formatted when the store was opened, so the catalog does not know all
-    /// that is on it.
+    /// What was at its path when the store was opened could not be read, or was no member. So the catalog does not
+    /// know all that is on the disk.
     Unusable(String),
     Missing,
 }
@@ -36,11 +35,10 @@ pub struct Disk {
     pub condition: RefCell<Condition>,
     /// The secret in its label.
     pub secret: Cell<Option<DeviceId>>,
-    pub stand_in: Cell<Option<StandIn>>,
-    /// The place of the mount that the controller has on record for its path, if a blank file has been found there.
-    pub confirmed_place: Cell<Option<u32>>,
+    /// The identity in the label of an unusable device, if that is not the node's.
+    pub stranger: Option<DiskId>,
     pub is_draining: Cell<bool>,
-    /// Its path led elsewhere or nowhere at the last look, so the next start would not find it.
+    /// Its path led elsewhere or nowhere at the last look, so the next start would miss it.
     pub is_astray: Cell<bool>,
     /// This is set from a failure until the device has passed a check. Nothing else writes to it meanwhile.
     pub is_suspended: Cell<bool>,
@@ -90,8 +88,7 @@ impl Disk {
             device: None,
             condition: RefCell::new(Condition::Missing),
             secret: Cell::new(None),
-            stand_in: Cell::new(None),
-            confirmed_place: Cell::new(None),
+            stranger: None,
             is_draining: Cell::new(false),
             is_astray: Cell::new(false),
             is_suspended: Cell::new(false),
@@ -127,11 +124,6 @@ impl Disk {
 
     pub fn is_working(&self) -> bool {
         *self.condition.borrow() == Condition::Working
-    }
-
-    /// Whether it gets nothing new, and is being emptied. A drain lasts, but a disk is astray only until its path is back.
-    pub fn is_leaving(&self) -> bool {
-        self.is_draining.get() || self.is_astray.get()
     }
 
     pub fn is_readable(&self) -> bool {

@@ -4,6 +4,7 @@ use weir_device::{DeviceConfig, LocalDisks, Tier};
 use weir_node::DiskError;
 use weir_wire::disk::{DiskAction, DiskState};
 use weir_wire::node::{NodeError, RecordMetadataVersion};
+use weir_wire::rejoin::Leave;
 use weir_world::{DiskFaults, Drive};
 
 use crate::disks::{
@@ -65,58 +66,46 @@ fn a_blank_disk_that_appears_first_founds_no_new_node() {
 
         old.iter().for_each(Drive::revive);
         rig.restart();
-        assert_eq!((whole_pieces(&rig), state_of(&rig, "new")), (vec![0, 1, 2], DiskState::Active));
+        assert_eq!(whole_pieces(&rig), [0, 1, 2]);
+        assert!(is_blank(&rig.drives("new")[0]));
     }
 }
 
 /// It has the node's label, but no list of the node's disks.
 #[test]
 fn spare_flash_that_appears_first_does_not_pass_for_the_node() {
-    let mut rig = with_two_flash_devices();
-    let (identity, others) = (rig.next_heartbeat().disk, drives_but(&rig, OTHER_FLASH));
-    append_three_and_lose_power(&rig);
-    others.iter().for_each(Drive::unplug);
-    assert!(matches!(refusal(&rig), DiskError::Incomplete { .. }));
+    for hide in [Drive::unplug, Drive::unmount] {
+        let mut rig = with_two_flash_devices();
+        rig.record_disks();
+        let others = drives_but(&rig, OTHER_FLASH);
+        append_three_and_lose_power(&rig);
+        others.iter().for_each(hide);
+        rig.config.format_foreign = true;
+        rig.start();
+        rig.world.run_for(20 * SECOND);
+        assert!(rig.controller.last_heartbeat.borrow().is_none());
+        assert!(others.iter().all(|drive| drive.is_unplugged() || is_blank(&drive.at_its_path())));
 
-    others.iter().for_each(Drive::revive);
-    let images: Vec<_> = others.iter().map(Drive::image).collect();
-    others.iter().for_each(Drive::wipe);
-    rig.restart();
-    assert_ne!(rig.next_heartbeat().disk, identity);
-
-    rig.process.lose_power();
-    others.iter().zip(&images).for_each(|(drive, image)| drive.restore(image));
-    rig.restart();
-    assert_eq!((rig.next_heartbeat().disk, whole_pieces(&rig)), (identity, vec![0, 1, 2]));
+        others.iter().for_each(Drive::revive);
+        rig.next_heartbeat();
+        assert_eq!((whole_pieces(&rig), state_of(&rig, OTHER_FLASH)), (vec![0, 1, 2], DiskState::Active));
+    }
 }
 
 #[test]
-fn starts_on_blank_files_leave_spare_flash_as_it_is_however_much_there_is() {
+fn a_node_that_may_rejoin_by_overwriting_formats_disks_that_hold_something_else() {
     let mut rig = Rig::small(1);
-    let (identity, late) = (rig.next_heartbeat().disk, rig.drives(""));
-    let spares = Vec::from_iter((0..=late.len()).map(|number| format!("spare-{number}")));
-    for path in spares.iter().cloned() {
-        rig.config.disks.push(DeviceConfig {
-            path,
-            tier: Tier::Flash,
-            file_bytes: Some(1 << 20),
-            stand_in: None,
-        });
-    }
-    rig.restart();
-    append_three_and_lose_power(&rig);
-    late.iter().for_each(Drive::lift);
-    let others = [(); 2].map(|()| {
-        rig.restart();
-        rig.next_heartbeat().disk
-    });
-    assert!(others[0] != identity && others[1] == others[0]);
-
+    rig.record_disks();
     rig.process.lose_power();
-    late.iter().for_each(Drive::revive);
-    rig.restart();
-    assert_eq!((rig.next_heartbeat().disk, whole_pieces(&rig)), (identity, vec![0, 1, 2]));
-    assert!(spares.iter().all(|path| state_of(&rig, path) == DiskState::Active));
+    rig.drives("").iter().for_each(|drive| drive.overwrite(0, &[7; 8192]));
+    let are_untouched =
+        |rig: &Rig| Vec::from_iter(rig.drives("").iter().map(|drive| drive.read(0, 512) == [7; 512]));
+    rig.start();
+    rig.world.run_for(20 * SECOND);
+    assert!(!are_untouched(&rig).contains(&false));
+    rig.controller.recorded.borrow_mut().as_mut().unwrap().leave = Some(Leave { overwrite: true });
+    rig.world.run_for(2 * SECOND);
+    assert!(!are_untouched(&rig).contains(&true));
 }
 
 /// Returns a node with one spindle and one flash device, which has once started on the files beneath their mounts.
@@ -124,21 +113,22 @@ fn with_stray_files() -> Rig {
     let disks = LocalDisks { capacity_bytes: 16 << 20, spindles: 1, flash_bytes: 2 << 20 };
     let mut rig = Rig::new(1, config_of(disks, false));
     append_three_and_lose_power(&rig);
-    rig.drives("").iter().for_each(Drive::lift);
+    rig.drives("").iter().for_each(Drive::unmount);
     rig.restart();
     rig.world.run_for(10 * SECOND);
     rig.process.lose_power();
     rig.drives("").iter().for_each(Drive::revive);
     rig.restart();
+    rig.record_disks();
     rig
 }
 
 #[test]
-fn a_stray_flash_file_does_not_outvote_the_node_s_spindle() {
+fn a_stray_flash_file_does_not_pass_for_the_node() {
     let mut rig = with_stray_files();
     let identity = rig.next_heartbeat().disk;
     rig.process.lose_power();
-    rig.flash().lift();
+    rig.flash().unmount();
     rig.restart();
     assert_eq!(rig.next_heartbeat().disk, identity);
 }
@@ -149,7 +139,7 @@ fn a_node_that_started_between_its_own_disks_and_stray_files_takes_its_own_once_
         let mut rig = with_stray_files();
         let (identity, drives) = (rig.next_heartbeat().disk, rig.drives(late));
         rig.process.lose_power();
-        drives.iter().for_each(Drive::lift);
+        drives.iter().for_each(Drive::unmount);
         rig.config.format_foreign = format_foreign;
         rig.restart();
         rig.world.run_for(20 * SECOND);
@@ -166,9 +156,9 @@ fn a_node_keeps_its_own_disks_when_their_mount_goes() {
     let mut rig = with_stray_files();
     let identity = rig.next_heartbeat().disk;
     rig.process.lose_power();
-    rig.flash().lift();
+    rig.flash().unmount();
     rig.restart();
-    rig.drives("slow").iter().for_each(Drive::lift);
+    rig.drives("slow").iter().for_each(Drive::unmount);
     rig.world.run_for(20 * SECOND);
     assert_eq!(rig.next_heartbeat().disk, identity);
 }
@@ -177,51 +167,10 @@ fn a_node_keeps_its_own_disks_when_their_mount_goes() {
 fn a_node_takes_no_file_beneath_a_mount_that_has_gone_even_at_a_command() {
     let rig = with_stray_files();
     rig.world.run_for(20 * SECOND);
-    rig.drives("slow").iter().for_each(Drive::lift);
+    rig.drives("slow").iter().for_each(Drive::unmount);
     let path = rig.config.disks.iter().find(|disk| disk.tier == Tier::Slow).unwrap().path.clone();
     let add = DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: true };
     assert!(command(&rig, &path, add).is_err_and(|why| why.contains("bring its mount or link back")));
-}
-
-#[test]
-fn no_disk_is_added_while_the_next_start_would_find_none_that_names_it() {
-    let rig = Rig::small(1);
-    rig.world.run_for(20 * SECOND);
-    let drives = [rig.drives("slow"), rig.drives(FLASH)].concat();
-    drives.iter().for_each(Drive::lift);
-    let add =
-        DiskAction::Add { tier: Tier::Slow, file_bytes: Some(drives[0].size_bytes()), overwrite: false };
-    assert!(command(&rig, "slow/other", add).unwrap_err().contains("no longer leads"));
-}
-
-#[test]
-fn an_added_disk_does_not_stay_active_while_the_next_start_would_find_none_that_names_it() {
-    let rig = Rig::small(1);
-    let drives = [rig.drives("slow"), rig.drives(FLASH)].concat();
-    add(&rig, "other/spindle", Tier::Slow, drives[0].size_bytes());
-    rig.world.run_for(20 * SECOND);
-    drives.iter().for_each(Drive::lift);
-    let add =
-        DiskAction::Add { tier: Tier::Slow, file_bytes: Some(drives[0].size_bytes()), overwrite: false };
-    assert!(command(&rig, "other/second", add).is_err_and(|why| why.contains("no longer leads")));
-    assert_eq!(state_of(&rig, "other/spindle"), DiskState::Draining);
-}
-
-// L3: once the disks that the flags name have been removed, none of them is astray.
-#[test]
-#[should_panic(expected = "no start would find it")]
-fn an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed() {
-    let rig = Rig::small(1);
-    let size_bytes = rig.drives(SPINDLE)[0].size_bytes();
-    add(&rig, "other/spindle", Tier::Slow, size_bytes);
-    add(&rig, "other/flash", Tier::Flash, rig.drives(FLASH)[0].size_bytes());
-    for disk in &rig.config.disks {
-        command(&rig, &disk.path, DiskAction::Drain).unwrap();
-        rig.world.run_for(20 * SECOND);
-        command(&rig, &disk.path, DiskAction::Remove).unwrap();
-    }
-    rig.world.run_for(20 * SECOND);
-    assert_ne!(state_of(&rig, "other/spindle"), DiskState::Active, "no start would find it");
 }
 
 #[test]
@@ -229,8 +178,9 @@ fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
     for (old, new, tier) in [(FLASH, OTHER_FLASH, Tier::Flash), (SPINDLE, "slow/other", Tier::Slow)] {
         let mut rig = Rig::small(1);
         let drive = rig.drives(old).remove(0);
-        drive.lift();
+        drive.unmount();
         add(&rig, new, tier, drive.size_bytes());
+        command(&rig, old, DiskAction::Drain).unwrap();
         rig.world.run_for(20 * SECOND);
         command(&rig, old, DiskAction::Remove).unwrap();
         assert_eq!(state_of(&rig, new), DiskState::Active);
@@ -241,86 +191,20 @@ fn a_disk_whose_mount_has_gone_is_replaced_by_one_at_a_new_path() {
     }
 }
 
-/// Returns a node that has started on a stray file for its dead spindle, and the path at which a blank disk now hides that.
-fn with_hidden_spindle() -> (Rig, String) {
-    let mut rig = with_stray_files();
-    let spindle = rig.drives("slow").remove(0);
-    rig.process.lose_power();
-    spindle.lift();
-    rig.restart();
-    spindle.wipe();
-    spindle.revive();
-    rig.world.run_for(20 * SECOND);
-    let path = rig.config.disks.iter().find(|disk| disk.tier == Tier::Slow).unwrap().path.clone();
-    (rig, path)
-}
-
 #[test]
-fn a_disk_that_is_added_over_a_file_in_service_takes_its_place() {
-    let (mut rig, spindle) = with_hidden_spindle();
-    let add =
-        |path, tier, overwrite| command(&rig, path, DiskAction::Add { tier, file_bytes: None, overwrite });
-    assert!(add(FLASH, Tier::Flash, true).is_err_and(|why| why.contains("no longer leads")));
-    (0..2).for_each(|_| add(&spindle, Tier::Slow, false).unwrap());
-    add(FLASH, Tier::Flash, true).unwrap();
-    rig.put(7, 10).unwrap();
-    rig.world.run_for(20 * SECOND);
-    rig.restart();
-    assert_eq!(whole_pieces(&rig), [7]);
-    assert!(rig.next_heartbeat().disks.each.iter().all(|disk| disk.state == DiskState::Active));
-}
-
-#[test]
-fn a_file_that_a_blank_mount_hides_is_not_reported_as_active() {
-    let (rig, spindle) = with_hidden_spindle();
-    assert_ne!(state_of(&rig, &spindle), DiskState::Active, "a hidden file is reported as active");
-}
-
-/// A disk that turns up makes the node open its store again, which must not forget what is hidden.
-#[test]
-fn a_hidden_disk_takes_nothing_that_the_next_start_will_miss() {
-    for (path, is_reopened) in [(SPINDLE, false), (SPINDLE, true), (FLASH, false), (FLASH, true)] {
+fn a_hidden_disk_is_reported_until_its_path_leads_to_it_again_and_is_not_replaced() {
+    for (path, tier) in [(SPINDLE, Tier::Slow), (FLASH, Tier::Flash)] {
         let mut rig = Rig::small(1);
-        let late = rig.drives("slow/spindle-2").remove(0);
-        if is_reopened {
-            late.unplug();
-            rig.restart();
-        }
+        let hidden = rig.drives.cover(path);
         (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
-        rig.drives.cover(path);
         rig.world.run_for(6 * SECOND);
-        late.revive();
-        let before = rig.incarnation();
-        while is_reopened && rig.next_heartbeat().incarnation == before {}
-        assert_eq!((state_of(&rig, path), whole_pieces(&rig)), (DiskState::Draining, vec![0, 1, 2]));
-
-        let continued = Vec::from_iter((0..3).filter(|&piece| rig.append(piece, 20, 10..20).is_ok()));
-        let appended = Vec::from_iter((3..9).filter(|&piece| rig.append(piece, 20, 0..10).is_ok()));
-        (9..15).for_each(|piece| rig.put(piece, 10).unwrap());
-        assert_eq!(appended.len(), if path == FLASH { 0 } else { 6 });
-        rig.process.lose_power();
-        rig.restart();
-        continued.into_iter().for_each(|piece| rig.read(piece, 10..20).unwrap());
-        appended.into_iter().chain(9..15).for_each(|piece| rig.read(piece, 0..10).unwrap());
-    }
-}
-
-#[test]
-fn a_hidden_disk_is_in_service_again_once_its_path_leads_to_it() {
-    for path in [SPINDLE, FLASH] {
-        let mut rig = Rig::small(1);
-        let (before, hidden) = (rig.next_heartbeat(), rig.drives.cover(path));
-        (0..3).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
-        rig.world.run_for(20 * SECOND);
-        let during = rig.next_heartbeat().disks;
-        assert_eq!(
-            (during.refuses_new_data, during.evacuating.len()),
-            (path == FLASH, (path == SPINDLE).into())
-        );
+        assert_eq!(rig.next_heartbeat().disks.astray.get().unwrap(), &[path]);
+        let add = DiskAction::Add { tier, file_bytes: None, overwrite: true };
+        assert!(command(&rig, path, add).unwrap_err().contains("no longer leads"));
 
         rig.drives.uncover(path, hidden);
         rig.world.run_for(6 * SECOND);
-        assert_eq!((rig.next_heartbeat().profile, state_of(&rig, path)), (before.profile, DiskState::Active));
+        assert!(rig.next_heartbeat().disks.astray.get().unwrap().is_empty());
         (3..6).for_each(|piece| rig.append(piece, 20, 0..10).unwrap());
         rig.process.lose_power();
         rig.restart();
@@ -334,7 +218,7 @@ fn full() -> DiskFaults {
 
 /// Some slots are only in the journal, since their spindle takes no writes for a while.
 #[test]
-fn flash_that_is_added_over_a_full_or_read_only_journal_does_not_cost_its_slots() {
+fn flash_that_is_added_for_a_hidden_full_or_read_only_journal_does_not_cost_its_slots() {
     let read_only = DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() };
     for faults in [full(), read_only] {
         let mut rig = Rig::small(1);
@@ -345,12 +229,16 @@ fn flash_that_is_added_over_a_full_or_read_only_journal_does_not_cost_its_slots(
         rig.world.run_for(SECOND);
 
         rig.drives.cover(FLASH);
-        let add = DiskAction::Add { tier: Tier::Flash, file_bytes: None, overwrite: false };
-        (0..2).for_each(|_| command(&rig, FLASH, add).unwrap());
+        let addition = DiskAction::Add { tier: Tier::Flash, file_bytes: None, overwrite: false };
+        assert!(command(&rig, FLASH, addition).unwrap_err().contains("no longer leads"));
+        add(&rig, OTHER_FLASH, Tier::Flash, rig.flash().size_bytes());
+        command(&rig, FLASH, DiskAction::Drain).unwrap();
         rig.world.run_for(20 * SECOND);
         rig.set_faults(SPINDLE, DiskFaults::default());
         rig.world.run_for(30 * SECOND);
         assert_eq!((whole_pieces(&rig), rig.next_heartbeat().trouble), (Vec::from_iter(0..6), None));
+        command(&rig, FLASH, DiskAction::Remove).unwrap();
+        rig.flash().unplug();
         rig.append(7, 20, 0..10).unwrap();
         rig.process.lose_power();
         rig.restart();

@@ -6,12 +6,13 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
-use weir_core::compat::ClusterVersion;
+use weir_core::compat::{ClusterVersion, Gate};
 use weir_core::{Heat, Incarnation, MetadataVersion, PieceId, Promotion, StoreId, TermNonce, slot};
 use weir_device::{LocalDisks, StandInModel};
 use weir_node::Config;
-use weir_wire::control::{ControlCall, Heartbeat, HeartbeatReply, Settings};
+use weir_wire::control::{ControlCall, Heartbeat, HeartbeatReply, Refusal, Settings};
 use weir_wire::node::*;
+use weir_wire::rejoin::RecordedDisks;
 use weir_wire::rpc::{self, Call, Link, Pending};
 use weir_world::{DiskFaults, Drive, Drives, Process, World};
 
@@ -62,6 +63,8 @@ pub fn slots(piece: u64, indices: Range<u32>) -> Bytes {
 #[derive(Default)]
 pub struct Controller {
     pub last_heartbeat: RefCell<Option<Heartbeat>>,
+    /// What it answers a node that asks which disks are its own.
+    pub recorded: RefCell<Option<RecordedDisks>>,
     pub holds_back: Cell<bool>,
     pub cluster_version: Cell<ClusterVersion>,
     /// How far its store has come beyond the first revision.
@@ -97,7 +100,13 @@ impl Rig {
         controller.cluster_version.set(version);
         let (host, heard) = (world.host(), controller.clone());
         host.spawn(rpc::serve(host.clone(), host.listen("test:1").unwrap(), move |call, _| {
+            if let ControlCall::WhichDisks(_, responder) = call {
+                return responder.reply(Ok(heard.recorded.borrow().clone()));
+            }
             let ControlCall::Heartbeat(heartbeat, responder) = call else { return };
+            if heard.recorded.borrow().as_ref().is_some_and(|it| it.identity != heartbeat.disk) {
+                return responder.reply(Ok(Err(Refusal::OtherDisks(Gate::early()))));
+            }
             heard.last_heartbeat.replace(Some(heartbeat));
             let settings = Settings {
                 cluster_version: heard.cluster_version.get(),
@@ -152,6 +161,17 @@ impl Rig {
             }
         }
         panic!("the node is silent");
+    }
+
+    /// From now on the controller turns the node away if it has other disks than now.
+    pub fn record_disks(&self) {
+        let identity = self.next_heartbeat().disk;
+        self.controller.recorded.replace(Some(RecordedDisks {
+            identity,
+            paths: vec![],
+            list_changes: None,
+            leave: None,
+        }));
     }
 
     pub fn incarnation(&self) -> Incarnation {

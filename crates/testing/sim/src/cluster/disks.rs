@@ -1,17 +1,24 @@
 //! What an operator does to single disks while their node runs.
 
-use weir_core::checksum;
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_core::compat::{Added, Gate};
 use weir_wire::AdminError;
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, Tier};
-use weir_world::Drive;
+use weir_wire::rejoin::RejoinNode;
+use weir_world::Process;
 
 use super::{Cluster, Machine};
-use crate::check::liveness::ANSWERED_WITHIN;
+
+const REJOIN_PAUSE: Duration = Duration::from_millis(200);
+const REJOIN_ANSWERED_WITHIN: Duration = Duration::from_secs(2);
 
 fn command(node: usize, path: &str, action: DiskAction) -> CommandDisk {
     tracing::info!("{action:?} for {path} of n{node}");
-    CommandDisk { node: Machine::Node(node).to_string(), command: DiskCommand { path: path.into(), action } }
+    let command = DiskCommand { path: path.into(), action };
+    CommandDisk { node: Machine::Node(node).to_string(), command, even_with_last_copies: Added::default() }
 }
 
 fn tier_of(path: &str) -> Tier {
@@ -22,14 +29,49 @@ fn addition_of(path: &str) -> DiskAction {
     DiskAction::Add { tier: tier_of(path), file_bytes: None, overwrite: false }
 }
 
-/// Returns the node's identity from the first intact copy of a drive's label.
-fn node_in_label(drive: &Drive) -> Option<Vec<u8>> {
-    let is_intact =
-        |copy: &&[u8]| copy.starts_with(b"WEIRNODE") && checksum(&copy[..508]).to_le_bytes() == copy[508..];
-    drive.read(0, 8192).chunks(512).find(is_intact).map(|copy| copy[12..20].to_vec())
+fn rejoining(node: usize, even_with_last_copies: bool) -> RejoinNode {
+    RejoinNode {
+        gate: Gate::early(),
+        name: Machine::Node(node).to_string(),
+        overwrite: true,
+        even_with_last_copies,
+    }
 }
 
 impl Cluster {
+    /// Gives `weir node rejoin`.
+    pub fn rejoin(&self, node: usize, even_with_last_copies: bool) -> Result<Vec<AdminError>, AdminError> {
+        tracing::info!("letting n{node} rejoin");
+        self.ask_cell(self.shape.cell_of(node), &rejoining(node, even_with_last_copies))
+    }
+
+    /// Gives `weir disk remove --lose-data`.
+    pub fn give_up_disk(&self, node: usize, path: &str) -> Result<(), AdminError> {
+        let even_with_last_copies = Added::new(Gate::early(), ());
+        self.ask_cell(
+            self.shape.cell_of(node),
+            &CommandDisk { even_with_last_copies, ..command(node, path, DiskAction::Remove) },
+        )
+    }
+
+    /// Whoever has replaced a node's disks gives the command when they start it, and repeats it until it is carried out.
+    pub(super) fn rejoin_if_replaced(&self, node: usize, process: &Process) {
+        let Some(&are_gone) = self.replaced.borrow().get(&node) else { return };
+        let (host, controllers) = (self.world.host(), self.cells[self.shape.cell_of(node)].clone());
+        let (replaced, process, call) = (self.replaced.clone(), process.clone(), rejoining(node, are_gone));
+        self.world.host().spawn(async move {
+            while process.is_alive() {
+                if let Ok(Ok(_)) = controllers.try_each(&call, REJOIN_ANSWERED_WITHIN).await
+                    && process.is_alive()
+                {
+                    replaced.borrow_mut().remove(&node);
+                    return;
+                }
+                host.sleep(REJOIN_PAUSE).await;
+            }
+        });
+    }
+
     pub fn command_disk(&self, node: usize, path: &str, action: DiskAction) -> Result<(), AdminError> {
         self.ask_cell(self.shape.cell_of(node), &command(node, path, action))
     }
@@ -55,6 +97,13 @@ impl Cluster {
         self.disks[node].cover(path);
     }
 
+    /// Both nodes lose power, and each gets the other's drive at the path.
+    pub fn swap_disks(&self, nodes: [usize; 2], path: &str) {
+        tracing::info!("swapping {path} of {nodes:?}");
+        nodes.into_iter().for_each(|node| self.process(Machine::Node(node)).lose_power());
+        self.disks[nodes[0]].swap_with(&self.disks[nodes[1]], path);
+    }
+
     /// Does what [`Cluster::add_disk`] does, at a time when the node may be down, or may not have missed the old drive
     /// yet.
     pub(crate) fn try_replace_disk(&self, node: usize, path: &str) {
@@ -63,40 +112,18 @@ impl Cluster {
         self.try_command_disk(node, path, addition_of(path));
     }
 
-    /// Waits until the nodes use the drives that have taken the places of their own. They must take a blank one by
-    /// themselves, unless `rebuild_after` is longer than clients may be kept waiting. They are told of any other, such
-    /// as one that has been set back to a time at which the node had another identity.
+    /// Gives `weir node rejoin` until every node uses the drives that it has. That must need no loss of data.
     pub fn adopt_blank_disks(&self) {
-        self.wait_until("the blank disks to be added", || {
-            let has_stranger = |node: usize, blank_counts: bool| {
-                let drives = self.drives_of(node, "");
-                let counted = drives.iter().filter(|drive| blank_counts || drive.used_bytes() > 0);
-                let labels: Vec<_> = counted.map(node_in_label).collect();
-                labels.iter().any(|label| label.is_none() || *label != labels[0])
-            };
-            let nodes: Vec<_> = (0..self.disks.len()).filter(|&node| has_stranger(node, true)).collect();
-            for &node in
-                nodes.iter().filter(|&&it| has_stranger(it, self.shape.rebuild_after > ANSWERED_WITHIN))
+        let rejoin = async |node| {
+            let controllers = &self.cells[self.shape.cell_of(node)];
+            while let outcome = controllers.call(&rejoining(node, false)).await
+                && !outcome.as_ref().is_ok_and(Vec::is_empty)
             {
-                for (path, _) in self.disks[node].all() {
-                    // This changes nothing for a disk in service.
-                    if self
-                        .command_disk(node, &path, addition_of(&path))
-                        .is_err_and(|why| why.message.contains("erase it"))
-                    {
-                        let addition =
-                            DiskAction::Add { tier: tier_of(&path), file_bytes: None, overwrite: true };
-                        self.try_command_disk(node, &path, addition);
-                    }
-                }
+                tracing::info!("n{node} has not rejoined: {outcome:?}");
+                self.world.host().sleep(REJOIN_PAUSE).await;
             }
-            nodes.is_empty()
-        });
-        self.wait_until("no disk to be missing", || {
-            let nodes = self.status().nodes;
-            let mut disks = nodes.iter().flat_map(|node| &node.disks);
-            disks.all(|disk| disk.state != DiskState::Missing)
-        });
+        };
+        self.wait("the blank disks to be added", join_all((0..self.disks.len()).map(rejoin)));
     }
 
     /// Ends the drains of disks, and tells nodes of failed drives that have been replaced without their knowledge.

@@ -2,7 +2,7 @@
 
 use std::time::Duration;
 
-use weir_wire::admin::{CommandDisk, DrainNode, MaintainNode, ResumeNode};
+use weir_wire::admin::{DrainNode, MaintainNode, ResumeNode};
 use weir_wire::status::NodeReport;
 
 use super::{Cluster, Machine};
@@ -25,10 +25,6 @@ impl Cluster {
 
     pub(crate) fn try_resume(&self, node: usize) {
         self.try_ask(&ResumeNode { name: Machine::Node(node).to_string() });
-    }
-
-    pub fn give_up_former_disks(&self, node: usize) {
-        self.ask(&CommandDisk::give_up_former_disks(Machine::Node(node).to_string())).unwrap();
     }
 
     /// Ends every drain and all maintenance, except on nodes that have been forgotten.

@@ -111,22 +111,18 @@ impl Cluster {
             disks: shape.disks_of(number),
             format_foreign: true,
         };
+        self.rejoin_if_replaced(number, process);
         let (disks, running) = (self.disks[number].clone(), process.clone());
         process.spawn(async move {
+            let lacks_a_disk = || disks.all().iter().any(|(_, drive)| drive.is_unplugged());
             loop {
-                let unplugged: Vec<_> = disks.all().iter().map(|(_, drive)| drive.is_unplugged()).collect();
+                let has_lacked_a_disk = lacks_a_disk();
                 let Err(error) = weir_node::run(running.host(), config.clone(), running.attach(&disks)).await;
-                // A node that finds none of its disks, or only blank ones while another is away, is right to say so
-                // and exit. Nothing else may make it.
-                let is_incomplete = matches!(error, StartError::Disk(DiskError::Incomplete { .. }));
-                assert!(
-                    unplugged.contains(&true) && (is_incomplete || !unplugged.contains(&false)),
-                    "{machine} gave up: {error}"
-                );
-                if !is_incomplete {
-                    return running.crash();
-                }
-                // That takes a while to find out, and the disk may have come meanwhile. Its unit would try again.
+                // A new node that lacks a disk is right to say so and exit. Nothing else may make it.
+                let is_incomplete =
+                    matches!(error, StartError::Disk(DiskError::Incomplete { .. }) | StartError::Config(_));
+                assert!(is_incomplete && (has_lacked_a_disk || lacks_a_disk()), "{machine} gave up: {error}");
+                // Its unit would try again.
                 running.host().sleep(Duration::from_secs(1)).await;
             }
         });

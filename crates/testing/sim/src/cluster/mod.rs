@@ -40,6 +40,8 @@ pub struct Cluster {
     gateway_runs: RefCell<BTreeMap<usize, u64>>,
     checks_jobs: Cell<bool>,
     guises: RefCell<guises::Guises>,
+    /// The nodes whose disks have been replaced and that have yet to rejoin, each with whether all that it had is gone.
+    replaced: Rc<RefCell<BTreeMap<usize, bool>>>,
     /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
@@ -64,6 +66,7 @@ impl Cluster {
             gateway_runs: RefCell::default(),
             checks_jobs: shape.checks_jobs.into(),
             guises: RefCell::default(),
+            replaced: Rc::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
@@ -119,9 +122,10 @@ impl Cluster {
         self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());
     }
 
-    /// The node loses power and all its disks. If it is started again, it is empty.
+    /// The node loses power and all its disks. If it is started again, an operator has it rejoin empty.
     pub fn destroy(&self, node: usize) {
         self.roll_back(node, &Default::default());
+        self.replaced.borrow_mut().insert(node, true);
     }
 
     /// Returns the node's drives whose paths start with `prefix`, such as "slow" or "flash".
@@ -145,10 +149,11 @@ impl Cluster {
         self.disks[node].image()
     }
 
-    /// The node loses power, and its disks are replaced.
+    /// The node loses power, and its disks are replaced. If it needs to rejoin with those, an operator sees to that.
     pub fn roll_back(&self, node: usize, image: &DrivesImage) {
         self.process(Machine::Node(node)).lose_power();
         self.disks[node].restore(image);
+        self.replaced.borrow_mut().insert(node, false);
     }
 
     pub fn partition(&self, one: Machine, other: Machine) {

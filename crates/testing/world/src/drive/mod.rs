@@ -27,8 +27,6 @@ pub struct Drive(Rc<State>);
 struct State {
     kernel: Rc<Kernel>,
     size_bytes: u64,
-    /// The mount point and the file system that it lies on.
-    mount: Cell<(&'static str, &'static str)>,
     /// A process that has the device open keeps these contents when the device is replaced.
     contents: RefCell<Rc<RefCell<Contents>>>,
     faults: Cell<DiskFaults>,
@@ -54,8 +52,6 @@ enum Presence {
     Hung,
     WritesHung,
     Unmounted,
-    Displaced,
-    Lifted,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -114,6 +110,12 @@ impl Drives {
         self.by_path.borrow_mut().insert(path.into(), hidden);
     }
 
+    pub fn swap_with(&self, other: &Self, path: &str) {
+        let [own, others] = [self, other].map(|it| it.get(path).expect("only drives that exist are swapped"));
+        self.by_path.borrow_mut().insert(path.into(), others);
+        other.by_path.borrow_mut().insert(path.into(), own);
+    }
+
     /// Makes `second_path` lead to the drive at `path` too, as with a disk that has two ports.
     pub fn link(&self, path: &str, second_path: &str) {
         let drive = self.get(path).expect("only a drive that exists has a second path");
@@ -149,7 +151,6 @@ impl Drive {
         Self(Rc::new(State {
             kernel,
             size_bytes: size_bytes - size_bytes % PAGE_BYTES as u64,
-            mount: Cell::new(("its own", "its own")),
             contents: RefCell::default(),
             faults: Cell::default(),
             reads: Cell::default(),
@@ -187,10 +188,16 @@ impl Drive {
 
     /// Whether the drive's path leads to it.
     pub fn is_present(&self) -> bool {
-        !matches!(
-            self.0.presence.get(),
-            Presence::Missing | Presence::Unmounted | Presence::Displaced | Presence::Lifted
-        )
+        !matches!(self.0.presence.get(), Presence::Missing | Presence::Unmounted)
+    }
+
+    /// Returns the drive itself, or the file beneath its mount while it is unmounted.
+    pub fn at_its_path(&self) -> Self {
+        let blank = || Self::blank(self.0.kernel.clone(), self.size_bytes());
+        match self.0.presence.get() {
+            Presence::Unmounted => self.0.beneath.get_or_init(blank).clone(),
+            _ => self.clone(),
+        }
     }
 
     pub fn is_unplugged(&self) -> bool {
@@ -207,19 +214,9 @@ impl Drive {
         self.0.presence.set(Presence::WritesHung);
     }
 
-    /// From now on whoever opens the drive's path gets a blank file instead, which lies on another mount and does not last.
+    /// From now on whoever opens the drive's path gets the file beneath its mount instead, which is blank at first.
     pub fn unmount(&self) {
         self.0.presence.set(Presence::Unmounted);
-    }
-
-    /// Does the same, but the file lies on a blank disk that is mounted in the drive's place.
-    pub fn displace(&self) {
-        self.0.presence.set(Presence::Displaced);
-    }
-
-    /// Does the same, but the file lasts, so it is blank only the first time.
-    pub fn lift(&self) {
-        self.0.presence.set(Presence::Lifted);
     }
 
     /// Every write that would change these bytes fails, in the place of any earlier such range.

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::channel::oneshot;
-use weir_host::device::{BlockDevice, Completion, Devices, Durability, Reach, Site, Transfer};
+use weir_host::device::{BlockDevice, Completion, Devices, Durability, Transfer};
 
 use super::contents::{Contents, PAGE_BYTES, SECTOR_BYTES};
 use super::{Drive, Drives, Presence, Reads};
@@ -26,17 +26,7 @@ impl Devices for Grant {
         let drive = self.drives.get(path).or_else(|| Some(self.drives.insert(path, file_bytes?)));
         let outcome = match drive.filter(|drive| !drive.is_unplugged()) {
             Some(drive) => {
-                let blank_at = |place| {
-                    let blank = Drive::blank(drive.0.kernel.clone(), drive.size_bytes());
-                    blank.0.mount.set((place, "another"));
-                    blank
-                };
-                let drive = match drive.0.presence.get() {
-                    Presence::Unmounted => blank_at("the root"),
-                    Presence::Displaced => blank_at("its own"),
-                    Presence::Lifted => drive.0.beneath.get_or_init(|| blank_at("its own")).clone(),
-                    _ => drive,
-                };
+                let drive = drive.at_its_path();
                 Ok(Rc::new(Handle {
                     contents: drive.contents(),
                     drive,
@@ -135,28 +125,10 @@ impl BlockDevice for Handle {
         SECTOR_BYTES
     }
 
-    fn site(&self) -> Site {
-        let (place, file_system) = self.drive.0.mount.get();
-        Site::Mount { place: place.into(), file_system: file_system.into() }
-    }
-
     fn is_superseded_at(&self, path: &str) -> Completion<bool> {
-        let is_other = self.drives.get(path).is_some_and(|drive| !Rc::ptr_eq(&drive.0, &self.drive.0));
+        let is_other =
+            self.drives.get(path).is_some_and(|drive| !Rc::ptr_eq(&drive.at_its_path().0, &self.drive.0));
         Box::pin(std::future::ready(Ok(is_other)))
-    }
-
-    fn reach_from(&self, path: &str) -> Completion<Reach> {
-        let is_lifted = |drive: &Drive| drive.0.presence.get() == Presence::Lifted;
-        let reach = match self.drives.get(path) {
-            Some(drive) if Rc::ptr_eq(&drive.0, &self.drive.0) && is_lifted(&drive) => Reach::Unmounted,
-            Some(drive)
-                if !Rc::ptr_eq(&drive.0, &self.drive.0) && drive.0.presence.get() == Presence::Working =>
-            {
-                Reach::Hidden
-            }
-            _ => Reach::AtItsPath,
-        };
-        Box::pin(std::future::ready(Ok(reach)))
     }
 
     fn read_into(&self, offset: u64, bytes: usize, mut into: BytesMut) -> Completion<BytesMut> {

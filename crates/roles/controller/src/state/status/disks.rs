@@ -1,9 +1,10 @@
 //! Warnings about single disks.
 
+use weir_core::NodeId;
 use weir_wire::disk::{DiskReport, DiskState, READ_ONLY, Tier};
 use weir_wire::{Warning, warning};
 
-use crate::membership::Node;
+use crate::membership::{GivenUp, Node};
 use crate::state::ControllerState;
 
 /// Beyond this many, the rest are only counted.
@@ -13,11 +14,22 @@ const WORRYING_ERRORS: u64 = 10;
 
 impl ControllerState {
     pub(super) fn disk_warnings(&self) -> Vec<Warning> {
-        let members = self.nodes.iter().filter(|(_, node)| !node.record.forgotten);
-        let mut unhealthy: Vec<_> = members
-            .flat_map(|(_, node)| node.disk_reports().into_iter().map(move |disk| (node, disk)))
-            .filter_map(|(node, disk)| Some((!disk.state.is_lost(), warning(node, &disk)?)))
-            .collect();
+        let mut unhealthy = Vec::new();
+        for (id, node) in self
+            .nodes
+            .iter()
+            .filter(|(_, node)| !node.record.forgotten && !node.runs_without_its_disks(self.cx.now))
+        {
+            let has_last_copies = node.lacks_a_disk()
+                && (self.lacks_last_copies(id) || self.check_has_no_lost_slot(node.name()).is_err());
+            let warn = |disk: DiskReport| {
+                Some((
+                    !disk.state.is_lost(),
+                    warning(node, &disk, has_last_copies)?.disk(node.name(), &disk.path),
+                ))
+            };
+            unhealthy.extend(node.disk_reports().into_iter().filter_map(warn));
+        }
         unhealthy.sort_by_key(|(is_working, _)| *is_working);
         let more = unhealthy.len().checked_sub(MAX_DISKS_NAMED).filter(|&more| more > 0);
         let more = more.map(|more| {
@@ -26,16 +38,28 @@ impl ControllerState {
         unhealthy.into_iter().map(|(_, warning)| warning).take(MAX_DISKS_NAMED).chain(more).collect()
     }
 
-    pub(super) fn trust_warning(&self) -> Option<Warning> {
-        let members = || self.nodes.iter().map(|(_, node)| node).filter(|node| !node.record.forgotten);
-        let trusted = members().find(|node| node.trust.is_given() && !node.lacks_trust())?;
-        let waiting = members().find(|node| node.lacks_trust() && node.domain != trusted.domain)?.name();
-        let trusted = trusted.name();
-        self.is_validated().then(|| {
-            warning!(DisksInDoubt, "{trusted} took new disks unasked, and its former ones could still be mounted over them. So {waiting} \
-                 does not do the same. If the former disks of {trusted} are gone for good, give \
-                 `weir node resume {trusted} --former-disks-gone`."
-            ).node(trusted)
+    /// Only an extent that is open or cannot be rebuilt can need the disks, so status looks at no others. Before the store
+    /// has been validated it is not known which those are.
+    fn lacks_last_copies(&self, id: NodeId) -> bool {
+        let needs_them = |extent| {
+            self.nodes.may_have_last_copy(self.cx.now, &self.extents[extent], id, GivenUp::LackedDisks)
+        };
+        match self.is_validated() {
+            true => self.repairs.critical().iter().chain(self.extents.open()).any(needs_them),
+            false => self.nodes[id].pieces.values().any(needs_them),
+        }
+    }
+
+    pub(super) fn rejoin_warnings(&self) -> impl Iterator<Item = Warning> {
+        let waiting = self.nodes.iter().filter(|(_, node)| node.runs_without_its_disks(self.cx.now));
+        waiting.map(|(_, node)| {
+            let name = node.name();
+            warning!(
+                NodeWithoutItsDisks,
+                "{name} runs without its disks, and joins once they are mounted or plugged in, and named in its flags. \
+                 If they are gone for good, `weir node rejoin {name}` has it use those that it has now."
+            )
+            .node(name)
         })
     }
 }
@@ -45,49 +69,67 @@ pub(super) fn has_lost_every_slow_disk(node: &Node) -> bool {
     !slow.is_empty() && slow.iter().all(|disk| disk.state.is_lost())
 }
 
-fn warning(owner: &Node, disk: &DiskReport) -> Option<Warning> {
+fn warning(owner: &Node, disk: &DiskReport, has_last_copies: bool) -> Option<Warning> {
     let (node, path) = (owner.name(), &disk.path);
+    let add =
+        format!("`weir disk add {node} {path}{}`", if disk.tier == Tier::Flash { " --flash" } else { "" });
+    let remove = format!("`weir disk remove {node} {path}`");
     let effect = match disk.tier {
-        _ if disk.state.is_lost() && has_lost_every_slow_disk(owner) => {
-            format!("What it held is rebuilt elsewhere, and {node} can store nothing without a slow disk")
+        Tier::Slow if has_lost_every_slow_disk(owner) => {
+            format!(
+                "What it held can be rebuilt from other nodes, and {node} can store nothing without a slow disk"
+            )
         }
         Tier::Flash if owner.disks.refuses_new_data => {
             format!("{node} serves what is on its slow disks, but takes no new data")
         }
-        _ => "What it held is rebuilt elsewhere".into(),
+        _ => "What it held can be rebuilt from other nodes".into(),
     };
-    let remedy =
-        format!("Replace it with `weir disk add`, or give it up with `weir disk remove {node} {path}`");
-    match &disk.state {
+    let remedy = format!("Put a new disk at its path and give {add}, or give it up with {remove}");
+    let trouble = match &disk.state {
+        DiskState::Failed(why) => format!("Disk {path} of {node} has failed: {why}"),
+        _ => format!("Disk {path} of {node} is missing, and is used again once it is plugged in or mounted"),
+    };
+    Some(match &disk.state {
+        DiskState::Failed(why) if !disk.is_member() => {
+            warning!(
+                DiskNotAdded,
+                "{node} does not use a disk that its flags name: {why}. Give {add}, or take it out of them."
+            )
+        }
         DiskState::Failed(why)
             if disk.tier == Tier::Slow && disk.used_bytes > 0 && why.starts_with(READ_ONLY) =>
         {
-            Some(warning!(DiskFailed, "Disk {path} of {node} has failed: {why}. {effect}. Once it is empty, replace it with \
-             `weir disk add`, or give `weir disk remove {node} {path}`. To give them up before that, unplug it first."
-            ).disk(node, path))
+            warning!(
+                DiskFailed,
+                "{trouble}. Its pieces are being moved. Once it is empty, replace it with {add}, or give {remove}. To give \
+                 them up before that, unplug it first."
+            )
         }
-        DiskState::Failed(why) => {
-            Some(warning!(DiskFailed, "Disk {path} of {node} has failed: {why}. {effect}. {remedy}.").disk(node, path))
+        DiskState::Failed(_) | DiskState::Missing if has_last_copies => warning!(
+            DiskHasLastCopies,
+            "{trouble}. It may have the last copy of some data, so do not erase it. Bring it back, or the other nodes \
+             and disks that are away."
+        ),
+        DiskState::Failed(_) => warning!(DiskFailed, "{trouble}. {effect}. {remedy}."),
+        DiskState::Missing => warning!(
+            DiskMissing,
+            "{trouble}. {effect}. If it is gone for good, `weir node rejoin {node}` gives up all that {node} lacks, and \
+             adds any blank disks at those paths. For this one alone, give {add} or {remove}."
+        ),
+        DiskState::Draining if disk.used_bytes == 0 => {
+            warning!(DiskDrained, "Disk {path} of {node} has been drained. Finish with {remove}.")
         }
-        DiskState::Missing if disk.has_stand_in() && owner.keeps_replaced_disks() => Some(warning!(DiskMissing, "Disk {path} of {node} is missing, and could still be mounted over the one that is in use at its path. \
-             {effect}. If it is gone for good, give it up with `weir disk remove {node} {path}`."
-        ).disk(node, path)),
-        DiskState::Missing if disk.has_stand_in() => Some(warning!(DiskMissing, "Disk {path} of {node} is missing, and is used again once it is plugged in or mounted. {effect}. The disk \
-             that is at its path replaces it after `rebuild_after`, if nothing depends on it and few nodes are \
-             affected. {remedy}."
-        ).disk(node, path)),
-        DiskState::Missing => Some(warning!(DiskMissing, "Disk {path} of {node} is missing, and is used again once it is plugged in or mounted. {effect}. {remedy}."
-        ).disk(node, path)),
-        DiskState::Draining if owner.disks.astray.contains(path) => Some(warning!(DiskPathChanged, "The path {path} of {node} no longer leads to the disk that is in service there, so the next start would \
-             not find that disk. It gets no new data, and is being drained. Bring its mount or link back. If a new \
-             disk has been mounted over it, give `weir disk add {node} {path}`. Otherwise give \
-             `weir disk remove {node} {path}` once it is empty."
-        ).disk(node, path)),
-        DiskState::Draining if disk.used_bytes == 0 => Some(warning!(DiskDrained, "Disk {path} of {node} has been drained. Finish with `weir disk remove {node} {path}`."
-        ).disk(node, path)),
-        DiskState::Active if disk.errors.sum() >= WORRYING_ERRORS => Some(warning!(DiskErrors, "Disk {path} of {node} has had errors ({}). `weir disk drain {node} {path}` would empty it.",
+        _ if owner.disks.astray.contains(path) => warning!(
+            DiskPathChanged,
+            "The path {path} of {node} no longer leads to the disk that is in service there, so the next start will \
+             miss that disk. Bring its mount or link back, or empty it with `weir disk drain {node} {path}`."
+        ),
+        DiskState::Active if disk.errors.sum() >= WORRYING_ERRORS => warning!(
+            DiskErrors,
+            "Disk {path} of {node} has had errors ({}). `weir disk drain {node} {path}` would empty it.",
             disk.errors
-        ).disk(node, path)),
-        DiskState::Active | DiskState::Draining => None,
-    }
+        ),
+        DiskState::Active | DiskState::Draining => return None,
+    })
 }

@@ -26,6 +26,7 @@ impl ControllerState {
             .chain(self.cell.turned_away(self.cx.now))
             .collect();
         warnings.extend(self.witness_warnings());
+        warnings.extend(self.rejoin_warnings());
         warnings.extend(self.cell.directory_warnings(&self.cx));
         if self.cell.awaits_directory_to_undelete(&self.cx) && !self.trash.is_empty() {
             warnings.push(
@@ -80,15 +81,6 @@ impl ControllerState {
                 repairs.critical().len(),
             ).volumes(volumes.iter()).nodes(absent.iter()));
         }
-        let in_doubt = list(self.nodes.iter().filter(|(_, it)| it.swap.is_in_doubt).map(|(_, it)| it.name()));
-        // No command is taken before the store is validated, and another warning says what ends that wait.
-        if !in_doubt.is_empty() && self.is_validated() {
-            warnings.push(warning!(DisksInDoubt, "{in_doubt} came back on other disks, which are not mounted as before, or with more nodes doing so \
-                 than a policy survives. They take no new data, which a late mount would hide. Start them on their \
-                 own disks, or if those are gone for good, give `weir node resume --former-disks-gone` for each."
-            ).nodes(in_doubt.iter()));
-        }
-        warnings.extend(self.trust_warning());
         let is_signed =
             |id: &&ExtentId| self.extents.get(id).is_some_and(|extent| extent.key.get().is_some());
         let (signed, inconsistent): (Vec<_>, Vec<_>) =

@@ -40,11 +40,6 @@ impl ControllerState {
                 .nodes(missing.iter()),
             );
         }
-        if self.nodes.does_quorum_rest_on_doubt(self.cx.now) && self.is_validated() {
-            warnings.push(
-                warning!(DisksInDoubt, "Too few nodes are on disks that no mount can hide, so only commands about nodes are confirmed."),
-            );
-        }
         let lacking = list(self.nodes.witnesses_that_writes_lack(self.cx.now).map(Node::name));
         if missing.is_empty() && !lacking.is_empty() && self.is_validated() {
             warnings.push(warning!(WritesAwaitWitnesses, "Too few nodes can save a new extent or writer, so writes wait. Bring back some of {lacking}, \

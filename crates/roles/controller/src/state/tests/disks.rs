@@ -1,8 +1,11 @@
 use weir_core::compat::Added;
+use weir_core::compat::Gate;
 use weir_core::size::MIB;
 use weir_core::{NodeId, PieceId};
+use weir_host::Instant;
 use weir_wire::admin::CommandDisk;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState, ErrorCounts, READ_ONLY, Tier};
+use weir_wire::rejoin::{RejoinNode, WhichDisks};
 use weir_wire::status::NodeState;
 
 use super::rig::*;
@@ -30,6 +33,21 @@ fn take_out(rig: &mut Rig, disk: DiskReport) -> Vec<PieceId> {
     node.beat.profile.usable_bytes -= disk.size_bytes;
     node.beat.disks.each = vec![disk];
     node.pieces.keys().copied().step_by(2).collect()
+}
+
+impl Rig {
+    /// Does what the operator would who has wiped the node.
+    pub(super) fn let_rejoin_if_wiped(&mut self, node: usize) {
+        let (beat, nodes, now) = (&self.nodes[node].beat, &mut self.cell.nodes, self.cell.cx.now);
+        let name = beat.profile.name.clone();
+        let is_wiped = nodes.named(&name).is_ok_and(|id| nodes[id].record.disk != beat.disk);
+        if self.nodes[node].is_alive && is_wiped {
+            let (gate, address) = (Gate::early(), beat.profile.address.clone());
+            nodes.which_disks(now, &WhichDisks { gate, name: name.clone(), address, found: beat.disk });
+            let call = RejoinNode { gate, name, overwrite: false, even_with_last_copies: true };
+            let _perhaps_refused = self.cell.rejoin_node(&call, Instant::default());
+        }
+    }
 }
 
 #[test]
@@ -88,16 +106,24 @@ fn a_disk_that_a_full_cell_needs_cannot_be_drained() {
     let drain = CommandDisk {
         node: "n0".into(),
         command: DiskCommand { path: "sda".into(), action: DiskAction::Drain },
+        even_with_last_copies: Added::default(),
     };
     let (_, owned) = rig.attach(copies(3));
     assert_eq!(rig.cell.admit_disk_command(&drain), Ok(NodeId(0)));
+    rig.cell.forget_ordered_drain(NodeId(0), "sda");
     rig.fill(owned);
     assert!(rig.cell.admit_disk_command(&drain).unwrap_err().message.contains("cannot be drained"));
 }
 
 fn admits_drain(rig: &mut Rig, node: usize) -> bool {
     let command = DiskCommand { path: "sda".into(), action: DiskAction::Drain };
-    rig.cell.admit_disk_command(&CommandDisk { node: format!("n{node}"), command }).is_ok()
+    rig.cell
+        .admit_disk_command(&CommandDisk {
+            node: format!("n{node}"),
+            command,
+            even_with_last_copies: Added::default(),
+        })
+        .is_ok()
 }
 
 #[test]
@@ -137,7 +163,11 @@ fn a_nodes_only_flash_is_drained_only_if_two_more_losses_would_leave_room_for_th
         rig.hear(0);
         rig.attach(copies(3));
         let command = DiskCommand { path: "nvme0".into(), action: DiskAction::Drain };
-        let verdict = rig.cell.admit_disk_command(&CommandDisk { node: "n0".into(), command });
+        let verdict = rig.cell.admit_disk_command(&CommandDisk {
+            node: "n0".into(),
+            command,
+            even_with_last_copies: Added::default(),
+        });
         assert_eq!(verdict.is_ok(), is_allowed, "{nodes} nodes, {flash_devices} devices: {verdict:?}");
     }
 }

@@ -228,7 +228,7 @@ fn the_check_before_a_node_is_spared_visits_only_extents_with_another_bad_piece(
     assert!(rig.cell.maintain_node(call).unwrap_err().message.contains(": 1 extents could not be read"));
     rig.kill(good.node.0 as usize);
     rig.run(2.0);
-    assert!(rig.cell.forget_node(&name, false).unwrap_err().message.contains("in 1 of its extents"));
+    assert!(rig.cell.forget_node(&name, false).unwrap_err().message.contains("in 1 extents"));
 }
 
 // H1: a grant, the checks of a new policy and of a drain, and the start of a term still take one step.

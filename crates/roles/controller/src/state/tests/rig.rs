@@ -255,6 +255,7 @@ impl Rig {
 
     /// As a real node does, it sends a new term's metadata version straight back.
     pub fn hear(&mut self, node: usize) {
+        self.let_rejoin_if_wiped(node);
         let node = &mut self.nodes[node];
         while node.is_alive
             && let Ok(heartbeat_reply) = self.cell.heartbeat(node.beat.clone())

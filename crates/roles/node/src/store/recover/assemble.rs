@@ -1,7 +1,7 @@
 //! Decides which devices make up the node, and reads what each says about it.
 //!
 //! A disk that is late, or not mounted yet, looks just like one that is gone, and may have a blank one at its path.
-//! So nothing here gives a member up: only an operator's command does.
+//! So nothing here changes a list of members: only an operator's command does.
 
 use std::cmp::Reverse;
 use std::collections::BTreeMap;
@@ -19,7 +19,7 @@ use crate::format::{
     Table,
 };
 use crate::store::disk::{Condition, Disk};
-use crate::store::disks::member_of;
+use crate::store::members::member_of;
 use crate::store::spare_page::restore_saved_page;
 
 pub enum Metadata {
@@ -58,16 +58,30 @@ pub struct DiskSet {
     pub membership: Membership,
 }
 
-/// Identifies the devices, reads the metadata of the node's own, and formats the new ones. `unopened` has the paths
-/// of the disks that the node should have too. It changes nothing if it refuses to start.
-pub async fn assemble(
-    host: &Host,
-    devices: Vec<Device>,
-    unopened: &[String],
-    format_foreign: bool,
-) -> Result<DiskSet, DiskError> {
+/// Which disks a store is opened on.
+#[derive(Clone, Copy)]
+pub struct Opening {
+    /// The identity in their labels.
+    pub node: DiskId,
+    pub founding: Founding,
+    /// Whether founding may format a disk that holds something else.
+    pub format_foreign: bool,
+}
+
+/// Whether disks that have no list of members are formatted, and made into a new one.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub enum Founding {
+    Never,
+    /// A disk that a new node cannot use is probably a mistake in its flags.
+    WithAll,
+    WithAny,
+}
+
+/// Identifies the devices, and reads the metadata of the node's own. It changes nothing if it refuses to start.
+pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Result<DiskSet, DiskError> {
+    let Opening { node, founding, format_foreign } = opening;
     let identities = join_all(devices.iter().map(identify)).await;
-    let node = choose_node(&devices, &identities, format_foreign)?.unwrap_or_else(|| DiskId(host.random()));
+    check_flags(&devices, &identities, opening)?;
     let mut disk_set =
         DiskSet { node, disks: Vec::new(), metadata: BTreeMap::new(), membership: Membership::default() };
     let (mut own, mut others, mut unusable) = (Vec::<(Device, Label)>::new(), Vec::new(), Vec::new());
@@ -93,31 +107,38 @@ pub async fn assemble(
     }
 
     if disk_set.membership.members.is_empty() {
-        // The list of members may be on a disk that is out of reach, and a new list must not compete with it.
+        // The list of members may be on a disk that cannot be read, and a new list must not compete with it.
         let unreadable = others.iter().filter_map(|(_, identity)| identity.read_error());
-        if let Some(error) = unreadable.chain(unusable.iter().map(|(_, it)| it)).find(|it| it.is_transient())
+        if !own.is_empty()
+            && let Some(error) =
+                unreadable.chain(unusable.iter().map(|(_, it)| it)).find(|it| it.is_transient())
         {
             return Err(error.clone());
-        } else if let Some(path) = unopened.first() {
-            return Err(DiskError::Incomplete { path: path.clone() });
-        } else if unusable.is_empty() && own.iter().all(|(_, label)| label.tier == Tier::Flash) {
-            // Spare flash holds nothing. It must not lend its identity to blank disks, which would pass for the old.
-            // Nor may it take theirs, since the old may only be late.
-            others.extend(own.drain(..).map(|(device, label)| (device, Identity::Labelled(label))));
-            (disk_set.node, disk_set.disks, disk_set.metadata) =
-                (DiskId(host.random()), Vec::new(), BTreeMap::new());
+        } else if founding == Founding::Never {
+            return Err(DiskError::NoList);
+        }
+        for (_, label) in own {
+            unusable.extend(disk_set.make_label_durable(label).await.err());
+        }
+        // One at a time, so that a second path to a disk shows the label that was written through the first.
+        for (device, identity) in others {
+            // Only the controller knows whether another node needs a disk that has a label.
+            let format_foreign =
+                format_foreign && (founding == Founding::WithAll || identity.label().is_none());
+            if let Err(error) = disk_set.adopt(host, &device, identity, format_foreign).await {
+                unusable.push((device, error));
+            }
+        }
+        disk_set.membership.members = disk_set.disks.iter().map(member_of).collect();
+    } else {
+        unusable.extend(disk_set.set_former_members_aside());
+        for (device, identity) in others {
+            let blank = DiskError::Blank { path: device.config().path.clone() };
+            let why = identity.check_formattable(&device, false).err().unwrap_or(blank);
+            unusable.push((device, why));
         }
     }
-    for (_, label) in own {
-        unusable.extend(disk_set.make_label_durable(label).await.err());
-    }
-    // One at a time, so that a second path to a disk shows the label that was written through the first.
-    for (device, identity) in others {
-        if let Err(error) = disk_set.adopt(host, &device, identity, format_foreign).await {
-            unusable.push((device, error));
-        }
-    }
-    if disk_set.disks.is_empty() {
+    if disk_set.membership.members.is_empty() {
         return Err(unusable.pop().map_or(DiskError::NoDisks, |(_, error)| error));
     }
     disk_set.update_members(host, unusable);
@@ -128,38 +149,21 @@ fn same_disk(device: &Device, other: &Device) -> DiskError {
     DiskError::SameDisk { path: device.config().path.clone(), other: other.config().path.clone() }
 }
 
-/// Returns the node identity that most devices have.
-pub fn elect(identities: &[Identity]) -> Option<DiskId> {
-    let labels = || identities.iter().filter_map(Identity::label);
-    let votes = |node| {
-        let count = |tier| labels().filter(|label| label.node == node && label.tier == tier).count();
-        // Only one flash device has the journal, so all have one vote. A tie goes to the spindles, which have the data.
-        (count(Tier::Slow) + count(Tier::Flash).min(1), count(Tier::Slow), count(Tier::Flash))
-    };
-    labels().map(|label| label.node).min_by_key(|&node| Reverse(votes(node)))
-}
-
-/// Returns the node identity that most devices have, or None if the node is new. One of its devices that no
-/// longer fits its label is probably a mistake in the configuration, and stops the start. With
-/// `format_foreign` it is only left out.
-fn choose_node(
-    devices: &[Device],
-    identities: &[Identity],
-    format_foreign: bool,
-) -> Result<Option<DiskId>, DiskError> {
-    let node = elect(identities);
+/// One of the node's devices that no longer fits its label is probably a mistake in the configuration, and stops the
+/// start. With `format_foreign` it is only left out.
+fn check_flags(devices: &[Device], identities: &[Identity], opening: Opening) -> Result<(), DiskError> {
+    let needs_all = opening.founding == Founding::WithAll && identities.iter().all(|it| it.label().is_none());
     for (device, identity) in devices.iter().zip(identities) {
         match identity {
-            Identity::Labelled(label) if Some(label.node) == node && !format_foreign => {
+            Identity::Labelled(label) if label.node == opening.node && !opening.format_foreign => {
                 check_fit(device, label)?
             }
-            // A node that has some of its disks starts without the others. A new one starts only with all of them.
-            _ if node.is_some() => {}
+            _ if !needs_all => {}
             Identity::Foreign(error @ DiskError::OtherFormat { .. }) => return Err(error.clone()),
-            _ => identity.check_formattable(device, format_foreign)?,
+            _ => identity.check_formattable(device, opening.format_foreign)?,
         }
     }
-    Ok(node)
+    Ok(())
 }
 
 async fn load(device: &Device, label: Label) -> Result<(Disk, Metadata), DiskError> {
@@ -212,7 +216,15 @@ impl DiskSet {
         SavedMetadataVersions::merge(&Vec::from_iter(copies.map(|(_, copy)| copy.metadata_versions())))
     }
 
-    /// Formats a device that is not the node's yet, unless it only has the path of a member that is absent.
+    /// Returns the devices that have the node's label, and that its list no longer has.
+    fn set_former_members_aside(&mut self) -> Vec<(Device, DiskError)> {
+        let is_member = |id| self.membership.members.iter().any(|member| member.device == id);
+        self.metadata.retain(|&id, _| is_member(id));
+        let former = self.disks.extract_if(.., |disk| !is_member(disk.id));
+        former.filter_map(|disk| Some((disk.device?, DiskError::FormerMember { path: disk.path }))).collect()
+    }
+
+    /// Formats a device for a list that is being founded.
     async fn adopt(
         &mut self,
         host: &Host,
@@ -220,21 +232,7 @@ impl DiskSet {
         identity: Identity,
         format_foreign: bool,
     ) -> Result<(), DiskError> {
-        let is_absent = |member: &Member| self.disks.iter().all(|disk| disk.id != member.device);
-        // Another node's disk, while one of this node's is away, suggests that the two have been exchanged.
-        let may_be_swapped = identity.label().is_some() && self.membership.members.iter().any(is_absent);
-        identity.check_formattable(device, format_foreign && !may_be_swapped)?;
-        let path = &device.config().path;
-        if self.membership.members.iter().any(|member| member.path == *path && is_absent(member)) {
-            tracing::error!(
-                disk = path,
-                "this is not the disk that was here, which counts as missing: mount it or plug it in, or give it \
-                 up with `weir disk add`"
-            );
-            // The path is opened again and again, until it leads to the member.
-            device.close();
-            return Ok(());
-        }
+        identity.check_formattable(device, format_foreign)?;
         let label = read_label(device).await?;
         let in_use = self.disks.iter().find(|disk| label.is_some_and(|label| label.device == disk.id));
         if let Some(first) = in_use.and_then(|disk| disk.device.as_ref()) {
@@ -260,13 +258,11 @@ impl DiskSet {
         self.disks.push(disk);
     }
 
-    /// Writes the label again if the device is not a member yet, because it may become one only once its
+    /// Writes the label again, because a device may become a member only once its
     /// label is durable. It may have been formatted by a run that ended too soon, which left the label only
     /// in the device's cache.
     async fn make_label_durable(&mut self, label: Label) -> Result<(), (Device, DiskError)> {
-        let is_member = self.membership.members.iter().any(|member| member.device == label.device);
-        let place = self.disks.iter().position(|disk| disk.id == label.device).filter(|_| !is_member);
-        if let Some(place) = place
+        if let Some(place) = self.disks.iter().position(|disk| disk.id == label.device)
             && let Some(device) = self.disks[place].device.clone()
             && let Err(error) = write_label(&device, label).await
         {
@@ -277,11 +273,9 @@ impl DiskSet {
         Ok(())
     }
 
-    /// Updates the membership from the devices that were found. An absent member counts as missing.
+    /// Notes where the members were found. An absent member counts as missing.
     fn update_members(&mut self, host: &Host, mut unusable: Vec<(Device, DiskError)>) {
         let membership = &mut self.membership;
-        let is_new = |disk: &&Disk| membership.members.iter().all(|member| member.device != disk.id);
-        let new_members: Vec<_> = self.disks.iter().filter(is_new).map(member_of).collect();
         for mut member in std::mem::take(&mut membership.members) {
             let tier = if member.is_flash { Tier::Flash } else { Tier::Slow };
             if let Some(disk) = self.disks.iter().find(|disk| disk.id == member.device) {
@@ -290,9 +284,15 @@ impl DiskSet {
                 let is_it = |(device, _): &(Device, _)| {
                     device.config().path == member.path && device.config().tier == tier
                 };
+                let missing = Disk::missing(member.device, member.path.clone(), tier, member.size_bytes);
                 self.disks.push(match unusable.iter().position(is_it).map(|at| unusable.remove(at)) {
+                    // The path is opened again and again, until it leads to the member.
+                    Some((device, DiskError::Blank { .. })) => {
+                        device.close();
+                        missing
+                    }
                     Some((device, error)) => unusable_disk(member.device, device, member.size_bytes, &error),
-                    None => Disk::missing(member.device, member.path.clone(), tier, member.size_bytes),
+                    None => missing,
                 });
             }
             self.disks
@@ -301,7 +301,7 @@ impl DiskSet {
                 .for_each(|it| it.is_draining.set(member.draining));
             membership.members.push(member);
         }
-        membership.members.extend(new_members);
+
         for (device, error) in unusable {
             self.disks.push(unusable_disk(DeviceId(host.random()), device, 0, &error));
         }
@@ -324,5 +324,6 @@ impl DiskSet {
 
 fn unusable_disk(id: DeviceId, device: Device, size_bytes: u64, error: &DiskError) -> Disk {
     tracing::error!(%error, "a disk cannot be used");
-    Disk::new(id, device, size_bytes, Condition::Unusable(error.to_string()))
+    let stranger = if let DiskError::OtherNode { node, .. } = error { Some(*node) } else { None };
+    Disk { stranger, ..Disk::new(id, device, size_bytes, Condition::Unusable(error.to_string())) }
 }

@@ -32,15 +32,19 @@ pub enum DiskError {
         next = .0.get() + 1
     )]
     LeftBehind(ClusterVersion),
-    #[error("{path} holds something else: erase it, or allow it to be formatted")]
+    #[error("{path} holds something else: if nobody needs that, erase it or give --overwrite")]
     Foreign { path: String },
     #[error(
-        "{path} belongs to another node, or to this one if its other disks are not mounted: mount them, and erase it \
-         only if no node needs what it holds"
+        "{path} belongs to another node, or to disks that this one had before: unless nobody needs what it holds, \
+         put it back where it was"
     )]
-    OtherNode { path: String },
-    #[error("{path} is, or once was, a disk of this node: erase it, or allow it to be formatted")]
+    OtherNode { path: String, node: DiskId },
+    #[error("{path} was once a disk of this node, and still has what it held then")]
     FormerMember { path: String },
+    #[error("{path} is blank")]
+    Blank { path: String },
+    #[error("none of the disks says what the node consists of")]
+    NoList,
     #[error("{path} is the same disk as {other}, or a copy of it: give each disk by one path")]
     SameDisk { path: String, other: String },
     #[error(
@@ -48,7 +52,7 @@ pub enum DiskError {
          only with all of its disks"
     )]
     Incomplete { path: String },
-    #[error("{path} was formatted for the other tier: give it as such, or erase it")]
+    #[error("{path} was formatted for the other tier: give it as such")]
     OtherTier { path: String },
     #[error("{path} was formatted with {formatted_bytes} bytes, and has fewer now")]
     Shrunk { path: String, formatted_bytes: u64 },
@@ -61,15 +65,15 @@ pub enum DiskError {
     #[error("the node has no disk {path}")]
     Unknown { path: String },
     #[error(
-        "{path} no longer leads to the file that is in service there: mount that again, or first give `weir disk add` \
-         for that path"
-    )]
-    Astray { path: String },
-    #[error(
         "{path} no longer leads to the disk that is in service there: bring its mount or link back, or drain and \
          remove it first. If its drain needs a new disk, add that at a new path"
     )]
-    Unmounted { path: String },
+    Astray { path: String },
+    #[error(
+        "{path} is the last disk that the node's flags name, so its next start would find no other: name the others \
+         in its flags and restart it first, or give `weir upgrade finish`"
+    )]
+    LastNamed { path: String },
     #[error("{path} is in service: drain it first, and wait until it is empty")]
     InService { path: String },
     #[error(
@@ -123,7 +127,9 @@ impl Identity {
         match self {
             Identity::Unreadable(error) => Err(error.clone()),
             _ if device.size_bytes() < least_bytes => Err(DiskError::TooSmall { path, least_bytes }),
-            Identity::Labelled(_) if !format_foreign => Err(DiskError::OtherNode { path }),
+            Identity::Labelled(label) if !format_foreign => {
+                Err(DiskError::OtherNode { path, node: label.node })
+            }
             Identity::Foreign(error) if !format_foreign => Err(error.clone()),
             _ => Ok(()),
         }
@@ -158,9 +164,9 @@ pub async fn identify(device: &Device) -> Identity {
     identify.await.unwrap_or_else(|error| Identity::Unreadable(DiskError::io(device, &error)))
 }
 
-/// Reads only the label of a device that is large enough to have one.
+/// Reads only the label of a device.
 pub async fn read_label(device: &Device) -> Result<Option<Label>, DiskError> {
-    let bytes = read_with_retries(device, 0, LABEL_BYTES).await;
+    let bytes = read_with_retries(device, 0, LABEL_BYTES.min(device.size_bytes() as usize)).await;
     Ok(Label::decode(&bytes.map_err(|error| DiskError::io(device, &error))?).ok())
 }
 

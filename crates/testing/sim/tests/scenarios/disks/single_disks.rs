@@ -1,7 +1,6 @@
 //! Single disks fail, and are drained, added and replaced while their node runs.
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use weir_core::size::MIB;
 use weir_sim::Machine::{Controller, Gateway, Node};
@@ -166,36 +165,28 @@ fn drain_first_spindle(cluster: &Cluster, node: usize) -> Result<(), AdminError>
 }
 
 #[test]
-fn a_node_whose_last_spindle_is_draining_or_astray_counts_as_no_room() {
-    for is_astray in [false, true] {
-        let (cluster, volume) = cluster_with_spindles(5, 1, 256);
-        let (free_bytes, path) = (|| cluster.status().free_bytes["3"], first_spindle(&cluster, 0));
-        let with_five = free_bytes();
-        assert!(cluster.drain(0));
-        cluster.world.run_for(60 * SECOND);
-        let with_four = free_bytes();
-        cluster.ask(&ResumeNode { name: "n0".into() }).unwrap();
+fn a_node_whose_last_spindle_is_draining_counts_as_no_room() {
+    let (cluster, volume) = cluster_with_spindles(5, 1, 256);
+    let (free_bytes, path) = (|| cluster.status().free_bytes["3"], first_spindle(&cluster, 0));
+    let with_five = free_bytes();
+    assert!(cluster.drain(0));
+    cluster.world.run_for(60 * SECOND);
+    let with_four = free_bytes();
+    cluster.ask(&ResumeNode { name: "n0".into() }).unwrap();
 
-        let hidden = is_astray.then(|| cluster.disks[0].cover(&path));
-        assert!(is_astray || drain_first_spindle(&cluster, 0).is_ok());
-        cluster.world.run_for(60 * SECOND);
-        assert!(free_bytes().abs_diff(with_four) < MIB, "{} are offered, not {with_four}", free_bytes());
-        assert_eq!(drain_first_spindle(&cluster, 1).unwrap_err().code, ErrorCode::TooFewFailureDomains);
-        assert!(!cluster.drain(1));
-        cluster.attach(&volume, 0).write(0..256);
+    drain_first_spindle(&cluster, 0).unwrap();
+    cluster.world.run_for(60 * SECOND);
+    assert!(free_bytes().abs_diff(with_four) < MIB, "{} are offered, not {with_four}", free_bytes());
+    assert_eq!(drain_first_spindle(&cluster, 1).unwrap_err().code, ErrorCode::TooFewFailureDomains);
+    assert!(!cluster.drain(1));
+    cluster.attach(&volume, 0).write(0..256);
 
-        match hidden {
-            Some(drive) => cluster.disks[0].uncover(&path, drive),
-            None => cluster.command_disk(0, &path, DiskAction::Resume).unwrap(),
-        }
-        cluster.wait_until("the room to be back", || free_bytes() > with_four.midpoint(with_five));
-        cluster.read_back(&volume, 1);
-    }
+    cluster.command_disk(0, &path, DiskAction::Resume).unwrap();
+    cluster.wait_until("the room to be back", || free_bytes() > with_four.midpoint(with_five));
+    cluster.read_back(&volume, 1);
 }
 
-// P29: only a node's heartbeats say that its spindles are draining.
 #[test]
-#[should_panic(expected = "too few failure domains would be left")]
 fn a_node_whose_last_spindle_is_draining_counts_as_no_room_if_it_is_off_during_a_failover() {
     let (cluster, _) = cluster_with_spindles(5, 1, 256);
     drain_first_spindle(&cluster, 0).unwrap();
@@ -219,30 +210,17 @@ fn the_drain_of_a_disk_that_is_astray_is_checked_like_any_other() {
     }
 }
 
-/// Hides the first spindle of some nodes for a time, in which a block is overwritten.
-fn check_overwrite_outlasts_paths_away(nodes: usize, spindles: u32, blocks: u32, away: Duration) {
-    let (cluster, volume) = cluster_with_spindles(5, spindles, blocks);
-    let (guest, path) = (cluster.attach(&volume, 0), first_spindle(&cluster, 0));
-    let hidden = Vec::from_iter((0..nodes).map(|node| cluster.disks[node].cover(&path)));
-    cluster.world.run_for(10 * SECOND);
-    let mut write = Box::pin(guest.begin_write(0..1));
-    assert_eq!(cluster.world.try_block_on(away, &mut write), None, "the overwrite has not waited");
-    (0..).zip(hidden).for_each(|(node, drive)| cluster.disks[node].uncover(&path, drive));
-    assert_eq!(cluster.world.try_block_on(30 * SECOND, write), Some(Outcome::Done));
-    cluster.read_back(&volume, 1);
-}
-
 #[test]
-fn writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_seconds() {
-    check_overwrite_outlasts_paths_away(3, 2, 3 * BLOCKS, 30 * SECOND);
-    [2, 3, 5].into_iter().for_each(|nodes| check_overwrite_outlasts_paths_away(nodes, 1, 256, 30 * SECOND));
-}
-
-// P20: a disk that the next start would not find is no room.
-#[test]
-#[should_panic(expected = "the overwrite has not waited")]
-fn writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_minutes() {
-    check_overwrite_outlasts_paths_away(3, 2, 3 * BLOCKS, 120 * SECOND);
+fn writes_go_on_while_the_paths_of_spindles_are_away() {
+    for (nodes, spindles, blocks) in [(3, 2, 3 * BLOCKS), (2, 1, 256), (3, 1, 256), (5, 1, 256)] {
+        let (cluster, volume) = cluster_with_spindles(5, spindles, blocks);
+        let (guest, path) = (cluster.attach(&volume, 0), first_spindle(&cluster, 0));
+        let hidden = Vec::from_iter((0..nodes).map(|node| cluster.disks[node].cover(&path)));
+        cluster.world.run_for(120 * SECOND);
+        assert_eq!(cluster.world.try_block_on(SECOND, guest.begin_write(0..1)), Some(Outcome::Done));
+        (0..).zip(hidden).for_each(|(node, drive)| cluster.disks[node].uncover(&path, drive));
+        cluster.read_back(&volume, 1);
+    }
 }
 
 #[test]

@@ -95,10 +95,13 @@ fn a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data() {
         guest.write(0..8);
         cluster.world.run_for(30 * SECOND);
         // Only the nodes that take the extent hear anything between the image and the blackout.
-        (2..7).for_each(|node| cut_off(&cluster, Node(node)));
+        let homes = cluster.first_extent_nodes();
+        let staying = [homes[0], (0..7).find(|node| !homes.contains(node)).unwrap()];
+        let away = (0..7).filter(|node| !staying.contains(node));
+        away.clone().for_each(|node| cut_off(&cluster, Node(node)));
         let (old, known) = (cluster.stores[0].image(), cluster.extents());
         cluster.world.run_for(2 * SECOND);
-        write_by_giving_up(&cluster, &guest, 2..7);
+        write_by_giving_up(&cluster, &guest, away);
         let mut holders = cluster.extents();
         holders.retain(|extent| known.iter().all(|old| old.id != extent.id));
         cluster.black_out();

@@ -67,13 +67,14 @@ fn a_volume_waits_for_an_absent_node_with_its_last_writes_and_says_so_and_goes_o
 }
 
 #[test]
-fn a_volume_with_two_copies_serves_unaided_after_a_blackout_that_empties_one_flash_device() {
+fn a_volume_with_two_copies_serves_on_one_command_after_a_blackout_that_empties_one_flash_device() {
     let cluster = Cluster::new(0, Shape { rebuild_after: LOST_AFTER, ..shape_with_slow_loss(1) });
     let (volume, homes) = black_out_under_load(&cluster, 2);
     cluster.drives_of(homes[0], "flash").iter().for_each(|drive| drive.wipe());
     power_on_all_but(&cluster, homes[0]);
     cluster.ensure_running(Node(homes[0]));
-    assert!(is_read_within(&cluster, &volume, 6 * LOST_AFTER), "it waits for an operator");
+    cluster.adopt_blank_disks();
+    assert!(is_read_within(&cluster, &volume, 6 * LOST_AFTER), "it waits for another command");
 }
 
 /// Until then the node may only be slow to boot, and may have writes that both other disks have lost unnoticed.

@@ -1,0 +1,50 @@
+//! How a node learns which disks are its own, and how an operator lets it join with others.
+//!
+//! None of this waits for version 10 to be switched on. A controller of the last release hangs up on these calls.
+
+use serde::{Deserialize, Serialize};
+use weir_core::DiskId;
+use weir_core::compat::Gate;
+
+use crate::disk::Tier;
+
+/// A node asks this in the place of sending heartbeats, for as long as it has no disks that it may use.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct WhichDisks {
+    pub gate: Gate<10>,
+    pub name: String,
+    pub address: String,
+    /// The identity that the disks which it has found have, or would get if they were formatted.
+    pub found: DiskId,
+}
+
+/// The reply to [`WhichDisks`]. There is none for a name that is new or has been forgotten, which may join with any disks.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct RecordedDisks {
+    /// The identity in all their labels.
+    pub identity: DiskId,
+    /// Where each was last found. This is empty until version 10 is switched on.
+    pub paths: Vec<(String, Tier)>,
+    /// As in [`Disks::list_changes`](crate::disk::Disks::list_changes), if a list is on record.
+    pub list_changes: Option<u64>,
+    /// This is set once an operator has let the node rejoin with the disks that it has found.
+    pub leave: Option<Leave>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Leave {
+    /// This is as in [`RejoinNode`].
+    pub overwrite: bool,
+}
+
+/// Gives up the disks that a running node lacks, and puts those to use that it has instead. It changes nothing for a
+/// node that has all its own and no others. The reply says of each disk that could not be taken why.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RejoinNode {
+    pub gate: Gate<10>,
+    pub name: String,
+    /// Whether to format a disk even if it holds something else.
+    pub overwrite: bool,
+    /// Without this, the call is refused while some data cannot be read without the disks that the node lacks.
+    pub even_with_last_copies: bool,
+}

@@ -1,0 +1,67 @@
+//! Lets nodes rejoin, and follows their drains. The client must be that of the node's cell.
+
+use serde::Serialize;
+use weir_core::compat::Gate;
+use weir_wire::rejoin::RejoinNode;
+use weir_wire::status::{NodeReport, NodeState, Status};
+use weir_wire::upgrade::ProcessRole;
+use weir_wire::{AdminError, Subject, WarningCode, refusal};
+
+use crate::disks::Permissions;
+use crate::{Client, Progress, Result};
+
+#[derive(Debug, Serialize)]
+pub struct Rejoined {
+    pub name: String,
+    /// Why some of the disks that it has are not used.
+    pub left_out: Vec<AdminError>,
+}
+
+impl Client {
+    /// Has a running node give up the disks that it lacks, and use those that it has.
+    pub async fn rejoin_node(&self, name: &str, may: Permissions) -> Result<Rejoined> {
+        if !self.is_led_by_this_release().await? {
+            return Err(refusal!(
+                NeedsUpgrade,
+                "the active controller has release 0.2.0, which takes a node's new disks by rules of its own: see \
+                 `weir status`"
+            ));
+        }
+        let Permissions { overwrite, lose_data: even_with_last_copies } = may;
+        let call = RejoinNode { gate: Gate::early(), name: name.into(), overwrite, even_with_last_copies };
+        Ok(Rejoined { name: name.into(), left_out: self.order(&call).await? })
+    }
+
+    /// Whether the active controller understands version 10, even if that has not been switched on.
+    pub(crate) async fn is_led_by_this_release(&self) -> Result<bool> {
+        let processes = self.status().await?.upgrade.processes;
+        Ok(processes.iter().any(|it| it.role == ProcessRole::Controller && it.software.version >= 10))
+    }
+
+    /// Waits until a draining node is empty, and returns its last report.
+    pub async fn until_node_is_empty(&self, name: &str, tell: &dyn Fn(Progress)) -> Result<NodeReport> {
+        let (mut progress, mut left_bytes) = (Progress::default(), 0);
+        loop {
+            let status = self.next_status().await?;
+            let node = find_node(&status, name)?;
+            if !node.draining {
+                return Err(refusal!(Overtaken, "{name} is no longer being drained").node(name));
+            } else if node.used_bytes == 0 {
+                return Ok(node.clone());
+            } else if node.state == NodeState::Lost {
+                let lost = refusal!(NodeLost, "{name} was lost while draining: its pieces are being rebuilt");
+                return Err(lost.node(name));
+            } else if let Some(why) = status.warning_about(WarningCode::NodeDrainStuck, Subject::Node, name) {
+                let why = why.message.trim_end_matches('.');
+                return Err(refusal!(NoSpace, "{name} is not empty. {why}").node(name));
+            } else if std::mem::replace(&mut left_bytes, node.used_bytes) != node.used_bytes {
+                tell(progress.note_left(left_bytes));
+            }
+        }
+    }
+}
+
+pub fn find_node<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
+    let found = status.nodes.iter().find(|node| node.name == name);
+    found.ok_or_else(|| refusal!(NoSuchNode, "there is no node '{name}'").node(name))
+}

@@ -1,0 +1,101 @@
+//! Carries out an operator's commands about a node's disks.
+//!
+//! They wait for no witness, since they may be what ends such a wait. A store that loses one only turns the node away
+//! again, or learns of the change from its next heartbeat.
+
+use std::rc::Rc;
+use std::time::Duration;
+
+use weir_core::compat::Added;
+use weir_wire::admin::{CommandDisk, Outcome};
+use weir_wire::control::NotActive;
+use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState};
+use weir_wire::rejoin::RejoinNode;
+use weir_wire::{AdminError, refusal};
+
+use super::admin::pass_on;
+use super::leader::Leader;
+use crate::membership::Rejoining;
+
+/// A node that runs calls several times within this.
+const HEARD_WITHIN: Duration = Duration::from_secs(5);
+const POLL: Duration = Duration::from_millis(50);
+
+pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> {
+    let is_drain = call.command.action == DiskAction::Drain;
+    let admitted = leader.decide(|state| {
+        let must_wait = is_drain && state.nodes().awaits_facts(state.now());
+        (!must_wait).then(|| state.admit_disk_command(&call))
+    });
+    let node = match leader.confirmed(admitted.ok_or(NotActive)?).await? {
+        Ok(node) => node,
+        Err(refusal) => return Ok(Err(refusal)),
+    };
+    let mut why = match pass_on(&leader, node, &call.node, &call.command).await {
+        Ok(Ok(())) => {
+            if call.command.action == DiskAction::Remove {
+                leader.decide(|state| state.give_up_lost_copy_on(node));
+            }
+            return Ok(Ok(()));
+        }
+        Ok(Err(why)) => why,
+        Err(silence) if is_drain => {
+            let note = "The drain begins once it answers, unless you give `weir disk resume`";
+            return Ok(Err(silence.reworded(|why| format!("{why}. {note}"))));
+        }
+        Err(silence) => return Ok(Err(silence)),
+    };
+    if is_drain {
+        leader.decide(|state| state.forget_ordered_drain(node, &call.command.path));
+    } else if call.command.action == DiskAction::Remove
+        && let Some(stuck) = leader.look(|state| state.stuck_drain_on(node))
+    {
+        why = format!("{why}. {stuck}");
+    }
+    Ok(Err(refusal!(DiskRefused, "{why}").disk(&call.node, &call.command.path)))
+}
+
+pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<AdminError>> {
+    let given = leader.decide(|state| state.now());
+    let (node, lost) = loop {
+        let is_late = leader.host.now() - given > HEARD_WITHIN;
+        match leader.decide(|state| state.rejoin_node(&call, given)) {
+            Ok(Rejoining::Joined(node, lost)) => break (node, lost),
+            Ok(Rejoining::Unheard) if is_late => {
+                let silent = refusal!(NodeDown, "{} does not call the controller: start it first", call.name);
+                return leader.confirmed(Err(silent.node(&call.name))).await;
+            }
+            Ok(Rejoining::Allowed) if is_late => return Err(NotActive),
+            Ok(_) => leader.unless_deposed(leader.host.sleep(POLL)).await?,
+            Err(refusal) => return leader.confirmed(Err(refusal)).await,
+        }
+    };
+    let even_with_last_copies =
+        if call.even_with_last_copies { Added::new(call.gate, ()) } else { Added::default() };
+    let (mut left_out, mut awaits_a_disk) = (Vec::new(), false);
+    for disk in lost {
+        let (is_member, DiskReport { path, tier, state, .. }) = (disk.is_member(), disk);
+        let order = |action| {
+            let command = DiskCommand { path: path.clone(), action };
+            command_disk(
+                leader.clone(),
+                CommandDisk { node: call.name.clone(), command, even_with_last_copies },
+            )
+        };
+        if let Err(why) = order(DiskAction::Add { tier, file_bytes: None, overwrite: call.overwrite }).await?
+        {
+            left_out.push(why);
+            awaits_a_disk |= is_member && state != DiskState::Missing;
+            // Any other stays listed, so that status goes on saying what is at its path.
+            if state == DiskState::Missing
+                && let Err(refusal) = order(DiskAction::Remove).await?
+            {
+                return Ok(Err(refusal));
+            }
+        }
+    }
+    if !awaits_a_disk {
+        leader.decide(|state| state.give_up_lost_copy_on(node));
+    }
+    leader.confirmed(Ok(left_out)).await
+}

@@ -1,0 +1,48 @@
+//! The calls about a node's disks.
+
+use weir_core::NodeId;
+use weir_host::Instant;
+use weir_wire::AdminError;
+use weir_wire::admin::CommandDisk;
+use weir_wire::rejoin::{RecordedDisks, RejoinNode, WhichDisks};
+
+use super::ControllerState;
+use crate::membership::Rejoining;
+
+impl ControllerState {
+    pub fn which_disks(&mut self, call: &WhichDisks) -> Option<RecordedDisks> {
+        self.nodes.which_disks(self.cx.now, call)
+    }
+
+    pub fn rejoin_node(&mut self, call: &RejoinNode, given: Instant) -> Result<Rejoining, AdminError> {
+        self.check_store()?;
+        let node = &self.nodes[self.nodes.named(&call.name)?];
+        if !call.even_with_last_copies && (node.lacks_a_disk() || node.runs_without_its_disks(self.cx.now)) {
+            self.check_has_no_lost_slot(&call.name)?;
+        }
+        self.nodes.rejoin(self.cx.now, &self.extents, call, given)
+    }
+
+    /// Returns the node to pass the command to.
+    pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, AdminError> {
+        let node = &self.nodes[self.nodes.named(&call.node)?];
+        if call.even_with_last_copies.get().is_none() && node.disk_given_up_by(&call.command).is_some() {
+            self.check_has_no_lost_slot(&call.node)?;
+        }
+        let id =
+            self.nodes.admit_disk_command(&mut self.cx, &self.volumes, &self.space, &self.extents, call)?;
+        self.follow_drain_orders(id);
+        Ok(id)
+    }
+
+    /// The node has refused the drain.
+    pub fn forget_ordered_drain(&mut self, id: NodeId, path: &str) {
+        self.nodes.order_drain(&mut self.cx, id, path, false);
+        self.follow_drain_orders(id);
+    }
+
+    fn follow_drain_orders(&mut self, id: NodeId) {
+        self.describe_node(id);
+        self.measure_members();
+    }
+}

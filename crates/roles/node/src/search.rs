@@ -1,0 +1,206 @@
+//! Finds the disks that the node may use, and opens a store on them.
+//!
+//! A blank disk may be new, or lie beneath a mount that is late, and nothing on the machine tells which. So unless the
+//! labels leave only one choice, the node asks the controller, and formats nothing without its word.
+
+use std::collections::BTreeSet;
+use std::io;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::future::join_all;
+use weir_core::DiskId;
+use weir_core::compat::Gate;
+use weir_device::{Device, Tier};
+use weir_host::Host;
+use weir_wire::Controllers;
+use weir_wire::control::{HEARTBEAT_INTERVAL, Hello};
+use weir_wire::rejoin::{RecordedDisks, WhichDisks};
+use weir_wire::rpc::Link;
+
+use crate::disks::Disks;
+use crate::format::{DeviceId, Label};
+use crate::store::{DiskError, Founding, Opening, Store, read_label};
+use crate::{Config, StartError};
+
+/// The paths are looked at again if no controller has answered for this long.
+const ANSWERED_WITHIN: Duration = Duration::from_secs(2);
+const OPEN_PAUSE: Duration = Duration::from_secs(1);
+
+pub struct Search {
+    host: Host,
+    config: Config,
+    /// The identity that blank disks would get.
+    fresh: DiskId,
+    /// What the controller has last said.
+    recorded: Option<RecordedDisks>,
+    /// The devices that have been tried since then. They had no list of members, or the controller turned them away.
+    tried: BTreeSet<DeviceId>,
+    has_warned: bool,
+}
+
+/// What the paths lead to.
+struct Found {
+    devices: Vec<Device>,
+    labels: Vec<Label>,
+    unopened: Vec<(String, io::Error)>,
+}
+
+impl Found {
+    fn devices_of(&self, node: DiskId) -> BTreeSet<DeviceId> {
+        self.labels.iter().filter(|label| label.node == node).map(|label| label.device).collect()
+    }
+
+    fn only_identity(&self) -> Option<DiskId> {
+        let first = self.labels.first()?.node;
+        self.labels.iter().all(|label| label.node == first).then_some(first)
+    }
+
+    /// A new node starts only with all the disks that its flags name.
+    fn check_is_complete(&self) -> Result<(), StartError> {
+        match self.unopened.first() {
+            None => Ok(()),
+            Some((path, why)) if self.devices.is_empty() => {
+                Err(StartError::Config(format!("cannot open {path}: {why}")))
+            }
+            Some((path, _)) => Err(DiskError::Incomplete { path: path.clone() }.into()),
+        }
+    }
+}
+
+impl Search {
+    pub fn new(host: &Host, config: &Config) -> Self {
+        let (fresh, tried) = (DiskId(host.random()), BTreeSet::new());
+        Self { host: host.clone(), config: config.clone(), fresh, recorded: None, tried, has_warned: false }
+    }
+
+    /// Returns once there is a store to offer the controller, however long that takes. Call it again if that one is turned away.
+    pub async fn next_store(&mut self, disks: &Disks) -> Result<Rc<Store>, StartError> {
+        let controllers = Controllers::new(&self.host, &self.config.controllers);
+        loop {
+            let found = self.look(disks).await;
+            let Some((node, founding)) = self.choose(&controllers, &found).await? else { continue };
+            found.unopened.iter().for_each(|(path, why)| tracing::error!("cannot open {path}: {why}"));
+            self.tried = found.devices_of(node);
+            match self.open(disks, found.devices, node, founding).await {
+                Ok(store) => return Ok(store),
+                Err(DiskError::NoList) => {}
+                Err(error) if error.is_transient() => {
+                    tracing::error!(%error, "cannot open the store yet");
+                    self.tried.clear();
+                    self.host.sleep(OPEN_PAUSE).await;
+                }
+                Err(error) => return Err(error.into()),
+            }
+        }
+    }
+
+    async fn look(&self, disks: &Disks) -> Found {
+        let (devices, unopened) = disks.open_all(self.recorded.as_ref().map_or(&[], |it| &it.paths)).await;
+        let labels = join_all(devices.iter().map(read_label)).await.into_iter().flatten().flatten().collect();
+        Found { devices, labels, unopened }
+    }
+
+    /// Returns which disks to open, or None if the paths should be looked at again.
+    async fn choose(
+        &mut self,
+        controllers: &Controllers,
+        found: &Found,
+    ) -> Result<Option<(DiskId, Founding)>, StartError> {
+        let own = self.recorded.as_ref().map(|it| it.identity).or(found.only_identity());
+        if let Some(own) = own.filter(|&own| !found.devices_of(own).is_subset(&self.tried)) {
+            return Ok(Some((own, Founding::Never)));
+        }
+        // Spare flash holds nothing, and must not lend its identity to blank spindles.
+        let spindle = found.labels.iter().find(|label| label.tier == Tier::Slow);
+        let other = spindle.map_or(self.fresh, |label| label.node);
+        let (name, address) = (self.config.name.clone(), self.config.advertise.clone());
+        let question = WhichDisks { gate: Gate::early(), name, address, found: other };
+        let recorded = match self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await {
+            Ok(recorded) => recorded,
+            Err(_) if self.may_be_led_by_version_9().await => None,
+            Err(_) => return Ok(None),
+        };
+        match recorded {
+            None => return found.check_is_complete().map(|()| Some((other, Founding::WithAll))),
+            Some(_) if recorded != self.recorded => {
+                self.recorded = recorded;
+                if self.recorded.as_ref().is_some_and(|it| it.leave.is_none()) {
+                    self.tried.clear();
+                }
+            }
+            Some(RecordedDisks { leave: Some(_), .. }) => return Ok(Some((other, Founding::WithAny))),
+            Some(_) => {
+                if !std::mem::replace(&mut self.has_warned, true) {
+                    let name = &self.config.name;
+                    tracing::warn!(
+                        "waiting for this node's disks: if they are gone, give `weir node rejoin {name}`"
+                    );
+                }
+                self.host.sleep(HEARTBEAT_INTERVAL).await
+            }
+        }
+        Ok(None)
+    }
+
+    /// Such a controller cannot be asked. It expects a node to format blank disks unasked, and keeps data off them by
+    /// rules of its own. If one of this release leads after all, it turns those disks away.
+    async fn may_be_led_by_version_9(&self) -> bool {
+        let hello = Hello { name: self.config.name.clone() };
+        let version_of = async |address: &String| {
+            let link = Link::new(&self.host, address);
+            let _ =
+                self.host.timeout(HEARTBEAT_INTERVAL, link.call_with(&hello, Hello::PADDING.into())).await;
+            link.peer_version()
+        };
+        join_all(self.config.controllers.iter().map(version_of)).await.contains(&Some(9))
+    }
+
+    async fn open(
+        &self,
+        disks: &Disks,
+        devices: Vec<Device>,
+        node: DiskId,
+        founding: Founding,
+    ) -> Result<Rc<Store>, DiskError> {
+        let leave = self.recorded.as_ref().and_then(|it| it.leave);
+        let format_foreign = self.config.format_foreign || leave.is_some_and(|it| it.overwrite);
+        let mut store = Store::open(&self.host, devices, Opening { node, founding, format_foreign }).await?;
+        // This comes before the controller hears of the node, or it would begin to rebuild what is on the missing disks.
+        disks.look_for_missing(&store).await;
+        while store.is_stopped() {
+            store = self.reopen(&store).await?;
+            disks.look_for_missing(&store).await;
+        }
+        let replaced =
+            self.recorded.as_ref().filter(|it| founding == Founding::WithAny && it.identity == node);
+        if let Some(changes) = replaced.and_then(|it| it.list_changes)
+            && let Err(error) = store.supersede_list(changes).await
+        {
+            tracing::error!(%error, "the node may need to rejoin again at its next start");
+        }
+        Ok(store)
+    }
+
+    /// Opens another store in the place of one that has stopped, on the same devices and on those that have turned up.
+    /// It tries again for as long as they cannot be read.
+    pub async fn reopen(&self, stopped: &Store) -> Result<Rc<Store>, DiskError> {
+        stopped.end_writes().await;
+        let devices: Vec<_> = stopped.disk_infos().into_iter().filter_map(|disk| disk.device).collect();
+        let opening = Opening {
+            node: stopped.disk,
+            founding: Founding::Never,
+            format_foreign: self.config.format_foreign,
+        };
+        loop {
+            match Store::open(&self.host, devices.clone(), opening).await {
+                Err(error) if error.is_transient() => tracing::error!(%error, "cannot open the store yet"),
+                outcome => return outcome.inspect(|next| next.inherit_metadata_versions(stopped)),
+            }
+            self.host.sleep(OPEN_PAUSE).await;
+            for device in &devices {
+                let _ = self.host.timeout(OPEN_PAUSE, device.retry()).await;
+            }
+        }
+    }
+}

@@ -1,0 +1,234 @@
+//! Adds, drains and removes disks on an operator's command, and takes members back that were missing.
+
+use std::rc::Rc;
+
+use weir_core::compat::{Added, ClusterVersion};
+use weir_device::{Device, Tier};
+use weir_wire::node::Class;
+
+use super::disk::{Condition, Disk};
+use super::disks::add_written;
+use super::recover::{DiskError, check_fit, format, identify, read_label};
+use super::{Phase, Store};
+use crate::format::{Label, Member};
+
+/// A disk that has been removed keeps a list that names it, and each start on such disks alone raises its revision. A
+/// command raises the true one by so much that the old never catches up.
+const REVISIONS_PER_CHANGE: u64 = 1 << 16;
+
+impl Store {
+    /// Puts a device to use. One that was once the node's comes back with its pieces, and any other is formatted. If a
+    /// disk that is out of service has its path, that one is removed.
+    pub async fn add_disk(self: &Rc<Self>, device: Device, format_foreign: bool) -> Result<(), DiskError> {
+        let path = device.config().path.clone();
+        let check_path = || match self.disk_at(&path) {
+            _ if self.check_recovered().is_err() => Err(DiskError::NotReady),
+            Ok(disk) if disk.permit().is_ok() => Err(DiskError::InService { path: path.clone() }),
+            former => Ok(former.ok()),
+        };
+        check_path()?;
+        let identity = identify(&device).await;
+        let is_kept =
+            |label: &Label| label.node == self.disk && (!format_foreign || check_fit(&device, label).is_ok());
+        let disk = match identity.label() {
+            // To format a member through a second path would erase it beneath the first.
+            Some(label)
+                if let Some(member) = self.disk_with(label.device)
+                    && member.path != path
+                    && member.permit().is_ok() =>
+            {
+                return Err(DiskError::SameDisk { path, other: member.path.clone() });
+            }
+            Some(label) if is_kept(&label) => {
+                check_fit(&device, &label)?;
+                if let Some(member) = self.disk_with(label.device) {
+                    self.reattach_disk(device, &member);
+                    return Ok(());
+                }
+                Rc::new(Disk::unread(label.device, device, label.size_bytes))
+            }
+            _ => {
+                identity.check_formattable(&device, format_foreign)?;
+                Rc::new(format(&self.host, self.disk, device).await?)
+            }
+        };
+        if let Some(former) = check_path()? {
+            self.abandon_disk(&former).await;
+        }
+        if let Some(geometry) = disk.spindle_geometry() {
+            self.catalog.borrow_mut().space.add_spindle(disk.id, geometry);
+        }
+        self.disks.borrow_mut().push(disk.clone());
+        self.change_list(|members| members.push(member_of(&disk)));
+        if !disk.is_loaded() {
+            // Only recovery can merge what it holds with the rest, and that reads no disk which the list lacks.
+            let saved = self.save_membership().await;
+            self.stop();
+            return saved;
+        }
+        self.start_disk(&disk);
+        if self.journal().is_none() {
+            self.move_journal_if_safe().await;
+        }
+        self.save_membership().await
+    }
+
+    /// Takes the device back if it is a member that is out of service, and otherwise leaves it alone. The store may have
+    /// stopped for another such device, and one reopening then reads them all.
+    pub async fn look_at(&self, device: Device) -> Result<(), DiskError> {
+        if let Some(label) = read_label(&device).await?.filter(|label| label.node == self.disk)
+            && let Some(member) = self.disk_with(label.device).filter(|disk| disk.permit().is_err())
+        {
+            check_fit(&device, &label)?;
+            self.reattach_disk(device, &member);
+        }
+        Ok(())
+    }
+
+    /// This stops the store, because only recovery can merge what the disk holds with the rest.
+    fn reattach_disk(&self, device: Device, member: &Disk) {
+        let returned = Rc::new(Disk::unread(member.id, device, member.size_bytes));
+        let is_replaced =
+            |disk: &mut Rc<Disk>| disk.id == member.id || disk.path == returned.path && !self.is_member(disk);
+        for replaced in Vec::from_iter(self.disks.borrow_mut().extract_if(.., is_replaced)) {
+            replaced.device.iter().for_each(Device::close);
+            replaced.tasks.take();
+        }
+        self.disks.borrow_mut().push(returned);
+        self.stop();
+    }
+
+    /// Returns how often commands have changed the list, unless a restart could still undo the last change.
+    pub fn list_changes(&self) -> Added<10, u64> {
+        match self.membership.borrow().list_changes {
+            _ if self.list_is_unsaved.get() => Added::default(),
+            counted if counted.get().is_some() => counted,
+            _ => Added::if_switched_on(self.metadata_versions().cluster_version, 0),
+        }
+    }
+
+    /// Makes the list newer than the controller's, whose place an operator has let it take. The controller has one only
+    /// once version 10 is on, though these disks may not know that yet.
+    pub async fn supersede_list(&self, recorded_changes: u64) -> Result<(), DiskError> {
+        self.membership.borrow_mut().list_changes =
+            Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, recorded_changes);
+        self.change_list(|_| {});
+        self.save_membership().await
+    }
+
+    fn change_list(&self, change: impl FnOnce(&mut Vec<Member>)) {
+        self.list_is_unsaved.set(false);
+        let changes = self.list_changes().map(|count| count.saturating_add(1));
+        self.list_is_unsaved.set(true);
+        self.membership.borrow_mut().list_changes = changes;
+        self.membership.borrow_mut().revision += REVISIONS_PER_CHANGE;
+        self.change_members(change);
+    }
+
+    /// Disks are added and removed only between a store's recovery and its stop.
+    pub fn check_ready(&self) -> Result<(), DiskError> {
+        self.check_recovered().map_err(|_| DiskError::NotReady)
+    }
+
+    /// Starts or stops draining a disk. A draining spindle gets no new pieces, and the controller moves the
+    /// others. A draining flash device is no longer used as a cache, and gives up the journal as soon as that
+    /// is empty.
+    pub async fn set_draining(&self, path: &str, draining: bool) -> Result<(), DiskError> {
+        let disk = self.disk_at(path)?;
+        disk.is_draining.set(draining);
+        self.change_members(|members| {
+            members
+                .iter_mut()
+                .filter(|member| member.device == disk.id)
+                .for_each(|it| it.draining = draining);
+        });
+        if self.journal().is_none() {
+            self.move_journal_if_safe().await;
+        }
+        self.save_membership().await
+    }
+
+    /// Removes a disk that has been drained or is out of service. What is on one that cannot be read is given up.
+    pub async fn remove_disk(&self, path: &str) -> Result<(), DiskError> {
+        let disk = self.disk_at(path)?;
+        self.check_ready()?;
+        // One that is being checked after an error, or whose file system is full, still has all its pieces.
+        let is_in_service = matches!(*disk.condition.borrow(), Condition::Working | Condition::Full(_));
+        if is_in_service && (!disk.is_draining.get() || self.used_bytes(&disk) > 0) {
+            return Err(DiskError::InService { path: path.into() });
+        }
+        if self.is_still_read(&disk) {
+            return Err(DiskError::StillRead { path: path.into() });
+        }
+        self.abandon_disk(&disk).await;
+        self.save_membership().await
+    }
+
+    /// The pieces of a spindle that takes no writes are being moved, and may be the last good ones until then.
+    fn is_still_read(&self, disk: &Disk) -> bool {
+        disk.is_readable() && self.catalog.borrow().pieces_on(disk.id).next().is_some()
+    }
+
+    /// Whether a disk at the path is out of service, and must not be closed yet.
+    pub fn still_reads_failed_disk_at(&self, path: &str) -> bool {
+        self.disks
+            .borrow()
+            .iter()
+            .any(|disk| disk.path == path && disk.permit().is_err() && self.is_still_read(disk))
+    }
+
+    async fn abandon_disk(&self, disk: &Rc<Disk>) {
+        let was_unknown = !disk.is_loaded() && self.is_member(disk);
+        disk.tasks.take();
+        if disk.is_loaded() {
+            disk.condition.replace(Condition::Failed("it has been removed".into()));
+        }
+        disk.device.iter().for_each(Device::close);
+        if disk.tier == Tier::Flash {
+            self.give_up_journal_on(disk.id).await;
+        } else {
+            let pieces = self.catalog.borrow_mut().remove_spindle(disk.id);
+            if was_unknown || !pieces.is_empty() {
+                // A spindle that has not been read since the start has nothing that this incarnation has taken.
+                let is_only_older = was_unknown && !self.catalog.borrow().has_lost_open_pieces();
+                self.note_loss(is_only_older.then_some(self.incarnation));
+            }
+            pieces.into_iter().for_each(|piece| self.forget_piece(piece));
+        }
+        self.removed_disks_written_bytes.update(|sums| add_written(sums, disk));
+        self.disks.borrow_mut().retain(|other| other.id != disk.id);
+        self.change_list(|members| members.retain(|member| member.device != disk.id));
+    }
+
+    /// Saves the membership on every device that keeps it, so that it survives the loss of any.
+    async fn save_membership(&self) -> Result<(), DiskError> {
+        self.checkpoint_all(Class::Client).await;
+        let is_saved = self.commit().await.is_ok() && self.phase.get() != Phase::Stopped;
+        self.list_is_unsaved.update(|was| was && !is_saved);
+        if is_saved { Ok(()) } else { Err(DiskError::NotSaved) }
+    }
+
+    /// Finds a disk by its path. If a missing disk's path has gone to another, this returns the one that is
+    /// out of service, or else the one that is draining or astray.
+    fn disk_at(&self, path: &str) -> Result<Rc<Disk>, DiskError> {
+        let found = self
+            .disks()
+            .into_iter()
+            .filter(|disk| disk.path == path)
+            .min_by_key(|disk| (disk.is_working(), !disk.is_draining.get(), !disk.is_astray.get()));
+        found.ok_or_else(|| DiskError::Unknown { path: path.into() })
+    }
+}
+
+pub(super) fn member_of(disk: &Disk) -> Member {
+    Member {
+        device: disk.id,
+        path: disk.path.clone(),
+        is_flash: disk.tier == Tier::Flash,
+        size_bytes: disk.size_bytes,
+        draining: false,
+        covered_sequence: 0,
+        mount: Added::default(),
+        left_by: Added::default(),
+    }
+}

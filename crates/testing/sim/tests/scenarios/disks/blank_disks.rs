@@ -1,0 +1,196 @@
+//! Nodes start with only some of their own disks, and with blank ones, former ones or another node's for the rest.
+
+use std::rc::Rc;
+
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Shape, Volume};
+use weir_wire::disk::{DiskAction, DiskState, Tier};
+use weir_wire::{ErrorCode, WarningCode};
+use weir_world::Drive;
+
+use super::{count_warnings, fail_over, restart_with};
+use crate::{SECOND, replicated};
+
+const BLOCKS: u32 = 1024;
+const PARTS: [&str; 3] = ["slow", "slow/spindle-1", "flash"];
+const FIRST_DISKS: [(&str, Tier); 2] = [("slow/spindle-0", Tier::Slow), ("flash/journal", Tier::Flash)];
+
+fn shape(nodes: usize, spindles: u32) -> Shape {
+    Shape { spindles, rebuild_after: 20 * SECOND, ..Shape::roomy(nodes) }
+}
+
+fn with_data(cluster: Cluster, copies: u8) -> (Cluster, Rc<Volume>) {
+    let volume = replicated(&cluster, copies, BLOCKS);
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    (cluster, volume)
+}
+
+fn is_whole(cluster: &Cluster, node: usize) -> bool {
+    let disks = cluster.disks_of(node);
+    disks.len() == cluster.drives_of(node, "").len() && disks.iter().all(|it| it.state == DiskState::Active)
+}
+
+/// With 3 copies, too few nodes are left to rebuild anything elsewhere.
+#[test]
+fn nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before() {
+    for (seed, (part, copies)) in (0..).zip(PARTS.into_iter().flat_map(|part| [(part, 2), (part, 3)])) {
+        for new in [Cluster::before_upgrade, Cluster::new] {
+            let (cluster, volume) = with_data(new(seed, shape(4, 2)), copies);
+            let nodes = &cluster.first_extent_nodes()[1..];
+            cluster.black_out();
+            restart_with(&cluster, nodes, part, Drive::wipe);
+            cluster.heal();
+            cluster.world.run_for(120 * SECOND);
+            for &node in nodes {
+                assert!(cluster.drives_of(node, part).iter().all(|drive| drive.used_bytes() == 0), "{part}");
+                assert_eq!(cluster.rejoin(node, false), Ok(vec![]), "{part}");
+                cluster.wait_until("the blank disks to be taken", || is_whole(&cluster, node));
+            }
+            cluster.settle_and_scrub();
+            cluster.read_back(&volume, 1);
+        }
+    }
+}
+
+#[test]
+fn a_late_disk_is_used_again_however_late_and_whether_or_not_its_node_runs() {
+    for (seed, (part, is_running)) in (0..).zip(PARTS.into_iter().flat_map(|it| [(it, true), (it, false)])) {
+        let (cluster, volume) = with_data(Cluster::new(seed, shape(5, 2)), 2);
+        let homes = cluster.first_extent_nodes();
+        restart_with(&cluster, &homes, part, Drive::unmount);
+        cluster.world.run_for(300 * SECOND);
+        if !is_running {
+            cluster.black_out();
+        }
+        cluster.heal();
+        cluster.wait_until("the disks to be back", || homes.iter().all(|&node| is_whole(&cluster, node)));
+        cluster.read_back(&volume, 1);
+        cluster.settle();
+
+        cluster.black_out();
+        cluster.destroy(homes[1]);
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn no_command_gives_up_last_copies_unasked() {
+    for (path, tier) in FIRST_DISKS {
+        let (cluster, volume) = with_data(Cluster::new(1, shape(5, 1)), 2);
+        cluster.attach(&volume, 0).write(0..16);
+        let newest = cluster.extents().pop().unwrap();
+        let [late, gone] = [0, 1].map(|copy| newest.nodes[copy][1..].parse().unwrap());
+        cluster.process(Gateway(0)).lose_power();
+        cluster.process(Node(gone)).lose_power();
+        restart_with(&cluster, &[late], path, Drive::unmount);
+        cluster.world.run_for(60 * SECOND);
+        assert_eq!(count_warnings(&cluster, WarningCode::DiskHasLastCopies), 1, "{path}");
+        assert_eq!(count_warnings(&cluster, WarningCode::DiskMissing), 0, "{path}");
+
+        let add = DiskAction::Add { tier, file_bytes: None, overwrite: true };
+        for action in [DiskAction::Remove, add] {
+            assert_eq!(cluster.command_disk(late, path, action).unwrap_err().code, ErrorCode::LastCopy);
+        }
+        assert_eq!(cluster.rejoin(late, false).unwrap_err().code, ErrorCode::LastCopy);
+
+        cluster.heal();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn a_spindle_that_was_given_up_is_added_again_with_its_last_copies() {
+    for overwrite in [false, true] {
+        let (cluster, volume) = with_data(Cluster::new(1, shape(5, 1)), 2);
+        cluster.stop_gateway(0);
+        cluster.world.run_for(30 * SECOND);
+        let (homes, (path, tier)) = (cluster.first_extent_nodes(), FIRST_DISKS[0]);
+        cluster.destroy(homes[1]);
+        restart_with(&cluster, &homes[..1], path, Drive::unplug);
+        cluster.give_up_disk(homes[0], path).unwrap();
+
+        restart_with(&cluster, &homes[..1], path, Drive::revive);
+        assert_eq!(count_warnings(&cluster, WarningCode::DiskNotAdded), 1);
+        cluster.command_disk(homes[0], path, DiskAction::Add { tier, file_bytes: None, overwrite }).unwrap();
+        cluster.world.run_for(10 * SECOND);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+/// The files have the nodes' identities, and know only of each other, so that no disk seems to be missing.
+#[test]
+fn full_sets_of_former_disks_acknowledge_nothing_that_mounts_will_hide() {
+    let (cluster, volume) = with_data(Cluster::new(1, shape(5, 1)), 2);
+    for node in 0..3 {
+        for (part, change) in
+            [("flash", Drive::unmount as fn(&Drive)), ("slow", Drive::unmount), ("", Drive::revive)]
+        {
+            restart_with(&cluster, &[node], part, change);
+            assert_eq!(cluster.rejoin(node, false), Ok(vec![]));
+            cluster.settle();
+        }
+    }
+    restart_with(&cluster, &[0, 1, 2], "", Drive::unmount);
+    fail_over(&cluster);
+    assert_eq!(count_warnings(&cluster, WarningCode::NodeWithoutItsDisks), 3);
+    cluster.black_out();
+    cluster.heal();
+    cluster.read_back(&volume, 1);
+    cluster.wait_until("all to be well", || cluster.status().warnings.is_empty());
+}
+
+/// Returns whether each of the node's first disks could be removed.
+fn replace_disks_at_new_paths(cluster: &Cluster, node: usize) -> [bool; 2] {
+    FIRST_DISKS.map(|(path, _)| {
+        let old = cluster.disks[node].get(path).unwrap();
+        cluster.add_disk(node, &path.replace('/', "/new-"), old.size_bytes()).unwrap();
+        cluster.world.run_for(2 * SECOND);
+        cluster.command_disk(node, path, DiskAction::Drain).unwrap();
+        let is_empty = || cluster.disks_of(node).iter().any(|it| it.path == path && it.used_bytes == 0);
+        cluster.wait_until("the disk to be empty", is_empty);
+        cluster.command_disk(node, path, DiskAction::Remove).inspect(|()| old.unplug()).is_ok()
+    })
+}
+
+#[test]
+fn nodes_find_the_disks_that_were_added_although_their_flags_name_none_of_them() {
+    let (cluster, volume) = with_data(Cluster::new(1, shape(4, 1)), 2);
+    (0..4).for_each(|node| assert_eq!(replace_disks_at_new_paths(&cluster, node), [true, true]));
+    cluster.attach(&volume, 0).write(0..BLOCKS);
+    cluster.black_out();
+    cluster.shape.machines().into_iter().for_each(|machine| cluster.ensure_running(machine));
+    cluster.read_back(&volume, 1);
+}
+
+#[test]
+fn the_last_disk_that_the_flags_name_is_not_removed_before_an_upgrade_is_finished() {
+    let (cluster, _) = with_data(Cluster::before_upgrade(1, shape(4, 1)), 2);
+    assert_eq!(replace_disks_at_new_paths(&cluster, 0), [true, false]);
+    cluster.finish_upgrade();
+    cluster.world.run_for(5 * SECOND);
+    cluster.command_disk(0, FIRST_DISKS[1].0, DiskAction::Remove).unwrap();
+}
+
+#[test]
+fn disks_that_two_nodes_have_exchanged_are_not_overwritten_and_serve_again_once_put_back() {
+    for (path, _) in FIRST_DISKS {
+        let (cluster, volume) = with_data(Cluster::new(1, shape(5, 2)), 3);
+        let [one, other, ..] = cluster.first_extent_nodes()[..] else { unreachable!() };
+        cluster.swap_disks([one, other], path);
+        cluster.heal();
+        cluster.world.run_for(60 * SECOND);
+        for (node, owner) in [(one, other), (other, one)] {
+            let left_out = cluster.rejoin(node, false).unwrap();
+            assert!(
+                matches!(&left_out[..], [why] if why.message.contains(&format!("a disk of n{owner}"))),
+                "{left_out:?}"
+            );
+        }
+        cluster.swap_disks([one, other], path);
+        cluster.heal();
+        cluster.wait_until("the disks to be back", || is_whole(&cluster, one) && is_whole(&cluster, other));
+        cluster.settle_and_scrub();
+        cluster.read_back(&volume, 1);
+    }
+}
