@@ -45,7 +45,8 @@ A search for a flipped bit that makes the checksum fit would have saved them in 
 - **A late disk turned a wait into an error.** Its pieces count as missing at once, so that repair begins, and a salvage did without them too. In random seed 188 the other copy had rotted, and a read got EIO 2.6 s after its node had started without the disk. A salvage now waits `rebuild_after` for a disk, as for a node.
 - **The first checker only counted errors,** and excused any number of them once a page had rotted. It now works out from the pieces which blocks are gone: the rotten one, those of dead nodes in its row, and those under a rotten page that no later write has replaced.
   It first searched the disks, and so made the script's mistake: in 4 of 60 seeds a deleted piece passed for a copy. It now reads the pieces from the nodes.
-- **An older bug came to light.** A job is abandoned if the node that is to check it restarts, and nothing queued its repair again, so the extent stayed degraded for good. That took a job which builds several pieces, as every salvage does. One seed in 120 met it, and `a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted` shows it with no bad slot.
+- **One seed in 120 stalled for good, and the cause is not confirmed.** Another node restarted during a salvage, and no job followed. By the code, a job is abandoned if its checker restarts, and nothing queued its repair again, which is now done.
+  But `a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted` passes without that change too, and the seed has since taken another course.
 - **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
 
 ## What is left
@@ -56,3 +57,5 @@ Two kinds of slot still cost more than their own blocks, until the lost node ret
 - **The bitmap of a squeezed extent,** which is 8 of 262,144 slots. Lost slots are recorded by the numbers that only the bitmap gives, so the extent is not salvaged, and drains and rolling restarts wait for it. Storing the bitmap at both ends of the extent would end it.
 
 Nor is an extent salvaged whose lost slots form more than 4,096 runs, since its record would be too large.
+
+The ordinary random seeds do not count a node that is away for longer than `rebuild_after` as a failure. If the only other copy has rotted, a read now gets EIO until that node returns, where it used to wait, and such a seed fails.

@@ -343,25 +343,3 @@ fn a_trim_is_answered_after_two_of_four_nodes_are_lost() {
     // Any answer will do, an error too.
     let _ = answer(&cluster, "a trim", plain_client(&cluster, 0, "disk").trim(0, 4096));
 }
-
-#[test]
-fn a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted() {
-    for restarted in 0..8 {
-        let cluster = Cluster::new(1, Shape { checks_jobs: true, ..Shape::roomy(8) });
-        let volume = cluster.create_volume("disk", 32, crate::copies(3), false);
-        cluster.attach(&volume, 0).write(0..32);
-        cluster.close_volumes();
-        cluster.world.run_for(30 * SECOND);
-        let nodes = cluster.first_extent_nodes();
-        // Only a job that builds a piece for another node than its worker is checked.
-        nodes[1..].iter().for_each(|&node| cluster.process(Node(node)).crash());
-        cluster.world.run_for(cluster.shape.rebuild_after);
-        // This keeps the repair from ending before the restart.
-        cluster.drives_of(nodes[0], "slow").iter().for_each(|drive| drive.hang());
-        cluster.world.run_for(2 * SECOND);
-        cluster.restart(Node(restarted));
-        cluster.world.run_for(SECOND);
-        cluster.heal_disks(nodes[0]);
-        cluster.wait_until("the repair", || cluster.status().degraded_bytes == 0);
-    }
-}

@@ -8,7 +8,7 @@ use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Shape, Volume};
 use weir_wire::node::InjectLatency;
 use weir_wire::rpc::Link;
-use weir_wire::status::NO_BOUND_SECONDS;
+use weir_wire::status::{NO_BOUND_SECONDS, NodeState};
 
 use crate::{MILLISECOND, SECOND};
 
@@ -131,4 +131,29 @@ fn the_bound_is_withdrawn_no_later_than_its_end_when_disks_are_slower_than_it_as
     assert!(reason.contains("fallen behind"), "{reason}");
     slow_down(Duration::ZERO);
     cluster.settle();
+}
+
+#[test]
+fn a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted() {
+    for (seed, restarted) in (0..4).flat_map(|seed| (0..8).map(move |node| (seed, node))) {
+        let cluster = Cluster::new(seed, Shape { checks_jobs: true, ..Shape::roomy(8) });
+        let volume = cluster.create_volume("disk", 32, copies(3), false);
+        cluster.attach(&volume, 0).write(0..32);
+        cluster.close_volumes();
+        cluster.world.run_for(30 * SECOND);
+        let nodes = cluster.first_extent_nodes();
+        let source = Link::new(&cluster.world.host(), &Node(nodes[0]).address());
+        cluster
+            .wait("a node to slow down", source.call(&InjectLatency { added_latency: 4 * SECOND }))
+            .unwrap();
+        // Only a job that builds a piece for another node than its worker is checked.
+        nodes[1..].iter().for_each(|&node| cluster.process(Node(node)).crash());
+        cluster.wait_until("both to be lost", || {
+            cluster.status().nodes.iter().filter(|node| node.state == NodeState::Lost).count() == 2
+        });
+        cluster.world.run_for(SECOND);
+        assert_ne!(cluster.status().degraded_bytes, 0, "the repair must still be under way");
+        cluster.restart(Node(restarted));
+        cluster.wait_until("the repair", || cluster.status().degraded_bytes == 0);
+    }
 }
