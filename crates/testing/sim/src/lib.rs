@@ -41,4 +41,7 @@ pub use run::{
     Report, replay_command, run, run_with_checked_jobs, run_with_late_signatures, run_with_snapshots,
 };
 pub use snapshots::{Snapshot, SnapshotTally};
-pub use trials::{BootFigures, BootTrial, RebuildFigures, RebuildTrial, RetentionFigures, RetentionTrial};
+pub use trials::{
+    BootFigures, BootTrial, LateFigures, LateTrial, Lateness, RebuildFigures, RebuildTrial, RetentionFigures,
+    RetentionTrial, Waits,
+};

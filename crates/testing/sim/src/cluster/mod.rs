@@ -6,6 +6,7 @@ mod guises;
 mod machine;
 mod operator;
 mod shape;
+mod stutter;
 mod upgrade;
 
 use std::cell::{Cell, RefCell};

@@ -1,10 +1,12 @@
 //! Measurements in simulated time. A scenario runs each at a small size, and an example or a benchmark at a larger one.
 
 mod boot;
+mod late;
 mod plain_disk;
 mod rebuild;
 mod retention;
 
 pub use boot::{BootFigures, BootTrial};
+pub use late::{LateFigures, LateTrial, Lateness, Waits};
 pub use rebuild::{RebuildFigures, RebuildTrial};
 pub use retention::{RetentionFigures, RetentionTrial};
