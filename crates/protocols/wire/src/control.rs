@@ -269,6 +269,8 @@ pub struct Renew {
     pub in_use: Added<9, Vec<VolumeId>>,
     /// The nodes that the gateway calls in vain. The leader checks that before it acts on it.
     pub unreached_nodes: Added<9, Vec<NodeId>>,
+    /// The nodes that keep answering this gateway later than others do. It has found that itself.
+    pub late_nodes: Added<10, Vec<NodeId>>,
 }
 
 impl Renew {
@@ -288,6 +290,7 @@ impl Renew {
             shut_outs: Vec::new(),
             in_use: Added::default(),
             unreached_nodes: Added::default(),
+            late_nodes: Added::default(),
         }
     }
 }
@@ -354,6 +357,8 @@ pub struct NodeView {
     pub is_cordoned: bool,
     /// The node may be stopped at any moment, so its hot blocks should be on other nodes' flash too.
     pub in_maintenance: bool,
+    /// Some gateway finds the node late, and the others should see for themselves.
+    pub is_reported_late: Added<10, bool>,
 }
 
 /// How much room the cell has.
@@ -720,6 +725,8 @@ pub struct Open {
     pub avoid: Vec<NodeId>,
     /// Nodes that work, but are behind with their appends. They are left out only if that costs the cell no room.
     pub lagging: Vec<NodeId>,
+    /// The nodes of the log's last extent. They are left out on the same terms, so that the log can leave any of them.
+    pub apart_from: Added<10, Vec<NodeId>>,
     pub garbage: Garbage,
 }
 

@@ -51,6 +51,7 @@ fn renew(session: SessionId) -> Renew {
         shut_outs: vec![],
         in_use: Default::default(),
         unreached_nodes: Default::default(),
+        late_nodes: Default::default(),
     }
 }
 

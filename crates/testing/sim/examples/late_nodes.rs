@@ -27,7 +27,7 @@ fn main() {
         ("one-link", one, Lateness::SlowLink { bytes_per_second: 2 << 20 }),
         ("all-30-in-5000", all.clone(), pauses(30, 5000)),
         ("all-5-in-100", all.clone(), pauses(5, 100)),
-        ("all-disks-2", all, Lateness::SlowDisks(2 * MILLISECOND)),
+        ("all-disks-1", all, Lateness::SlowDisks(MILLISECOND)),
     ];
     let mut arguments = std::env::args().skip(1);
     let seed = arguments.next().map_or(1, |seed| seed.parse().expect("a number"));

@@ -14,6 +14,7 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::SmallRng;
 use rand::seq::{IndexedRandom, IteratorRandom, SliceRandom};
+use weir_host::Task;
 use weir_metastore::store::Image;
 use weir_wire::admin::{ListExtents, StartScrub, ThrottleNode};
 use weir_wire::control::{LEASE, LEASE_MARGIN};
@@ -67,6 +68,8 @@ pub enum Fault {
     /// Some nodes come back for a while under each other's names, or under new ones.
     WrongNames,
     SlowNode,
+    /// A node is stopped again and again, for milliseconds.
+    Stutter,
     StoreDown,
     StoreCutOff,
     StoreFlaky,
@@ -98,7 +101,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 40] = {
+    pub const ALL: [Fault; 41] = {
         use Fault::*;
         [
             Crash,
@@ -141,6 +144,7 @@ impl Fault {
             MovedAddresses,
             WrongNames,
             LostStore,
+            Stutter,
         ]
     };
 }
@@ -148,6 +152,7 @@ impl Fault {
 enum Heal {
     EnsureRunning(Machine),
     RestoreName(usize),
+    End(Task),
     Resume(usize),
     Network,
     Store,
@@ -459,6 +464,14 @@ impl<'a> Nemesis<'a> {
                 self.slowed.insert(node);
                 return;
             }
+            Fault::Stutter => {
+                let (node, stopped) = (self.any_node(), Duration::from_millis(self.rng.one_of([5, 20, 45])));
+                Heal::End(self.cluster.stutter(
+                    node,
+                    stopped,
+                    stopped.mul_f32(self.rng.one_of([1.1, 2.0, 10.0])),
+                ))
+            }
             Fault::ConnectionReset => return world.reset_connections(&name),
             Fault::StoreDown | Fault::StoreCutOff | Fault::StoreFlaky | Fault::StoreSlow => {
                 let controller = Machine::Controller(self.rng.random_range(0..shape.controllers));
@@ -721,6 +734,7 @@ impl<'a> Nemesis<'a> {
             world.run_for(due.saturating_sub(world.elapsed()));
             match heal {
                 Heal::EnsureRunning(machine) => self.cluster.ensure_running(machine),
+                Heal::End(task) => drop(task),
                 Heal::RestoreName(node) => self.cluster.restore_name(node),
                 Heal::Resume(node) => self.cluster.try_resume(node),
                 Heal::Network => world.heal(),

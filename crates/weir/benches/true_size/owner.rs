@@ -54,6 +54,7 @@ impl Session {
                     has_codes: Default::default(),
                     in_use: Default::default(),
                     unreached_nodes: Default::default(),
+                    late_nodes: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);
@@ -108,6 +109,7 @@ impl Owner<'_> {
                 waiting_slots: 0,
                 avoid: Vec::new(),
                 lagging: Vec::new(),
+                apart_from: Default::default(),
                 garbage,
             };
             match rig.controllers.call(&open).await? {

@@ -158,6 +158,8 @@ codes! {
         ControllerLinkDead = "controller_link_dead",
         /// A gateway reaches some nodes only through others.
         NodeLinkDead = "node_link_dead",
+        /// A node keeps answering later than the others, and gateways go around it.
+        NodeLate = "node_late",
 
         /// A node runs without the disks that are on record for it, and is not let in.
         NodeWithoutItsDisks = "node_without_its_disks",

@@ -52,6 +52,8 @@ pub use rewrites::{NotStarted, gain_bytes, min_striped_slots};
 pub struct SpaceAccounts {
     map: SpaceMap,
     piece_ids: PieceIds,
+    /// New pieces are kept off these nodes, where that costs no room.
+    late_nodes: Vec<NodeId>,
     /// No piece below this is deleted or sealed, until the restore is finished.
     kept_below: PieceId,
     /// What gateways are told about space.
@@ -94,6 +96,7 @@ impl SpaceAccounts {
             kept_below,
             pending_frees: Vec::new(),
             building_bytes: 0,
+            late_nodes: Vec::new(),
             begun_trim_bytes: 0,
             useless_stripes: BTreeMap::new(),
             summary: Space {

@@ -234,16 +234,40 @@ impl SpaceAccounts {
             None if !open.avoid.is_empty() => place(&[])?,
             placed => placed?,
         };
-        if !chosen.iter().any(|node| open.lagging.contains(node)) {
-            return Some(Placement { scheme, slots, nodes: chosen });
-        }
-        // Where a few nodes are much larger than the rest, they must take a piece of every extent, and so they are
-        // the ones that lag. Going around them would use up the small nodes, and with them space that was offered.
-        let elsewhere = place(&[open.avoid.as_slice(), &open.lagging].concat());
         let in_use: Vec<Scheme> = volumes.copies_in_use().map(Scheme::Copies).chain([scheme]).collect();
-        let room_after = |chosen: &Nodes| self.map.room_after(chosen, piece_bytes, &in_use);
-        let elsewhere = elsewhere.filter(|elsewhere| room_after(elsewhere) >= room_after(&chosen));
-        Some(Placement { scheme, slots, nodes: elsewhere.unwrap_or(chosen) })
+        let unwanted =
+            [&open.lagging[..], &self.late_nodes, open.apart_from.get().map_or(&[], Vec::as_slice)];
+        let mut left_out = Vec::from_iter(open.avoid.iter().copied().filter(|node| !chosen.contains(node)));
+        let nodes = unwanted.into_iter().fold(chosen, |chosen, unwanted| {
+            left_out.extend(unwanted);
+            let chosen = self.going_round(&left_out, chosen, piece_bytes, &in_use, &mut place);
+            left_out.retain(|node| !chosen.contains(node));
+            chosen
+        });
+        Some(Placement { scheme, slots, nodes })
+    }
+
+    pub fn set_late_nodes(&mut self, nodes: Vec<NodeId>) {
+        self.late_nodes = nodes;
+    }
+
+    /// Returns a choice that has none of the `unwanted` nodes, unless it would leave less room than the `chosen`.
+    ///
+    /// Where a few nodes are much larger than the rest, they must take a piece of every extent, and so they are the ones
+    /// that lag. Going around them would use up the small nodes, and with them space that was offered.
+    pub(super) fn going_round(
+        &self,
+        unwanted: &[NodeId],
+        chosen: Nodes,
+        piece_bytes: u64,
+        in_use: &[Scheme],
+        place_without: impl FnOnce(&[NodeId]) -> Option<Nodes>,
+    ) -> Nodes {
+        if !chosen.iter().any(|node| unwanted.contains(node)) {
+            return chosen;
+        }
+        let room_after = |chosen: &Nodes| self.map.room_after(chosen, piece_bytes, in_use);
+        place_without(unwanted).filter(|other| room_after(other) >= room_after(&chosen)).unwrap_or(chosen)
     }
 
     /// Equally near readers use the first copy, so hot data should fall on nodes in proportion to their flash,

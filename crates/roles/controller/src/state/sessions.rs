@@ -35,6 +35,9 @@ impl ControllerState {
         for &node in renew.unreached_nodes.get().into_iter().flatten() {
             self.nodes.note_unreached(self.cx.now, node);
         }
+        for &node in renew.late_nodes.get().into_iter().flatten() {
+            self.nodes.note_late(self.cx.now, node, id);
+        }
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
                 self.volumes.set_garbage(volume, garbage);
@@ -92,7 +95,7 @@ impl ControllerState {
             cursor: next,
             settings: self.space.settings(),
             space,
-            nodes: (!knows_nodes).then(|| self.nodes.views()),
+            nodes: (!knows_nodes).then(|| self.nodes.views(self.space.settings().cluster_version)),
             notifications,
         })
     }

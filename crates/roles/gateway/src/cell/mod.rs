@@ -5,6 +5,7 @@
 
 mod controllers;
 mod hedge_budget;
+mod late_nodes;
 mod latency;
 mod lease;
 mod node;

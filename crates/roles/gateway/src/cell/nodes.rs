@@ -21,6 +21,7 @@ use weir_wire::{Warning, warning};
 
 use super::Node;
 use super::hedge_budget::HedgeBudget;
+use super::late_nodes::LateNodes;
 use super::reference_probe::ReferenceProbe;
 use super::rtt::RttEstimator;
 
@@ -45,6 +46,7 @@ pub struct Nodes {
     reference: Rc<ReferenceProbe>,
     /// This is raised when a node may have been ejected.
     ejections: Rc<Signal>,
+    late_nodes: Rc<LateNodes>,
     pub hedges: HedgeBudget,
     pub immediate_hedges: HedgeBudget,
 }
@@ -59,6 +61,7 @@ impl Nodes {
             rtt: Rc::default(),
             reference: Rc::default(),
             ejections: Rc::default(),
+            late_nodes: Rc::default(),
             hedges: HedgeBudget::new(HEDGE_SHARE),
             immediate_hedges: HedgeBudget::new(IMMEDIATE_HEDGE_SHARE),
         }
@@ -68,7 +71,14 @@ impl Nodes {
     pub fn get(&self, id: NodeId) -> Rc<Node> {
         let unknown = || {
             let (rtt, reference) = (self.rtt.clone(), self.reference.clone());
-            let node = Rc::new(Node::new(&self.host, id, rtt, reference, self.ejections.clone()));
+            let node = Rc::new(Node::new(
+                &self.host,
+                id,
+                rtt,
+                reference,
+                self.ejections.clone(),
+                self.late_nodes.clone(),
+            ));
             self.reference.add(&node);
             node
         };
@@ -119,7 +129,7 @@ impl Nodes {
         )
     }
 
-    /// Waits until some nodes have been ejected, or have gone into maintenance. Each such change is announced once.
+    /// Waits until some nodes have been ejected, have become late or have gone into maintenance. Each such change is announced once.
     pub async fn next_newly_away(&self) -> Vec<NodeId> {
         let newly_away = || -> Vec<NodeId> {
             self.known.borrow().values().filter(|node| node.announce_away()).map(|node| node.id).collect()
@@ -135,6 +145,21 @@ impl Nodes {
     /// Returns the nodes that new extents should not be on.
     pub fn stalled(&self) -> Vec<NodeId> {
         self.known.borrow().values().filter(|node| node.is_known_stalled(self)).map(|node| node.id).collect()
+    }
+
+    /// Returns the nodes that keep answering later than the others.
+    pub fn late(&self) -> Vec<NodeId> {
+        self.known.borrow().values().filter(|node| node.is_late()).map(|node| node.id).collect()
+    }
+
+    /// Decides which nodes are late. It must be called once in each `period`. In an overload none is, since going round
+    /// it would only move its queue.
+    pub fn review_lateness(&self, period: Duration) {
+        let nodes = Vec::from_iter(self.known.borrow().values().cloned());
+        match self.are_overloaded() {
+            true => nodes.iter().for_each(|node| node.forget_lags()),
+            false => self.late_nodes.review(&self.host, &nodes, period),
+        }
     }
 
     /// Returns the nodes that are behind with their appends, unless so many are that there is nowhere better to go.
@@ -173,6 +198,7 @@ impl Nodes {
 
     pub fn note_append(&self, took: Duration) {
         self.rtt.note_append(took);
+        self.late_nodes.note_use();
     }
 
     pub fn note_read(&self) {

@@ -23,13 +23,14 @@ impl Dispatcher {
     pub async fn report(&self, cell: CellId, renew: &mut Renew, everything: bool, metered: Option<Duration>) {
         // These come first, so that a client which is on its way to a shard is not missed.
         let mut in_use = self.handshakes.found_in(cell);
-        let mut unreached_nodes = BTreeSet::new();
+        let (mut unreached_nodes, mut late_nodes) = (BTreeSet::new(), BTreeSet::new());
         let mut blank = renew.clone();
         let parts = self.call_all(async move |shard| {
             shard.report(cell, &mut blank, everything, metered);
-            (blank, shard.in_use(cell), shard.unreached_nodes(cell))
+            (blank, shard.in_use(cell), shard.unreached_nodes(cell), shard.late_nodes(cell))
         });
-        for (part, used, unreached) in parts.await {
+        for (part, used, unreached, late) in parts.await {
+            late_nodes.extend(late);
             unreached_nodes.extend(unreached);
             in_use.extend(used);
             let Renew {
@@ -46,6 +47,7 @@ impl Dispatcher {
                 has_codes: _,
                 in_use: _,
                 unreached_nodes: _,
+                late_nodes: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);
@@ -60,6 +62,7 @@ impl Dispatcher {
         }
         if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
             renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
+            renew.late_nodes = Added::if_switched_on(settings.cluster_version, Vec::from_iter(late_nodes));
         }
         renew.in_use = Added::always(in_use);
         renew.unreached_nodes = Added::always(Vec::from_iter(unreached_nodes));

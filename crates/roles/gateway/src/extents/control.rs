@@ -1,5 +1,6 @@
 //! The calls by which an owner has the controller open, seal and describe its extents.
 
+use weir_core::compat::Added;
 use weir_core::slot::MAX_EXTENT_SLOTS;
 use weir_core::{ExtentNumber, MetadataVersion, NodeId};
 use weir_wire::control::{
@@ -54,10 +55,12 @@ impl Extents {
         slots: u32,
         waiting_slots: u32,
         mut avoid: Vec<NodeId>,
+        apart_from: Vec<NodeId>,
     ) -> Result<Placed, OpenError> {
         let (ownership, cell) = (&self.ownership, &self.ownership.cell);
         avoid.extend(cell.nodes.stalled());
-        let lagging = cell.nodes.lagging();
+        let mut lagging = cell.nodes.lagging();
+        if ownership.has_ample_room() { &mut avoid } else { &mut lagging }.extend(cell.nodes.late());
         let (volume, epoch, number) = (ownership.info.id, ownership.epoch, self.take_number());
         if let Purpose::Cleaning { .. } | Purpose::CopyingOut = purpose {
             self.above_cleaners_outputs.set(self.next_number());
@@ -73,6 +76,7 @@ impl Extents {
             waiting_slots,
             avoid,
             lagging,
+            apart_from: Added::if_switched_on(cell.settings().cluster_version, apart_from),
             garbage: self.garbage(),
         };
         let seen = cell.seen();

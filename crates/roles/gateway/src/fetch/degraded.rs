@@ -122,7 +122,7 @@ impl ExtentReader {
         }
     }
 
-    /// Reads a piece whose node is ejected, and so is asked last.
+    /// Reads a piece whose node is ejected or late, and so is asked last.
     pub(super) async fn read_around(
         &self,
         first: Location,

@@ -32,7 +32,7 @@ impl ExtentReader {
         let Some((extent, place)) = self.find_place(dead) else { return };
         let Some(preferred) = preferred_piece(&extent, place, 0, self.nodes()) else { return };
         let mut node = preferred.node;
-        if let (Scheme::Stripe(_), true) = (extent.layout.scheme(), node.is_ejected()) {
+        if let (Scheme::Stripe(_), true) = (extent.layout.scheme(), node.is_read_around()) {
             let substitute = self.peer_places(&extent.layout, preferred.index, preferred.at)[0];
             node = self.nodes().get(extent.layout.pieces()[substitute].node);
         }

@@ -141,14 +141,21 @@ impl PieceRead {
                 other => Err(failure_of(&node, other)),
             }))
         } else {
+            let sent_at = (self.lane == Lane::Urgent).then(|| node.host().now());
             Either::Right(self.send(&read).map(move |answer| match answer {
                 Ok((Ok(served), slots)) if are_intact(&slots, read.count) => {
                     stopwatch::lap_for_read(node.host(), served);
+                    sent_at.inspect(|&sent_at| node.note_served(sent_at, served));
                     Ok(slots)
                 }
                 other => Err(failure_of(&node, other)),
             }))
         }
+    }
+
+    /// Whether the other pieces are asked first. Background work can wait for a late node.
+    pub fn starts_elsewhere(&self) -> bool {
+        if self.read.class == Class::Client { self.node.is_read_around() } else { self.node.is_ejected() }
     }
 
     fn send<C: Call>(&self, call: &C) -> Pending<C> {
@@ -261,7 +268,7 @@ impl ExtentReader {
         }
         self.nodes().note_read();
         self.rewarm_along_with(first, &piece_read);
-        let outcome = if piece_read.node.is_ejected() {
+        let outcome = if piece_read.starts_elsewhere() {
             Box::pin(self.read_around(first, &piece_read)).await
         } else if self.is_worth_an_immediate_hedge(first, &piece_read) {
             Box::pin(self.read_hedged(first, &piece_read, pin!(piece_read.run()), ready(()))).await

@@ -25,7 +25,7 @@ impl ExtentReader {
         if let Scheme::Stripe(_) = layout.scheme() {
             let rotation = (pieces[place].id.0 + u64::from(at / STRETCH_SLOTS)) % places.len() as u64;
             places.rotate_left(rotation as usize);
-            places.sort_by_key(|&place| node_at(place).is_ejected());
+            places.sort_by_key(|&place| (node_at(place).is_ejected(), node_at(place).is_late_with_reads()));
         } else {
             places.sort_by_key(|&place| node_at(place).rank());
         }

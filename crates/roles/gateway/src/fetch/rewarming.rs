@@ -149,11 +149,18 @@ impl ExtentReader {
     }
 
     /// Describes an extent to a substitute, which may read the pieces for which `is_offered` holds, unless their
-    /// nodes are ejected.
+    /// nodes are ejected. Late nodes are left out if the others are enough.
     pub(super) fn source_of(&self, extent: &ExtentLayout, is_offered: impl Fn(usize) -> bool) -> Source {
+        let is_prompt = |&(place, node): &_| is_offered(place) && !self.nodes().get(node).is_read_around();
+        let prompt = extent.layout.nodes().enumerate().filter(is_prompt).count();
+        let is_left_out = if prompt < extent.layout.scheme().data_pieces() {
+            Node::is_ejected
+        } else {
+            Node::is_read_around
+        };
         let pieces = extent.layout.pieces().iter().enumerate().map(|(place, piece)| {
             let node = self.nodes().get(piece.node);
-            (piece.id, node.address().filter(|_| is_offered(place) && !node.is_ejected()))
+            (piece.id, node.address().filter(|_| is_offered(place) && !is_left_out(&node)))
         });
         let names = extent.layout.nodes().map(|node| self.nodes().get(node).name());
         Source {

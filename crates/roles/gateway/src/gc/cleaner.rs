@@ -444,7 +444,8 @@ impl Round<'_> {
         let cold = self.age >= cell.settings().encode_after || cell.space().under_pressure;
         let purpose = if self.is_copying_out { Purpose::CopyingOut } else { Purpose::Cleaning { cold } };
         let first_slots = self.victims.first().map_or(0, |&(_, slots)| slots);
-        let placed = cleaner.extents.open(purpose, self.slots_to_come, first_slots, Vec::new()).await;
+        let placed =
+            cleaner.extents.open(purpose, self.slots_to_come, first_slots, Vec::new(), Vec::new()).await;
         let placed = placed.inspect_err(|_| {
             cleaner.too_many_slots.set(Some(first_slots).filter(|_| !self.is_copying_out))
         })?;

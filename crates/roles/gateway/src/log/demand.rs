@@ -6,7 +6,7 @@ use weir_core::NodeId;
 use weir_host::{Backoff, Instant};
 use weir_wire::control::{Grade, Purpose, WriteAdmission};
 
-use super::open_extent::{Copies, OpenExtent};
+use super::open_extent::Copies;
 use super::queue::Queue;
 use super::rate::WriteRate;
 use super::state::LogState;
@@ -27,6 +27,8 @@ pub struct Request {
     /// How many of the slots are needed at once.
     pub waiting_slots: u32,
     pub avoid: Vec<NodeId>,
+    /// The nodes of the extent before it, if the log wants to be able to leave any of them at once.
+    pub apart_from: Vec<NodeId>,
     /// The extent is for the checkpoint of a [cut](super::cut) alone.
     pub is_set_aside: bool,
 }
@@ -55,7 +57,8 @@ impl<C: Copies> Demand<'_, C> {
             takes_writes
                 && log.unacknowledged_slots() > 0
                 && !self.is_under_pressure
-                && self.rate.wants_more_than(self.now, log.room_for(Grade::Overwrites), self.most_slots)
+                && (self.rate.wants_more_than(self.now, log.room_for(Grade::Overwrites), self.most_slots)
+                    || (self.wants_escape() && !log.has_way_round(&[])))
         };
         let purpose = match () {
             // An opening for a checkpoint or for trims may be refused for ever, and the writes behind it are owed an
@@ -89,8 +92,7 @@ impl<C: Copies> Demand<'_, C> {
 
     /// Returns the extent that the log would move to if it gave up on `stragglers`, unless it has one.
     pub fn replacement(&self, stragglers: Vec<NodeId>) -> Option<Request> {
-        let would_do = |extent: &OpenExtent<C>| extent.is_unused() && !extent.uses_any(&stragglers);
-        (self.has_ample_room() && !self.log.extents().iter().any(would_do))
+        (self.has_ample_room() && !self.log.has_way_round(&stragglers))
             .then(|| Request { avoid: stragglers, ..self.for_writes(self.log.unacknowledged_slots()) })
     }
 
@@ -105,6 +107,11 @@ impl<C: Copies> Demand<'_, C> {
         self.for_writes(0)
     }
 
+    /// A busy log always has its next extent open, and on other nodes. That is its *escape*.
+    fn wants_escape(&self) -> bool {
+        self.rate.is_busy() && self.has_ample_room()
+    }
+
     fn has_ample_room(&self) -> bool {
         self.write_admission == WriteAdmission::Everything
             && !self.is_under_pressure
@@ -114,12 +121,14 @@ impl<C: Copies> Demand<'_, C> {
     fn for_writes(&self, waiting_slots: u32) -> Request {
         let slots = self.rate.extent_slots(self.now, self.most_slots).max(waiting_slots.min(self.most_slots));
         let avoid = self.log.failed_nodes().to_vec();
+        let last = self.log.extents().back().filter(|_| self.wants_escape());
         Request {
             delay: Duration::ZERO,
             purpose: Purpose::Writes,
             slots,
             waiting_slots,
             avoid,
+            apart_from: last.iter().flat_map(|last| last.copies.nodes()).collect(),
             is_set_aside: false,
         }
     }

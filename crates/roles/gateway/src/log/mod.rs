@@ -4,7 +4,7 @@
 //! enters it in the map at that moment, so the map always equals a replay of a prefix of the log.
 //!
 //! The decisions do no I/O: [`state`] places and acknowledges records, [`demand`] says which extents to ask for,
-//! [`lateness`] when to leave a node, and [`cut`] where a snapshot ends. The [`Writer`] carries them out.
+//! [`lateness`] and [`patience`] when to leave a node, and [`cut`] where a snapshot ends. The [`Writer`] carries them out.
 
 mod checkpointed;
 mod copy;
@@ -14,6 +14,7 @@ mod lateness;
 mod loss;
 mod open_extent;
 mod openings;
+mod patience;
 mod queue;
 mod rate;
 mod record;

@@ -21,7 +21,7 @@ const IDLE_RESERVATION_AFTER: Duration = Duration::from_millis(300);
 
 /// What the log's decisions need to know of the nodes that hold an open extent.
 pub trait Copies {
-    fn uses(&self, node: NodeId) -> bool;
+    fn nodes(&self) -> impl Iterator<Item = NodeId>;
 
     /// Whether more appends would only lengthen the queue at one of them.
     fn is_window_full(&self, now: Instant) -> bool;
@@ -88,7 +88,7 @@ impl<C: Copies> OpenExtent<C> {
     }
 
     pub fn uses_any(&self, nodes: &[NodeId]) -> bool {
-        nodes.iter().any(|&node| self.copies.uses(node))
+        self.copies.nodes().any(|node| nodes.contains(&node))
     }
 
     /// Whether the extent keeps room that new blocks may not use, and that no overwrite has wanted.

@@ -81,8 +81,9 @@ impl Openings {
 
     /// Adds an opening. The controller is asked after the request's delay.
     pub fn push(&mut self, host: &Host, extents: Rc<Extents>, request: Request) {
-        let Request { delay, purpose, slots, waiting_slots, avoid, is_set_aside } = request;
-        let open = async move { extents.open(purpose, slots, waiting_slots, avoid).await }.boxed_local();
+        let Request { delay, purpose, slots, waiting_slots, avoid, apart_from, is_set_aside } = request;
+        let open =
+            async move { extents.open(purpose, slots, waiting_slots, avoid, apart_from).await }.boxed_local();
         let (is_delayed, slots) = (!delay.is_zero(), if is_set_aside { 0 } else { slots });
         let answer = if is_delayed { host.sleep(delay).then(|()| open).boxed_local() } else { open };
         let asked_at = host.now() + delay;

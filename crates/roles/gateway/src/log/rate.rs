@@ -11,10 +11,14 @@ const LIFETIME: Duration = Duration::from_secs(10);
 /// Room for this long is opened ahead of need, which also outlasts a controller's failover.
 const LEAD: Duration = Duration::from_secs(3);
 const MIN_SLOTS: u32 = 64;
+/// With fewer small writes than this, a client's window outlasts the wait for a frozen node.
+const BUSY_WRITES_PER_SECOND: f32 = 100.0;
+const MAX_SMALL_WRITE_SLOTS: u32 = 16;
 
 #[derive(Default)]
 pub struct WriteRate {
     recent_slots: f32,
+    recent_small_writes: f32,
     as_of: Instant,
     /// The new blocks that have been written since the volume was last at rest.
     new_slots: u32,
@@ -22,7 +26,10 @@ pub struct WriteRate {
 
 impl WriteRate {
     pub fn note(&mut self, now: Instant, slots: u32, are_new_blocks: bool) {
-        self.recent_slots = self.decayed(now) + slots as f32;
+        let decay = self.decay(now);
+        self.recent_slots = self.recent_slots * decay + slots as f32;
+        self.recent_small_writes =
+            self.recent_small_writes * decay + f32::from(slots <= MAX_SMALL_WRITE_SLOTS);
         self.as_of = now;
         if are_new_blocks {
             self.new_slots = self.new_slots.saturating_add(slots);
@@ -41,10 +48,20 @@ impl WriteRate {
     }
 
     pub fn slots_in(&self, now: Instant, period: Duration) -> u32 {
-        (self.decayed(now) * period.div_duration_f32(MEMORY)) as u32
+        (self.recent_slots * self.decay(now) * period.div_duration_f32(MEMORY)) as u32
     }
 
-    fn decayed(&self, now: Instant) -> f32 {
-        self.recent_slots * (-(now - self.as_of).div_duration_f32(MEMORY)).exp()
+    /// Whether so many small writes had lately come, as of the last, that they would soon fill a client's window.
+    pub fn is_busy(&self) -> bool {
+        self.recent_small_writes >= BUSY_WRITES_PER_SECOND * MEMORY.as_secs_f32()
+    }
+
+    /// The simulator's random loads are seldom busy, so it uses this.
+    pub fn feign_being_busy(&mut self) {
+        self.recent_small_writes = 100.0 * BUSY_WRITES_PER_SECOND * MEMORY.as_secs_f32();
+    }
+
+    fn decay(&self, now: Instant) -> f32 {
+        (-(now - self.as_of).div_duration_f32(MEMORY)).exp()
     }
 }

@@ -10,12 +10,13 @@ use smallvec::SmallVec;
 use weir_core::{Heat, MetadataVersion, NodeId};
 use weir_host::Instant;
 use weir_wire::control::ExtentState;
-use weir_wire::node::{Append, Flow};
+use weir_wire::node::{Append, Flow, Probe};
 
 use super::OpenCopy;
 use super::open_extent::{Copies, OpenExtent};
+use super::patience::Patience;
 use super::state::Sent;
-use crate::cell::{Appending, Node, Nodes};
+use crate::cell::{Appending, Lane, Node, Nodes};
 use crate::extents::{Placed, Signer};
 
 /// The controller may have placed an extent by newer knowledge than our view of the nodes has.
@@ -32,8 +33,8 @@ pub struct Replicas {
 }
 
 impl Copies for Replicas {
-    fn uses(&self, node: NodeId) -> bool {
-        self.copies.iter().any(|copy| copy.node.id == node)
+    fn nodes(&self) -> impl Iterator<Item = NodeId> {
+        self.copies.iter().map(|copy| copy.node.id)
     }
 
     fn is_window_full(&self, now: Instant) -> bool {
@@ -82,7 +83,7 @@ impl OpenExtent<Replicas> {
         self.copies.copies.iter().any(|OpenCopy { node, incarnation, .. }| {
             let is_lagging =
                 || node.is_lagging(now) && self.is_worth_sealing(small_slots, now) && nodes.most_keep_up();
-            (self.could_avoid(node.id) && (node.is_known_stalled(nodes) || is_lagging()))
+            (self.could_avoid(node.id) && (node.is_late() || node.is_known_stalled(nodes) || is_lagging()))
                 || (view_is_newer && !node.takes_appends_as(*incarnation))
         })
     }
@@ -110,6 +111,9 @@ impl OpenExtent<Replicas> {
             entries: entries.len(),
             unanswered: copies.iter().enumerate().map(append).collect(),
             longest_at_node: Duration::ZERO,
+            sent_at: entries[0].sent_at,
+            is_small: self.lane() == Lane::Urgent,
+            others_answered_at: None,
         }
     }
 }
@@ -145,6 +149,11 @@ pub struct Answers {
     pub entries: usize,
     unanswered: SmallVec<[Appending; 3]>,
     longest_at_node: Duration,
+    sent_at: Instant,
+    /// Large appends queue behind each other, so their times say little of a node.
+    is_small: bool,
+    /// Since when only one copy has owed its answer.
+    others_answered_at: Option<Instant>,
 }
 
 impl Answers {
@@ -156,6 +165,15 @@ impl Answers {
                 Poll::Pending => return true,
                 Poll::Ready(Ok((Ok(appended), _))) => {
                     node.note_appended(appended.room, now);
+                    node.note_gathered(appended.gathered.get().copied().unwrap_or_default());
+                    if self.is_small {
+                        let others_took = self.others_answered_at.unwrap_or(now) - self.sent_at;
+                        node.compare(
+                            Probe::Append,
+                            (now - self.sent_at).saturating_sub(node.gathers_for()),
+                            others_took,
+                        );
+                    }
                     self.longest_at_node = self.longest_at_node.max(appended.took);
                 }
                 Poll::Ready(Ok((Err(error), _))) => {
@@ -169,11 +187,25 @@ impl Answers {
             }
             false
         });
+        if self.is_small && self.unanswered.len() == 1 {
+            self.others_answered_at.get_or_insert(now);
+        }
         match refused {
             Some(node) => Poll::Ready(Err(node)),
             None if self.unanswered.is_empty() => Poll::Ready(Ok(self.longest_at_node)),
             None => Poll::Pending,
         }
+    }
+
+    /// If only one copy owes its answer to a small append, returns its node and when the `patience` with it ends.
+    pub fn last_copy(&self, patience: &Patience) -> Option<(&Rc<Node>, Instant)> {
+        let node = &self.unanswered.first()?.node;
+        Some((node, patience.ends_at(self.sent_at, self.others_answered_at?) + node.gathers_for()))
+    }
+
+    /// Returns for how long only one copy has owed its answer.
+    pub fn gap(&self, now: Instant) -> Duration {
+        now - self.others_answered_at.unwrap_or(now)
     }
 
     pub fn stragglers(&self) -> impl Iterator<Item = &Rc<Node>> {

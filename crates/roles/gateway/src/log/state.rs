@@ -135,6 +135,11 @@ impl<C: Copies> LogState<C> {
         self.extents.iter().filter(|extent| extent.grade >= least).map(OpenExtent::room).sum()
     }
 
+    /// Whether the log could leave these nodes without asking the controller.
+    pub fn has_way_round(&self, nodes: &[NodeId]) -> bool {
+        self.extents.iter().any(|extent| extent.is_unused() && !extent.uses_any(nodes))
+    }
+
     /// Takes the controller's answer to an opening that has brought no extent.
     pub fn note_refusal(&mut self, may_find_room_later: bool) {
         self.refusals = if may_find_room_later { self.refusals + 1 } else { 0 };
@@ -307,8 +312,8 @@ mod tests {
     const NOW: Instant = Instant(0);
 
     impl Copies for [u32; 2] {
-        fn uses(&self, node: NodeId) -> bool {
-            self.contains(&node.0)
+        fn nodes(&self) -> impl Iterator<Item = NodeId> {
+            self.map(NodeId).into_iter()
         }
 
         fn is_window_full(&self, _: Instant) -> bool {
@@ -364,8 +369,8 @@ mod tests {
     }
 
     impl Copies for Lagging {
-        fn uses(&self, _: NodeId) -> bool {
-            false
+        fn nodes(&self) -> impl Iterator<Item = NodeId> {
+            std::iter::empty()
         }
 
         fn is_window_full(&self, _: Instant) -> bool {

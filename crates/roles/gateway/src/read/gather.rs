@@ -85,7 +85,7 @@ impl Reader {
             .extent_reader
             .piece_read(first, run.count, options)
             .ok()
-            .filter(|piece_read| !piece_read.node.is_ejected())?;
+            .filter(|piece_read| !piece_read.starts_elsewhere())?;
         let is_signed = self.extent_reader.is_signed(first.extent());
         Some(RunRead {
             run: Run { count: piece_read.read.count, ..run },

@@ -68,7 +68,7 @@ impl Reader {
         let stretch = stretch.start..stretch.end.min(self.ownership.blocks());
         for Elsewhere { piece: (piece, node), first, after } in prefetches_for(stretch, read, place_of) {
             let node = nodes.get(node);
-            if !node.is_ejected() {
+            if !node.is_read_around() {
                 drop(node.call(&Prefetch { piece, first, after }, Bytes::new()));
             }
         }

@@ -93,6 +93,10 @@ impl Shard {
         self.cell(cell).nodes.unreached()
     }
 
+    pub fn late_nodes(&self, cell: CellId) -> Vec<NodeId> {
+        self.cell(cell).nodes.late()
+    }
+
     pub fn in_use(&self, cell: CellId) -> Vec<VolumeId> {
         self.routes.within(&self.cell(cell)).iter().filter_map(|route| route.in_use()).collect()
     }
@@ -122,7 +126,11 @@ impl Shard {
 async fn keep_warm(routes: Rc<Routes>, cell: Rc<CellClient>) {
     loop {
         let away = cell.nodes.next_newly_away().await;
-        if away.iter().any(|&node| !cell.nodes.get(node).is_in_maintenance()) {
+        if away
+            .iter()
+            .map(|&node| cell.nodes.get(node))
+            .any(|node| node.is_ejected() && !node.is_in_maintenance())
+        {
             for class in [Class::Cleaning, Class::CleaningRead] {
                 routes.resources.scheduler.put_off(class, CLEANING_PUT_OFF_FOR);
             }

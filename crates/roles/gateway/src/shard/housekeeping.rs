@@ -48,6 +48,7 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         volumes.iter().for_each(|volume| routes.give_back_if_needless(volume));
         for cell in &cells {
             cell.nodes.send_invalidations();
+            cell.nodes.review_lateness(TICK);
             notice_returns(routes, cell);
         }
         shard.flood_control.review(volumes.iter().map(|volume| &volume.meter), host.now());

@@ -19,7 +19,6 @@ impl Drop for Stopped<'_> {
 
 impl Cluster {
     /// Stops the node's present process for `stopped`, about once in each `period`, until the task is dropped.
-    #[must_use]
     pub fn stutter(&self, node: usize, stopped: Duration, period: Duration) -> Task {
         let (host, process) = (self.world.host(), self.process(Machine::Node(node)));
         self.world.host().spawn_scoped(async move {

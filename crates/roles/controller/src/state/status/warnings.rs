@@ -59,6 +59,7 @@ impl ControllerState {
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
         warnings.extend(self.dead_link_warning());
+        warnings.extend(self.late_node_warnings());
         warnings.extend(self.expiries.warnings(self.cx.now));
         warnings.extend(self.striping_warning());
         warnings

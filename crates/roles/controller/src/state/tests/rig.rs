@@ -446,6 +446,7 @@ impl Rig {
             shut_outs: vec![],
             in_use: Default::default(),
             unreached_nodes: Default::default(),
+            late_nodes: Default::default(),
         }
     }
 
@@ -515,6 +516,7 @@ impl Rig {
             waiting_slots: 0,
             avoid: vec![],
             lagging: vec![],
+            apart_from: Default::default(),
             garbage,
         }
     }

@@ -12,28 +12,31 @@ const BACK_AFTER: Duration = Duration::from_millis(500);
 
 #[derive(Default)]
 pub struct Absence {
-    /// Whether the node has been announced as away since it was ejected, and since its maintenance began.
+    /// Whether the node has been announced as away since it was ejected, since it became late, and since its
+    /// maintenance began.
     is_announced_down: Cell<bool>,
+    is_announced_late: Cell<bool>,
     is_announced_in_maintenance: Cell<bool>,
     /// When the node was last seen to be away. This is kept until its return has been announced.
     seen_away_at: Cell<Option<Instant>>,
 }
 
 impl Node {
-    /// Whether the node is ejected, or may be stopped at any moment.
+    /// Whether the node is read around, or may be stopped at any moment.
     pub fn is_away(&self) -> bool {
-        self.is_ejected() || self.is_in_maintenance()
+        self.is_read_around() || self.is_in_maintenance()
     }
 
     pub fn is_in_maintenance(&self) -> bool {
         self.viewed(|view| view.in_maintenance)
     }
 
-    /// Returns true once for each ejection, and once for each maintenance.
+    /// Returns true once for each ejection, each spell of lateness and each maintenance.
     pub(in crate::cell) fn announce_away(&self) -> bool {
         self.watch_absence();
         let is_new = |is_announced: &Cell<bool>, holds: bool| !is_announced.replace(holds) && holds;
         is_new(&self.absence.is_announced_down, self.is_ejected())
+            | is_new(&self.absence.is_announced_late, self.is_late_with_reads())
             | is_new(&self.absence.is_announced_in_maintenance, self.is_in_maintenance())
     }
 

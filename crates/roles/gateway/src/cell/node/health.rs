@@ -135,7 +135,7 @@ impl Health {
         self.suspicion().is_some_and(|node| node.is_ejected || node.is_silent)
     }
 
-    pub fn is_late_with_reads(&self) -> bool {
+    pub fn has_late_read_probe(&self) -> bool {
         self.suspicion().is_some_and(|node| node.are_reads_late)
     }
 

@@ -43,6 +43,7 @@ impl Node {
             if is_silent && !self.is_slow() && !self.is_unresponsive() && !self.reference.is_panic_mode() {
                 self.reference.answered(&self.host).await;
                 self.times_heard_when_frozen.set(Some(heard_before));
+                self.watch();
                 self.ejections.raise();
             }
             pending().await

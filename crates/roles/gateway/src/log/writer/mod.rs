@@ -1,11 +1,13 @@
-//! Drives the log's [state machine](super::state). The calls to nodes and to the controller are here, and the timer.
+//! Drives the log's [state machine](super::state). The calls to nodes and to the controller are here.
+
+mod late_appends;
 
 use std::collections::VecDeque;
 use std::rc::Rc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
-use futures::FutureExt;
+use late_appends::Trailing;
 use weir_core::{ExtentNumber, NodeId};
 use weir_host::{Instant, Sleep};
 use weir_wire::control::{Grade, Purpose, WriteAdmission};
@@ -13,22 +15,18 @@ use weir_wire::control::{Grade, Purpose, WriteAdmission};
 use super::Log;
 use super::cut::{CutConditions, Goal, Next, NoRoom};
 use super::demand::{Demand, Request};
-use super::lateness::{Cause, FROZEN_WAITED_FOR, Lateness, Straggler, Verdict};
 use super::open_extent::OpenExtent;
 use super::openings::{Answered, Openings};
+use super::patience::Patience;
 use super::queue::{Need, Queue};
 use super::remainder::Remainder;
 use super::replicas::{Answers, Replicas};
 use super::state::{Acknowledgement, LogState, Sent};
-use crate::cell::{Node, Nodes};
+use crate::cell::Nodes;
 use crate::error::IoError;
 use crate::extents::{Extents, OpenError};
 use crate::ownership::Ownership;
 
-/// Every wait doubles with each extent in a row that takes nothing, up to this many times.
-const MAX_DOUBLINGS: u32 = 5;
-/// A late append is looked at this often at first, and then half as often.
-const LOOK_AGAIN: Duration = Duration::from_millis(5);
 /// A cut opens an extent for the writes that follow it, if a client has written this recently.
 const WRITES_EXPECTED_FOR: Duration = Duration::from_secs(2);
 
@@ -51,6 +49,8 @@ pub struct Writer {
     /// Whether an opening has been refused during the cut that is under way.
     was_refused_during_cut: bool,
     timer: Option<(Instant, Sleep)>,
+    patience: Patience,
+    trailing: Trailing,
     events: Vec<Event>,
 }
 
@@ -65,6 +65,8 @@ impl Writer {
             openings: Openings::default(),
             was_refused_during_cut: false,
             timer: None,
+            patience: Patience::default(),
+            trailing: Trailing::No,
             events: Vec::new(),
         }
     }
@@ -87,7 +89,7 @@ impl Writer {
             let has_sent = !log.cut.is_holding() && self.send(queue, now);
             self.retire_finished(queue);
             let has_asked = self.open_if_needed(queue, now) || has_asked;
-            if !(has_asked || has_sent || self.look_at_late_append(cx, queue)) {
+            if !(has_asked || has_sent || self.look_at_late_append(cx, queue, now)) {
                 log.unacknowledged_slots.set(self.state.unacknowledged_slots());
                 return Ok(self.events.drain(..));
             }
@@ -111,6 +113,9 @@ impl Writer {
                 let mut extent = OpenExtent::placed(placed, self.nodes(), now);
                 extent.is_set_aside = is_set_aside;
                 self.state.add_extent(extent);
+                if self.ownership.host.buggify() {
+                    self.log.rate.borrow_mut().feign_being_busy();
+                }
             }
             Err(OpenError::NoRoomYet) => {
                 self.state.note_refusal(true);
@@ -154,13 +159,16 @@ impl Writer {
                 Ok(took) => took,
                 Err(node) => return self.abandon_appends(queue, vec![node]),
             };
-            let entries = self.answers.pop_front().expect("it has just answered").entries;
+            let answers = self.answers.pop_front().expect("it has just answered");
             self.state.awaited().inspect(|&(_, since)| self.nodes().note_append(now - since));
-            if self.state.failures() > 0 {
+            self.patience.note_append(answers.entries as u32, answers.gap(now));
+            if std::mem::replace(&mut self.trailing, Trailing::No) != Trailing::No
+                || self.state.failures() > 0
+            {
                 // The timer was set with a longer timeout than the next append should get.
                 self.timer = None;
             }
-            for _ in 0..entries {
+            for _ in 0..answers.entries {
                 let records = self.state.acknowledge(now, longest_at_node);
                 let Acknowledgement(sent) = &records;
                 sent.entry.submission.last_append.set((sent.sent_at, longest_at_node));
@@ -175,6 +183,7 @@ impl Writer {
     fn abandon_appends(&mut self, queue: &mut Queue, failed_nodes: Vec<NodeId>) {
         tracing::debug!(volume = %self.ownership.info.id, ?failed_nodes, "moving the log to another extent");
         self.answers.clear();
+        self.trailing = Trailing::No;
         self.openings.expect_nothing();
         self.state.abandon_appends(queue, failed_nodes);
         self.pass_cut();
@@ -302,72 +311,5 @@ impl Writer {
 
     fn open(&mut self, request: Request) {
         self.openings.push(&self.ownership.host, self.extents.clone(), request);
-    }
-
-    /// Acts on the oldest append if it is late, and sets a timer to look again. Returns whether the timer has fired.
-    fn look_at_late_append(&mut self, cx: &mut Context<'_>, queue: &mut Queue) -> bool {
-        let Some((_, since)) = self.state.awaited() else {
-            self.timer = None;
-            return false;
-        };
-        let (host, timeout_factor) =
-            (self.ownership.host.clone(), 1 << self.state.failures().min(MAX_DOUBLINGS));
-        let late_at = since + self.nodes().append_late_after() * timeout_factor;
-        // A timer that was set for an earlier append is left alone: looking again costs less than moving it.
-        self.timer.get_or_insert_with(|| (late_at, host.sleep_until(late_at)));
-        let Some((fired_for, _)) = self.timer.take_if(|(_, timer)| timer.poll_unpin(cx).is_ready()) else {
-            return false;
-        };
-        if fired_for < late_at {
-            return true;
-        }
-        let (now, waited, grace) = (host.now(), fired_for - since, host.grace_after(fired_for));
-        match self.judge(waited, timeout_factor) {
-            // If this thread has been held up, the answers may be waiting unread.
-            Verdict::Leave(_) | Verdict::PrepareToLeave(_) if grace.is_some() => {}
-            Verdict::Leave(failed_nodes) => {
-                self.abandon_appends(queue, failed_nodes);
-                return true;
-            }
-            Verdict::PrepareToLeave(nodes) if self.openings.is_empty() => {
-                if let Some(request) = self.with_demand(queue, now, |demand| demand.replacement(nodes)) {
-                    self.open(request);
-                }
-            }
-            Verdict::PrepareToLeave(_) | Verdict::Wait => {}
-        }
-        let again =
-            grace.unwrap_or(now + if waited < FROZEN_WAITED_FOR { LOOK_AGAIN } else { 2 * LOOK_AGAIN });
-        self.timer = Some((again, host.sleep_until(again)));
-        true
-    }
-
-    /// Probes the copies that owe the oldest answer, and decides by what their probes have shown so far.
-    fn judge(&self, waited: Duration, timeout_factor: u32) -> Verdict {
-        let (Some((extent, since)), Some(answers)) = (self.state.awaited(), self.answers.front()) else {
-            return Verdict::Wait;
-        };
-        let describe = |node: &Rc<Node>| {
-            node.suspect();
-            Straggler {
-                node: node.id,
-                cause: self.cause_at(node, since),
-                can_be_avoided: extent.could_avoid(node.id),
-            }
-        };
-        let stragglers: Vec<Straggler> = answers.stragglers().map(describe).collect();
-        let is_every_copy_late = stragglers.len() == extent.copy_count();
-        Lateness { waited, timeout_factor, is_every_copy_late, is_overloaded: self.nodes().are_overloaded() }
-            .judge(&stragglers)
-    }
-
-    fn cause_at(&self, node: &Node, awaited_since: Instant) -> Cause {
-        match () {
-            _ if node.is_unresponsive() => Cause::Unresponsive,
-            _ if node.seems_frozen() => Cause::SeemsFrozen,
-            _ if node.is_late_with_reads() && !node.is_ejected() => Cause::Network,
-            _ if node.is_stalled(awaited_since, self.nodes()) => Cause::StalledJournal,
-            _ => Cause::Backlog,
-        }
     }
 }
