@@ -32,6 +32,12 @@ As a side effect, a false data piece of an unsigned 4+2 stripe is now rebuilt. I
 - The new pieces of a stripe get no provenance. A restore would otherwise take them for the unsigned extent, without their key.
 - A finding by majority was at first recorded as a disagreement, to be cleared once the examination was complete. One slow piece would then have left the extent unsigned for good. Only a tie is recorded now.
 
+## How it was checked
+
+The review's scene was run on real processes with TLS: 0.1.0 made the cell, 0.2.0 wrote 8 MiB before its `upgrade finish`, and this release took over.
+All of it was signed within 3 s of the finish, and the altered copy was read around. Without the finish, a scrub found six false pieces and had them rebuilt. Each case ran once.
+Twenty random seeds get their credentials under load, so that their faults meet the signing. No test is known to fail without the check for a read that began unsigned.
+
 ## What is left
 
 These are limits, and the manual has them. Until an extent has been rewritten, a read believes the piece that it gets. An extent that is open when a cluster gets its credentials can still lose its last append to one liar.

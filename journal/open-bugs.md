@@ -13,7 +13,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | and 4 more there |
 | P49 | After a restore, restarted nodes [are believed only all together](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty), since the others may have been rolled back. | [`trying_an_older_backup_does_not_wait_for_a_missing_copy_of_a_log_after_a_blackout`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
-| P49 | Flash that the journal left at version 8 [is recognised](bug-late-disks.md#a-restore-that-had-lost-nothing-gave-errors) only while its last writer is among the node's intact incarnations. | None: no rig writes such flash any more |
 | P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`restores_need_no_acceptance_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
 | P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/disks/unmounted_nodes.rs) |
 | S7 | What is left of it: etcd has only the file to go by, and no role can see that. See [the rest](bug-revocation-lists.md#what-is-left). | [`an_older_list_lets_no_revoked_key_back_into_etcd`](../crates/weir/tests/real/security/revocation.rs) |

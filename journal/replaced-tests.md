@@ -146,7 +146,7 @@ This release runs in no cell of version 8, and every rig now starts at the curre
 | Deleted from the directory's scenarios: `a_deletion_of_a_volume_that_was_rolled_back_at_version_8…`, and the four whose names end in `at_version_8` | Their subject is gone: every cell now records its directory, so the comparison of names and the giving up of overdue requests have been deleted. Their twins for later versions stay |
 | Deleted from the restores' scenarios: `nor_does_a_backup_of_version_8`, `nor_anything_that_it_encodes_at_version_8`, and `a_gateway_of_version_8_that_starts_beside_an_old_store_accepts_the_right_one` | Such a store or gateway is refused now |
 | Deleted: `the_end_of_a_use_leaves_no_trace_in_the_store_before_version_9`, `nor_do_former_stand_ins_acknowledge_that_before_an_upgrade_is_finished` and `former_stand_ins_are_used_on_an_operator_s_word_before_an_upgrade_is_finished` | They were about cells without the records of version 9 |
-| Deleted expected failures: `nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`, `a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_is_it_if_the_journal_has_moved_at_version_8` | This release cannot run as they need. The last one's flash can still exist, so its known issue stays |
+| Deleted expected failures: `nor_do_full_sets_that_an_operator_has_added_before_an_upgrade_is_finished`, `a_restore_that_has_lost_nothing_needs_no_acceptance_at_version_8` and `nor_is_it_if_the_journal_has_moved_at_version_8` | This release cannot run as they need. The last one's flash can still exist, and costs at most a needless `accept-loss` after a restore |
 | `a_node_with_blank_flash_rejoins_by_itself_before_an_upgrade_is_finished` lost its mark, and `so_it_is_after_a_failover_before_an_upgrade_is_finished` became a case of the test before it | Stricter: they pass |
 | `a_store_of_version_8_reports_that_its_nodes_have_switched_the_next_on` became `a_backup_from_before_an_upgrade_was_finished_does_not_hide_that_there_is_no_going_back`, and other cases "before an upgrade" go from 9 to 10 | As strict |
 | `a_drain_and_a_failover_end_no_doubt_before_an_upgrade_is_finished` has seven nodes | Version 9 doubts both nodes, so on four it rightly refuses the drain |
