@@ -15,7 +15,7 @@ use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail, ensure};
-use weir_core::Identity;
+use weir_core::{Identity, Role};
 use weir_host::tls::Credentials;
 use weir_tls::{Authority, Issued};
 
@@ -105,7 +105,11 @@ impl AuthorityDirectory {
     ) -> Result<Credentials> {
         self.check_is_in_office()?;
         let mut credentials = self.authority.issue(to, hosts, lifetime)?;
-        credentials.revocations = Some(self.authority.revocation_list(&self.stored_in(REVOKED)?)?);
+        let revoked = self.stored_in(REVOKED)?;
+        credentials.revocations = Some(self.authority.revocation_list(&revoked)?);
+        if to.role() == Role::Controller {
+            self.authority.add_metadata_secrets(&mut credentials, &revoked)?;
+        }
         // The certificate is recorded before it is handed out, so that every one that is in use can be revoked.
         self.store_in(ISSUED, &Issued::parse(&credentials.certificate)?)?;
         Ok(credentials)

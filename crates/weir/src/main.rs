@@ -57,7 +57,8 @@ struct Cli {
     #[arg(long, global = true, env = "WEIR_CREDENTIALS", value_name = "DIR", display_order = 100)]
     credentials: Option<PathBuf>,
 
-    /// Where a role keeps its own copy of the revocation list, so that no older one counts [default: --credentials]
+    /// Where a role keeps its own copy of the revocation list, so that no older one counts, and a controller that of
+    /// the metadata's secrets [default: --credentials]
     #[arg(
         long,
         global = true,
@@ -248,7 +249,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         }
         Command::Disk(command) => command.run(&client()?, output).await,
         Command::Gateway(role) => role.run(host, output).await,
-        Command::Controller(role) => role.run(host, output).await,
+        Command::Controller(role) => role.run(host, cli.credentials.map(|it| cli.keep_revocations_in.unwrap_or(it)), output).await,
         Command::Directory(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(output),
         Command::Join(join) => join.run(output),

@@ -10,6 +10,7 @@ mod cluster_name;
 mod copy;
 mod election;
 mod history;
+mod keyring;
 mod leadership;
 mod rounds;
 mod seal;
@@ -21,6 +22,7 @@ pub use copy::{
 };
 pub use election::{Fitness, Replica};
 pub use history::{Damage, Follower, ReadError};
+pub use keyring::Keyring;
 pub use leadership::{Deposed, Leadership, WritePosition};
 pub use seal::{Seal, Unsealed};
 pub use store::{MemoryStore, Store, StoreError};

@@ -2,6 +2,8 @@
 
 use std::borrow::Cow;
 
+use futures::future::LocalBoxFuture;
+
 /// Controllers share a seal, and nodes lack it.
 pub trait Seal {
     /// Returns a signature of at most 64 bytes.
@@ -14,6 +16,19 @@ pub trait Seal {
 
     /// Undoes [`Self::hide`]. Returns None if that takes a secret which this seal lacks.
     fn reveal<'a>(&self, key: &[u8], hidden: &'a [u8]) -> Option<Cow<'a, [u8]>>;
+
+    /// Names the secret that seals now. A copy that was begun under another is written again.
+    fn edition(&self) -> u64 {
+        0
+    }
+
+    /// Says that every recorder's copy is of this edition, so that earlier secrets can be retired.
+    fn note_resealed(&self, _edition: u64) {}
+
+    /// Waits until the seal may be used.
+    fn until_ready(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(async {})
+    }
 }
 
 /// The seal of a cluster without credentials. It is a checksum, and hides nothing.

@@ -158,9 +158,13 @@ impl Revoke {
         let what = format!("{} of {holder}", count(to_revoke.len(), "certificate"));
         self.consent.obtain(&format!("revoke {what} for good"))?;
         let list = home.revoke(&to_revoke)?;
+        let next = match to_revoke[0].could_read_store() {
+            true => "\nThen renew the credentials of a controller in each cell, which replaces the metadata's secret.",
+            false => "",
+        };
         output.show(&json!({ "revoked": to_revoke.len(), "list": list }), || {
             format!(
-                "Revoked {what}.\nTo put that in force, copy {} into every process's credentials. None needs a restart.",
+                "Revoked {what}.\nTo put that in force, copy {} into every process's credentials. None needs a restart.{next}",
                 list.display()
             )
         })

@@ -1,5 +1,6 @@
 //! `weir controller` runs a controller. All that it has told anyone is in its store, so any signal may simply end it.
 
+use std::path::PathBuf;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
@@ -45,7 +46,7 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+    pub async fn run(self, host: Host, kept_in: Option<PathBuf>, output: Output) -> Result<()> {
         let cell = CellId(self.cell.unwrap_or(0));
         let location = self.store.location(Location::prefix_of(cell));
         let location = location.context("a controller needs a store: give --dir or --etcd")?;
@@ -71,6 +72,7 @@ impl Controller {
             ..usual
         };
         let store = location.open(&host).await?;
-        match weir_controller::run_monitored(host, config, store, monitor).await? {}
+        let seal = super::kept_secrets::start(&host, store.clone(), kept_in, cell)?;
+        match weir_controller::run_monitored(host, config, store, seal, monitor).await? {}
     }
 }

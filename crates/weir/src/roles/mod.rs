@@ -6,6 +6,7 @@ mod expiries;
 mod exposure;
 mod gateway;
 mod gateway_lock;
+mod kept_secrets;
 mod node;
 
 use std::net::SocketAddr;

@@ -101,6 +101,10 @@ impl<const V: u8, T> Added<V, T> {
         self.0.as_ref()
     }
 
+    pub fn get_mut(&mut self) -> Option<&mut T> {
+        self.0.as_mut()
+    }
+
     pub fn map<U>(self, change: impl FnOnce(T) -> U) -> Added<V, U> {
         Added(self.0.map(change))
     }

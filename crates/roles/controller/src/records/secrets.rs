@@ -1,0 +1,44 @@
+//! Takes the secrets out of a record, and puts them back. They are extents' keys and attachments' tokens.
+
+use weir_core::compat;
+use weir_wire::control::Extent;
+
+use super::{Key, VolumeRecord};
+
+/// Returns the record after `change` has been shown each of its secrets, in a fixed order. It is None if there are none.
+fn with_secrets_changed(key: &[u8], value: &[u8], mut change: impl FnMut(&mut [u8])) -> Option<Vec<u8>> {
+    match Key::read(key).ok()? {
+        Key::Extent(_) => {
+            let mut extent: Extent = compat::decode(value).ok()?;
+            let mut secret = *extent.key.get()?;
+            change(&mut secret.0);
+            extent.key = extent.key.map(|_| secret);
+            Some(compat::encode(&extent))
+        }
+        Key::Volume(_) => {
+            let mut volume: VolumeRecord = compat::decode(value).ok()?;
+            volume.writers.tokens_mut().next()?;
+            for token in volume.writers.tokens_mut() {
+                let mut secret = token.0.to_le_bytes();
+                change(&mut secret);
+                token.0 = u64::from_le_bytes(secret);
+            }
+            Some(compat::encode(&volume))
+        }
+        _ => None,
+    }
+}
+
+/// Returns the record with zeros for its secrets, and those laid end to end, unless it has none.
+pub fn take_secrets(key: &[u8], value: &[u8]) -> Option<(Vec<u8>, Vec<u8>)> {
+    let mut secrets = Vec::new();
+    let take = |secret: &mut [u8]| secrets.extend(secret.iter_mut().map(std::mem::take));
+    Some((with_secrets_changed(key, value, take)?, secrets))
+}
+
+/// Undoes [`take_secrets`]. Returns None if the two do not belong together.
+pub fn put_secrets(key: &[u8], blanked: &[u8], mut secrets: &[u8]) -> Option<Vec<u8>> {
+    let mut are_enough = true;
+    let put = |secret: &mut [u8]| are_enough &= std::io::Read::read_exact(&mut secrets, secret).is_ok();
+    with_secrets_changed(key, blanked, put).filter(|_| are_enough && secrets.is_empty())
+}

@@ -1,0 +1,85 @@
+//! Seals the nodes' copy of the metadata, so that a node can neither forge it nor learn a key or a token from it.
+//!
+//! A record without secrets is copied as it is. Any other is a zero byte, which begins no record, and then the record
+//! with zeros for its secrets, and those encrypted.
+
+#[cfg(test)]
+mod tests;
+
+use std::borrow::Cow;
+use std::cell::{Cell, RefCell};
+use std::rc::Rc;
+
+use futures::future::LocalBoxFuture;
+use weir_core::compat;
+use weir_host::{Host, Signal};
+use weir_metastore::{Keyring, ReadError, Seal, Store, Unsealed};
+
+use crate::records::secrets::{put_secrets, take_secrets};
+
+const HIDDEN: u8 = 0;
+
+/// It uses only secrets that are in the store, so that whichever controller leads next has them too.
+pub struct CellSeal {
+    /// Without credentials everybody is trusted, and no secret would outlive the store.
+    has_credentials: bool,
+    pooled: RefCell<Keyring>,
+    resealed: Cell<Option<u64>>,
+    refreshed: Signal,
+}
+
+impl CellSeal {
+    pub fn new(has_credentials: bool) -> Self {
+        let (pooled, resealed, refreshed) = Default::default();
+        Self { has_credentials, pooled, resealed, refreshed }
+    }
+
+    /// Pools this controller's `own` secrets with those of the others, and returns them all. Call it every second or so.
+    pub async fn refresh(&self, host: &Host, store: Rc<dyn Store>, own: &Keyring) -> Result<Keyring, ReadError> {
+        let change = |all: &mut Keyring| match self.has_credentials {
+            true if self.resealed.get().is_some_and(|it| Some(it) == all.edition()) => all.retire_earlier(),
+            true => {}
+            false => all.admits_unsealed = true,
+        };
+        let all = own.pool(host, store, change).await?;
+        self.pooled.replace(all.clone());
+        self.refreshed.raise();
+        Ok(all)
+    }
+}
+
+impl Seal for CellSeal {
+    fn sign(&self, bytes: &[u8]) -> Vec<u8> {
+        if self.has_credentials { self.pooled.borrow().sign(bytes) } else { Unsealed.sign(bytes) }
+    }
+
+    fn verify(&self, bytes: &[u8], signature: &[u8]) -> bool {
+        let pooled = self.pooled.borrow();
+        pooled.verify(bytes, signature) || pooled.admits_unsealed && Unsealed.verify(bytes, signature)
+    }
+
+    fn hide<'a>(&self, key: &[u8], value: &'a [u8]) -> Cow<'a, [u8]> {
+        let Some((blanked, secrets)) = self.has_credentials.then(|| take_secrets(key, value)).flatten() else {
+            return value.into();
+        };
+        [vec![HIDDEN], compat::encode(&(blanked, self.pooled.borrow().hide(&secrets)))].concat().into()
+    }
+
+    fn reveal<'a>(&self, key: &[u8], hidden: &'a [u8]) -> Option<Cow<'a, [u8]>> {
+        let [HIDDEN, parts @ ..] = hidden else { return Some(hidden.into()) };
+        let (blanked, secrets): (&[u8], &[u8]) = compat::decode(parts).ok()?;
+        put_secrets(key, blanked, &self.pooled.borrow().reveal(secrets)?).map(Cow::Owned)
+    }
+
+    fn edition(&self) -> u64 {
+        self.pooled.borrow().edition().filter(|_| self.has_credentials).unwrap_or(Unsealed.edition())
+    }
+
+    fn note_resealed(&self, edition: u64) {
+        self.resealed.set(Some(edition));
+    }
+
+    fn until_ready(&self) -> LocalBoxFuture<'_, ()> {
+        Box::pin(self.refreshed.until(|| *self.pooled.borrow() != Keyring::default()))
+    }
+}
