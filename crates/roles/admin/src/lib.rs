@@ -12,6 +12,7 @@
 mod client;
 pub mod disks;
 pub mod extents;
+pub mod metadata;
 pub mod nodes;
 pub mod phrase;
 mod request;

@@ -28,6 +28,11 @@ impl Default for Progress {
 }
 
 impl Progress {
+    /// Prints a line that stays, whether or not there is a terminal.
+    pub fn say(&self, line: &str) {
+        self.0.suspend(|| anstream::eprintln!("{line}"));
+    }
+
     pub fn show(&self, update: ProgressUpdate) {
         let template = match update.unit {
             Unit::Bytes => "{msg} {bar:40.blue} {bytes} of {total_bytes}, {elapsed}",

@@ -177,6 +177,8 @@ codes! {
         SnapshotTimedOut = "snapshot_timed_out",
         /// The directory needs a cell that does not answer.
         CellUnavailable = "cell_unavailable",
+        /// The recovery of a metadata store waits for nodes, and goes on by itself once they answer.
+        RecoveryWaits = "recovery_waits",
         /// No active controller or directory answers, and none has been sent a change.
         NoController = "no_controller",
     }
