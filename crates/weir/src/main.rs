@@ -249,7 +249,9 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         }
         Command::Disk(command) => command.run(&client()?, output).await,
         Command::Gateway(role) => role.run(host, output).await,
-        Command::Controller(role) => role.run(host, cli.credentials.map(|it| cli.keep_revocations_in.unwrap_or(it)), output).await,
+        Command::Controller(role) => {
+            role.run(host, cli.credentials.map(|it| cli.keep_revocations_in.unwrap_or(it)), output).await
+        }
         Command::Directory(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(output),
         Command::Join(join) => join.run(output),

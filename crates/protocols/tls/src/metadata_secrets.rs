@@ -16,9 +16,14 @@ const SECTION: &str = "WEIR METADATA SECRET";
 impl Authority {
     /// Adds every secret so far to a controller's credentials. There is a new one for each `revoked` certificate that could
     /// read the store. Those of a younger authority rank above them all.
-    pub fn add_metadata_secrets(&self, to: &mut Credentials, revoked: &[Issued]) -> Result<(), AuthorityError> {
+    pub fn add_metadata_secrets(
+        &self,
+        to: &mut Credentials,
+        revoked: &[Issued],
+    ) -> Result<(), AuthorityError> {
         let key = hmac::Key::new(hmac::HMAC_SHA256, KeyPair::from_pem(&self.key)?.serialized_der());
-        let made = Validity::of(&certificate::decode(&self.certificate)?).ok_or(CredentialsError::Malformed)?.from;
+        let made =
+            Validity::of(&certificate::decode(&self.certificate)?).ok_or(CredentialsError::Malformed)?.from;
         let first = (made.max(1) as u64) << 24;
         let leaks = revoked.iter().filter(|issued| issued.could_read_store()).count();
         for rank in (first..=first + leaks as u64).map(u64::to_be_bytes) {
@@ -39,7 +44,8 @@ impl Issued {
 /// Returns each secret with its rank. Credentials from before version 10 have none, so their own key stands in, below all others.
 pub fn metadata_secrets(credentials: &Credentials) -> Vec<(u64, Vec<u8>)> {
     let sections = pem::parse_many(&credentials.key).unwrap_or_default();
-    let ranked = sections.iter().filter(|it| it.tag() == SECTION).filter_map(|it| it.contents().split_first_chunk());
+    let ranked =
+        sections.iter().filter(|it| it.tag() == SECTION).filter_map(|it| it.contents().split_first_chunk());
     let issued = Vec::from_iter(ranked.map(|(rank, secret)| (u64::from_be_bytes(*rank), secret.to_vec())));
     if issued.is_empty() { vec![(0, credentials.key.clone().into())] } else { issued }
 }

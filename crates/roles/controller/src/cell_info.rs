@@ -246,7 +246,7 @@ impl CellInfo {
         let is_store =
             self.foreign_caller.is_some() && !self.is_known_to_a_member && self.foreign_store == name;
         let is_objector = is_store || self.objectors().any(|objector| objector == name);
-        if !is_objector {
+        if !is_objector && name != self.name_of_former_self() {
             return false;
         }
         tracing::warn!(name, "an objection to the metadata store has been dismissed");

@@ -159,7 +159,9 @@ impl Revoke {
         self.consent.obtain(&format!("revoke {what} for good"))?;
         let list = home.revoke(&to_revoke)?;
         let next = match to_revoke[0].could_read_store() {
-            true => "\nThen renew the credentials of a controller in each cell, which replaces the metadata's secret.",
+            true => {
+                "\nThen renew the credentials of a controller in each cell, which replaces the metadata's secret."
+            }
             false => "",
         };
         output.show(&json!({ "revoked": to_revoke.len(), "list": list }), || {

@@ -19,14 +19,21 @@ use crate::files;
 const REFRESH_EVERY: Duration = Duration::from_secs(1);
 
 /// There is a `directory` for the copy if the controller has credentials.
-pub fn start(host: &Host, store: Rc<dyn Store>, directory: Option<PathBuf>, cell: CellId) -> Result<Rc<CellSeal>> {
+pub fn start(
+    host: &Host,
+    store: Rc<dyn Store>,
+    directory: Option<PathBuf>,
+    cell: CellId,
+) -> Result<Rc<CellSeal>> {
     let file = directory.map(|directory| directory.join(format!("kept-secrets-{cell}")));
     let mut own = file.as_deref().map(read).transpose()?.unwrap_or_default();
     let seal = Rc::new(CellSeal::new(host.tls().is_some()));
     let (mut kept, mut failure, refreshed, host) = (own.clone(), None, seal.clone(), host.clone());
     host.clone().spawn(async move {
         loop {
-            for (rank, secret) in host.tls().iter().flat_map(|tls| weir_tls::metadata_secrets(&tls.credentials())) {
+            for (rank, secret) in
+                host.tls().iter().flat_map(|tls| weir_tls::metadata_secrets(&tls.credentials()))
+            {
                 own.add(rank, &secret);
             }
             let outcome = async {
@@ -49,7 +56,8 @@ pub fn start(host: &Host, store: Rc<dyn Store>, directory: Option<PathBuf>, cell
 }
 
 fn read(file: &Path) -> Result<Keyring> {
-    let unusable = || format!("cannot use {}: remove it, or put another controller's in its place", file.display());
+    let unusable =
+        || format!("cannot use {}: remove it, or put another controller's in its place", file.display());
     match std::fs::read(file) {
         Err(error) if error.kind() == ErrorKind::NotFound => Ok(Keyring::default()),
         read => Keyring::from_bytes(&read.with_context(unusable)?).with_context(unusable),

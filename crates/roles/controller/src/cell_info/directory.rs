@@ -47,6 +47,16 @@ impl CellInfo {
         Ok(recorded)
     }
 
+    /// Whether an operator has given up whatever the cell was before this store, or a directory has already taken its word.
+    pub fn is_known_to_be_new(&self) -> bool {
+        self.record.dismissed.get().is_some() || self.directory_store().is_some()
+    }
+
+    /// Returns the name under which an operator dismisses what the cell may have been before this store.
+    pub fn name_of_former_self(&self) -> String {
+        format!("former-cell-{}", self.id())
+    }
+
     pub fn directory_store(&self) -> Option<StoreId> {
         self.record.directory.get().map(|recorded| recorded.store)
     }

@@ -35,7 +35,12 @@ impl CellSeal {
     }
 
     /// Pools this controller's `own` secrets with those of the others, and returns them all. Call it every second or so.
-    pub async fn refresh(&self, host: &Host, store: Rc<dyn Store>, own: &Keyring) -> Result<Keyring, ReadError> {
+    pub async fn refresh(
+        &self,
+        host: &Host,
+        store: Rc<dyn Store>,
+        own: &Keyring,
+    ) -> Result<Keyring, ReadError> {
         let change = |all: &mut Keyring| match self.has_credentials {
             true if self.resealed.get().is_some_and(|it| Some(it) == all.edition()) => all.retire_earlier(),
             true => {}
@@ -59,7 +64,8 @@ impl Seal for CellSeal {
     }
 
     fn hide<'a>(&self, key: &[u8], value: &'a [u8]) -> Cow<'a, [u8]> {
-        let Some((blanked, secrets)) = self.has_credentials.then(|| take_secrets(key, value)).flatten() else {
+        let Some((blanked, secrets)) = self.has_credentials.then(|| take_secrets(key, value)).flatten()
+        else {
             return value.into();
         };
         [vec![HIDDEN], compat::encode(&(blanked, self.pooled.borrow().hide(&secrets)))].concat().into()

@@ -16,8 +16,23 @@ use weir_wire::{AdminError, refusal};
 use super::ControllerState;
 
 impl ControllerState {
-    pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, AdminError> {
+    /// An erased store looks like a new cell's until a node calls. The directory would deny its names, and give them out again.
+    fn check_answers_as(&self, cell: CellId) -> Result<(), AdminError> {
         self.cell.check_answers_as(&self.cx, cell)?;
+        if self.nodes.iter().next().is_none() && !self.cell.is_known_to_be_new() {
+            return Err(refusal!(
+                StoreRefused,
+                "no node has joined it, so its metadata store may have been erased. Start its nodes, or if they are gone \
+                 for good, run `weir metadata dismiss {}`",
+                self.cell.name_of_former_self()
+            )
+            .cell(cell));
+        }
+        Ok(())
+    }
+
+    pub fn room_for_volumes(&mut self, GetRoom { cell, copies }: GetRoom) -> Result<Room, AdminError> {
+        self.check_answers_as(cell)?;
         self.space.check_has_domains_for(
             Policy::new(copies, None).map_err(|why| refusal!(InvalidRequest, "{why}"))?,
         )?;
@@ -44,7 +59,7 @@ impl ControllerState {
     }
 
     pub fn identify_as(&self, cell: CellId) -> Result<CellIdentity, AdminError> {
-        self.cell.check_answers_as(&self.cx, cell)?;
+        self.check_answers_as(cell)?;
         Ok(CellIdentity {
             store: self.cx.metadata_version.store,
             directory: self.cell.directory_store(),
@@ -56,12 +71,12 @@ impl ControllerState {
         &mut self,
         call: WitnessDirectory,
     ) -> Result<Option<MetadataVersion>, AdminError> {
-        self.cell.check_answers_as(&self.cx, call.cell)?;
+        self.check_answers_as(call.cell)?;
         self.cell.admit_directory(&mut self.cx, Some(call.directory))
     }
 
     pub fn get_volume_list(&mut self, call: GetVolumeList) -> Result<VolumeList, AdminError> {
-        self.cell.check_answers_as(&self.cx, call.cell)?;
+        self.check_answers_as(call.cell)?;
         let directory = self.cell.admit_directory(&mut self.cx, call.directory.get().copied())?;
         let cluster_version = self.cell.cluster_version();
         self.cell.void_permit(&mut self.cx)?;
@@ -200,7 +215,7 @@ impl ControllerState {
 
     /// The volumes have just been found unused.
     pub fn mark_for_deletion(&mut self, volumes: &[VolumeId], permit: Permit) -> Result<Marking, AdminError> {
-        self.cell.check_answers_as(&self.cx, self.cell.id())?;
+        self.check_answers_as(self.cell.id())?;
         if permit != self.cell.permit() {
             return Ok(Marking::TryAgain);
         }

@@ -840,6 +840,10 @@ fn run_cell_1_on_an_empty_store_for_a_while(cluster: Cluster) {
     cluster.ensure_running(Controller(1));
     cluster.process(Directory(0)).crash();
     cluster.ensure_running(Directory(0));
+    cluster.world.run_for(30 * SECOND);
+    assert!(!create(&cluster, "db", 0), "the name of a volume that will be back has been given out again");
+    let dismissal = DismissObjection { gate: Gate::ALWAYS, name: "former-cell-1".into() };
+    assert_eq!(cluster.ask_cell(1, &dismissal), Ok(true));
     cluster.wait_until("a name to be given", || create(&cluster, "other", 0));
 
     cluster.process(Controller(1)).crash();
