@@ -89,6 +89,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [dead-links](dead-links.md): relays that only copy bytes, and a leader that gives way to one that more nodes reach
 - [slow-store](slow-store.md): serving while etcd takes a second for each commit
 - [cells](cells.md): growing past one controller
+- [metadata-secret](metadata-secret.md): the secret that seals the nodes' copy of the metadata, and the directory after a loss of every store
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
 - [deploying](deploying.md): following the guide under systemd and libvirt, and the package

@@ -23,6 +23,7 @@ mod old_clusters;
 mod package;
 mod plan;
 mod policies;
+mod recovery;
 mod repeated_commands;
 mod security;
 mod snapshots;

@@ -11,7 +11,7 @@ use std::process::{Command, Output};
 use std::time::{Duration, Instant};
 
 pub use cluster::{Cluster, spec};
-pub use data::{holding, pattern};
+pub use data::{credentials_in, holding, pattern};
 pub use faults::{items, node};
 pub use load::Load;
 

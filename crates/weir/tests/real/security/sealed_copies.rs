@@ -1,0 +1,123 @@
+//! The secret under which the nodes' copy of the metadata is sealed.
+
+use std::fs;
+use std::path::{Path, PathBuf};
+
+use weir_metastore::{Backup, Keyring};
+use weir_wire::control::Extent;
+
+use crate::support::{Cluster, credentials_in, eventually, refuse, spec, succeed};
+
+fn start(settings: &str) -> Cluster {
+    let cluster = Cluster::start(&spec(&format!("tls = true\n{settings}"), &[64; 3]));
+    cluster.store("plainly-named", 2, "--copies 2");
+    cluster
+}
+
+fn files_in(directory: &Path) -> Vec<PathBuf> {
+    let paths = fs::read_dir(directory).unwrap().map(|entry| entry.unwrap().path());
+    paths.flat_map(|path| if path.is_dir() { files_in(&path) } else { vec![path] }).collect()
+}
+
+#[test]
+fn no_key_or_token_is_on_any_node_s_disks() {
+    let cluster = start("");
+    cluster.run("volume create shared --size 1MiB --copies 2 --shared");
+    let exports = [("plainly-named", ""), ("plainly-named", "--migrate"), ("shared", "")];
+    let exports = exports.map(|(volume, flags)| cluster.new_attachment(volume, flags));
+    cluster.attach("g0", &exports[2], async |client| client.write(0, vec![1; 4096].into()).await).unwrap();
+    cluster.run("down");
+    succeed(cluster.command("metadata backup").arg(cluster.path("backup")));
+
+    let records = Backup::from_bytes(&fs::read(cluster.path("backup")).unwrap()).unwrap().records;
+    let extents = records.iter().filter(|(key, _)| key.starts_with(b"x/"));
+    let keys =
+        extents.map(|(_, it)| weir_core::compat::decode::<Extent>(it).unwrap().key.get().unwrap().0.to_vec());
+    let tokens = exports.iter().map(|it| u64::from_str_radix(it.rsplit('/').next().unwrap(), 16).unwrap());
+    let secrets =
+        Vec::from_iter(keys.chain(tokens.map(|token| weir_core::compat::encode(&token).split_off(1))));
+    let has = |bytes: &[u8], part: &[u8]| memchr::memmem::find(bytes, part).is_some();
+    assert!(secrets.iter().all(|secret| records.values().any(|record| has(record, secret))));
+
+    let mut copies = 0;
+    for file in ["n0", "n1", "n2"].iter().flat_map(|node| files_in(&cluster.directory(node))) {
+        let bytes = fs::read(&file).unwrap();
+        assert!(!secrets.iter().any(|secret| has(&bytes, secret)), "{} has a secret", file.display());
+        copies += usize::from(has(&bytes, b"\x0dplainly-named"));
+    }
+    assert!(copies >= 2, "the search does not reach the copies");
+}
+
+fn home(cluster: &Cluster, name: &str) -> PathBuf {
+    cluster.path("cluster/tls").join(name)
+}
+
+fn renew(cluster: &Cluster, name: &str) {
+    let mut command = cluster.command(&format!("ca issue controller {name} --renew --ca"));
+    succeed(command.arg(home(cluster, "ca")).arg("--out").arg(home(cluster, name)));
+}
+
+/// Waits until a controller has retired every secret but the newest in the credentials of `c0`.
+fn await_only_newest_secret(cluster: &Cluster, name: &str) {
+    let (rank, secret) = weir_tls::metadata_secrets(&credentials_in(&home(cluster, "c0"))).pop().unwrap();
+    let mut expected = Keyring::default();
+    expected.add(rank, &secret);
+    expected.retire_earlier();
+    let file = home(cluster, name).join("kept-secrets-0");
+    eventually("the old secrets are retired", || {
+        fs::read(&file).is_ok_and(|kept| kept == expected.to_bytes())
+    });
+}
+
+#[test]
+fn a_revocation_replaces_the_secret_and_the_authority_alone_then_recovers_the_cell() {
+    let cluster = start("");
+    let leaked = fs::read(home(&cluster, "c0").join("client-key.pem")).unwrap();
+    let certificate = fs::read(home(&cluster, "c0").join("client-cert.pem")).unwrap();
+    cluster.issue("operator", "eve");
+    succeed(cluster.command("ca revoke operator eve --yes --ca").arg(home(&cluster, "ca")));
+    renew(&cluster, "c0");
+    await_only_newest_secret(&cluster, "c0");
+
+    cluster.run("down");
+    cluster.erase_stores();
+    fs::remove_file(home(&cluster, "c0").join("kept-secrets-0")).unwrap();
+    fs::write(home(&cluster, "c0").join("client-key.pem"), leaked).unwrap();
+    fs::write(home(&cluster, "c0").join("client-cert.pem"), certificate).unwrap();
+    cluster.ensure_running();
+    let refusal = refuse(&mut cluster.command("metadata recover"));
+    assert!(refusal.contains("under a secret that no controller has"), "{refusal}");
+
+    renew(&cluster, "c0");
+    cluster.run("metadata recover");
+    cluster.verify("g0", "plainly-named");
+}
+
+#[test]
+fn with_credentials_of_the_last_release_any_one_controller_recovers_the_cell_and_a_renewal_replaces_the_secret()
+ {
+    let cluster = Cluster::unstarted(&spec("tls = true\nmetadata = \"etcd\"", &[64; 3]));
+    succeed(cluster.command("up --detach e0 e1 e2 --spec").arg(cluster.path("spec.toml")));
+    let controllers = ["c0", "c1", "c2"];
+    for name in controllers {
+        let key = credentials_in(&home(&cluster, name)).key;
+        fs::write(home(&cluster, name).join("client-key.pem"), key.split_once("-----BEGIN WEIR").unwrap().0)
+            .unwrap();
+    }
+    cluster.ensure_running();
+    cluster.store("disk", 2, "--copies 2");
+    let kept = |name| fs::read(home(&cluster, name).join("kept-secrets-0")).ok();
+    eventually("the controllers agree", || {
+        kept("c0").is_some() && controllers.iter().all(|it| kept(it) == kept("c0"))
+    });
+    for survivor in controllers {
+        cluster.run("down");
+        cluster.erase_stores();
+        cluster.run(&format!("up --detach e0 e1 e2 n0 n1 n2 g0 {survivor}"));
+        cluster.run("metadata recover");
+        cluster.verify("g0", "disk");
+    }
+    cluster.ensure_running();
+    renew(&cluster, "c0");
+    controllers.iter().for_each(|name| await_only_newest_secret(&cluster, name));
+}
