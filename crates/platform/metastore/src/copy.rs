@@ -40,6 +40,8 @@ struct Contents {
     digest: Digest,
     /// The copy's length at its first label, when it held nothing that was out of date.
     first_bytes: Option<u64>,
+    /// That of the seal when the copy was begun.
+    edition: u64,
 }
 
 fn signed_part(label: &Label, contents: &Contents, recorder: &str) -> Bytes {
@@ -74,8 +76,12 @@ pub struct CopyEnd {
 }
 
 impl CopyEnd {
-    pub fn of_draft(id: CopyId) -> Self {
-        Self { id, bytes: 0, contents: Contents::default() }
+    pub fn of_draft(id: CopyId, seal: &dyn Seal) -> Self {
+        Self { id, bytes: 0, contents: Contents { edition: seal.edition(), ..Contents::default() } }
+    }
+
+    pub fn edition(&self) -> u64 {
+        self.contents.edition
     }
 
     /// Returns None unless a controller wrote the label, and for this recorder.
@@ -189,7 +195,7 @@ mod tests {
 
     /// Returns a copy whose frames cut through its changes.
     fn copy() -> (Vec<u8>, Label) {
-        let (mut changes, mut end) = (Vec::new(), CopyEnd::of_draft(CopyId(1)));
+        let (mut changes, mut end) = (Vec::new(), CopyEnd::of_draft(CopyId(1), &Unsealed));
         push_terms(&mut changes, Term(4), &TermHistory::default());
         for change in [(&b"a"[..], Some(&b"old"[..])), (b"b", Some(b"kept")), (b"a", None)] {
             push_hidden(&mut changes, &Unsealed, change);

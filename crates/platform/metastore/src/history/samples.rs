@@ -16,6 +16,11 @@ fn formats_match_their_samples() {
         samples.of::<snapshot::Chunk>("chunk");
         if samples.version() >= 10 {
             samples.of::<crate::copy::Note>("note of a copy");
+            samples.of::<crate::Keyring>("vault");
+            let mut keyring = crate::Keyring::default();
+            keyring.add(1, b"secret");
+            samples.bytes("signature", &keyring.sign(b"label"));
+            samples.bytes("hidden key", &keyring.hide(b"sixteen byte key"));
         }
         samples.bytes("envelope", &codec::seal("key", &7_u8));
         let mut changes = Vec::new();

@@ -44,14 +44,14 @@ impl Commands<'_> {
     pub fn answer_on_any_store<C: Call<Reply = Answer<T>>, T: 'static>(
         &self,
         to: Responder<C>,
-        step: impl FnOnce(&mut ControllerState) -> T + 'static,
+        step: impl FnOnce(&Rc<Leader>) -> T + 'static,
     ) {
         let is_astray = self.is_astray();
         self.0.answer(to, |leader| match is_astray {
-            false => leader.confirmed(leader.decide(step)).left_future(),
+            false => leader.confirmed(step(&leader)).left_future(),
             true => async move {
                 leader.host.sleep(HOLD_STATUS_IF_ASTRAY).await;
-                leader.confirmed(leader.decide(step)).await
+                leader.confirmed(step(&leader)).await
             }
             .right_future(),
         });

@@ -5,6 +5,7 @@ mod authorization;
 mod commands;
 mod control;
 mod disks;
+mod editions;
 mod evictions;
 mod isolation;
 mod leader;
@@ -21,7 +22,7 @@ use std::rc::Rc;
 use futures::future::Either;
 use weir_core::{CellId, Term};
 use weir_host::Host;
-use weir_metastore::{Fitness, Follower, Replica, Store};
+use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
 use weir_wire::admin::AdminCall;
 use weir_wire::control::{Answer, ControlCall, Join, NotActive, Renew};
 use weir_wire::directory::CellCall;
@@ -52,13 +53,14 @@ pub enum StartError {
 
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
-    run_monitored(host, config, store, Monitor::default()).await
+    run_monitored(host, config, store, Rc::new(Unsealed), Monitor::default()).await
 }
 
 pub async fn run_monitored(
     host: Host,
     config: Config,
     store: Rc<dyn Store>,
+    seal: Rc<dyn Seal>,
     monitor: Monitor,
 ) -> Result<Infallible, StartError> {
     let listener = host
@@ -82,6 +84,7 @@ pub async fn run_monitored(
     let replica = Rc::new(Replica::new(&host, store, &config.advertise));
     let monitored = (dispatcher.clone(), replica.clone());
     monitor.attach(move || health_report(&monitored.0, &monitored.1));
+    seal.until_ready().await;
     loop {
         let mut standby = Standby {
             dispatcher: &dispatcher,
@@ -92,7 +95,7 @@ pub async fn run_monitored(
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let standby_state = standby.into_state(config.cell)?;
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
-        let leader = Leader::new(&host, config.clone(), standby_state, leadership);
+        let leader = Leader::new(&host, config.clone(), standby_state, leadership, seal.clone());
         dispatcher.leader.replace(Some(leader.clone()));
         leader.run(dispatcher.callers.clone()).await;
         dispatcher.leader.replace(None);

@@ -136,6 +136,7 @@ impl RecorderLink {
             self.note(RecorderEvent::Silent);
         })?;
         standing.kept.promise.take_if(|promise| !is_genuine_promise(seal, promise));
+        self.leader.note_edition(&self.name, standing.kept.label.as_ref());
         standing.kept.label.take_if(|label| CopyEnd::at(label, &self.name, seal).is_none());
         let label = standing.kept.label.clone();
         self.note(RecorderEvent::Answered(errand, standing));
@@ -192,7 +193,10 @@ impl RecorderLink {
             None => self.complete(ballot, self.draft(ballot).await?).await?,
         };
         loop {
-            while !copy.0.is_due_for_compaction(LEAST_GROWTH_BYTES) && !self.leader.host.buggify() {
+            while copy.0.edition() == seal.edition()
+                && !copy.0.is_due_for_compaction(LEAST_GROWTH_BYTES)
+                && !self.leader.host.buggify()
+            {
                 self.ship_next(ballot, &mut copy).await?;
             }
             // Changes go on reaching the old copy while its draft waits for its turn and is written.
@@ -217,13 +221,14 @@ impl RecorderLink {
     async fn ship_next(&self, ballot: Ballot, copy: &mut Shipped) -> Result<(), Failure> {
         let leader = &self.leader;
         let has_lost_it = || leader.look(|state| state.recording().reports.label_of(&self.name).is_none());
-        select(pin!(leader.leadership.committed_beyond(copy.1)), pin!(leader.recorded.until(has_lost_it)))
+        let must_go_on = || has_lost_it() || copy.0.edition() != leader.seal.edition();
+        select(pin!(leader.leadership.committed_beyond(copy.1)), pin!(leader.recorded.until(must_go_on)))
             .await;
         self.catch_up(ballot, copy).await
     }
 
     async fn draft(&self, ballot: Ballot) -> Result<Shipped, Failure> {
-        let mut end = CopyEnd::of_draft(CopyId(self.leader.host.random()));
+        let mut end = CopyEnd::of_draft(CopyId(self.leader.host.random()), &*self.leader.seal);
         let send = async |changes: Vec<u8>| self.send(ballot, &mut end, &changes, None).await;
         let version = self.leader.leadership.read_state(&*self.leader.seal, send).await?;
         Ok((end, version))
