@@ -141,7 +141,7 @@ async def check_restore(cluster, load, faults, disk, export):
         return re.findall(r"`weir (volume accept-loss \S+)`", " ".join(cluster.status["warnings"]))
 
     if await cluster.until(doubted, 20):
-        cluster.expect(49, False, f"no volume has changed since the backup, but status asks for {doubted()}")
+        cluster.expect(49, False, f"the nodes have every change, but status asks for {doubted()}")
         # The trial goes on, and the history tells whether anything was lost.
         with faults.fault("accept the loss"):
             while await cluster.until(doubted, 8):
@@ -150,7 +150,7 @@ async def check_restore(cluster, load, faults, disk, export):
                 await asyncio.sleep(2)
     await cluster.whole()
     connection = await Connection.open(cluster, disk, "g0", CLIENTS[0], export)
-    cluster.expect(49, not connection.is_open, f"the attachment {export} has outlived a restore")
+    cluster.expect(49, connection.is_open, f"the attachment {export} has not outlived a restore")
     connection.give_up()
     await expect_names(cluster, load, 49, "after a restore")
     await load.read_everything()
@@ -171,7 +171,7 @@ async def new_store(cluster, load, faults, rounds, number=signal.SIGTERM):
         await metadata(cluster, "backup", "c0", DATA / "backup")
         await restore(cluster, DATA / "backup")
     await check_restore(cluster, load, faults, *held)
-    # No piece from before a restore is deleted without this.
+    # A script from the last release still gives this.
     await cluster.insist("metadata finish-restore --yes")
 
 
@@ -179,24 +179,6 @@ async def new_store(cluster, load, faults, rounds, number=signal.SIGTERM):
 async def killed_store(cluster, load, faults, rounds):
     """The same, but the processes are killed."""
     await new_store(cluster, load, faults, rounds, signal.SIGKILL)
-
-
-def room_of(extents):
-    """Returns the bytes that these extents take on each node."""
-    room = {}
-    for _, piece_bytes, nodes in extents:
-        room.update({node: room.get(node, 0) + piece_bytes for node in nodes})
-    return room
-
-
-def kept_bytes(cluster):
-    """Returns the bytes for which status names `finish-restore` on each node, and by how much they may be rounded."""
-    kept = {node: (0, 0) for node in cluster.nodes}
-    for warning in cluster.status["warnings"]:
-        if found := re.match(r"(\S+) holds ([\d.]+) ([KM])iB .* no record of.*`weir metadata finish-restore`", warning):
-            unit = MIB if found[3] == "M" else 1024
-            kept[found[1]] = round(float(found[2]) * unit), unit // 10
-    return kept
 
 
 @trial()
@@ -209,21 +191,10 @@ async def backup(cluster, load, faults, rounds):
     held = await attach(cluster, load)
     await settle(cluster)
     await metadata(cluster, "backup", "c0", DATA / "backup")
-    earlier = cluster.extents["extents"]
-    del load.volumes[(await written(load, "later"))["export"]]
-    await settle(cluster)
-    later = room_of(each for each in cluster.extents["extents"] if each not in earlier)
+    await written(load, "later")
     with faults.fault("restore an earlier backup, and restart the gateways", tests=[49]):
         await restore(cluster, DATA / "backup", cluster.random.sample(cluster.nodes, cluster.random.choice([0, 3, len(cluster.nodes)])))
     await check_restore(cluster, load, faults, *held)
     for name in "plain", "shared", "cold":
         await load.probe(49, load.volumes[name], 20, "after a restore")
-    # The pieces of the later volume are kept until the operator gives them up, and must then go like any others.
-    # That word deletes all that has no record, so it must not hide a piece that has leaked.
-    await settle(cluster)
-    let_go = room_of(each for each in earlier if each not in cluster.extents["extents"])
-    for node, (kept, rounding) in kept_bytes(cluster).items():
-        least, most = later.get(node, 0), later.get(node, 0) + let_go.get(node, 0)
-        cluster.expect(22, least - rounding <= kept <= most + rounding, f"status says that {node} keeps {kept} bytes, and not {least} to {most}")
-    await cluster.insist("metadata finish-restore --yes")
     await load.read_everything()

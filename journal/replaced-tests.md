@@ -215,3 +215,8 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | The node's tests of spare flash and of a new disk in the flags assert that nothing is formatted | They asserted that a start formats blank disks |
 | The test of a blackout that empties one flash device gives `node rejoin` | It asserted that no command is needed |
 | `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` keeps one home of the first extent and one other node, where it kept `n0` and `n1` | It forgets all the rest, and so relied on the draw not to give up both copies |
+| The seven expected failures of P49, and the one of M12 | The same scenes in `caught_up_restores.rs`, which pass | Stricter. M12's now needs no acceptance, and checks the latest write too |
+| an emptied, or rolled back, store is refused and deletes nothing | `an_erased_or_older_embedded_store_is_rebuilt_by_weir_up` | Stricter: nothing is served early or rebuilt, as before, and all is back without the right store |
+| The four real tests that a backup brings back what it knew | `a_restored_backup_is_brought_up_to_date_from_the_nodes` | Stricter: it also brings back what it did not know |
+| `finish-restore` is refused in a cell that was never restored | It succeeds, and does nothing | A backup that has caught up leaves no trace, and the last release's manual says to give that command |
+| The audit's checks that a restore ends attachments, and keeps a later volume's pieces unrecorded | Both are back | They asserted the loss |

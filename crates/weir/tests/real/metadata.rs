@@ -38,6 +38,17 @@ pub fn assert_not_served(cluster: &Cluster) {
     }
 }
 
+/// Starts the cluster on a backup alone, and gives up the copies of the `nodes`.
+fn go_on_from(cluster: &Cluster, backup: &str, nodes: &str) {
+    cluster.run(&format!("metadata restore {backup} --overwrite --yes"));
+    cluster.run("up --detach c0");
+    let recover = format!("metadata recover --without {nodes} --yes");
+    // The cell needs some node to be up, but none may call before it has been left out.
+    refuse(&mut cluster.command(&format!("{recover} --timeout 3s")));
+    cluster.ensure_running();
+    cluster.run(&recover);
+}
+
 #[test]
 fn the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_is_finished() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
@@ -46,8 +57,7 @@ fn the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_i
     cluster.store("late", 8, "--copies 3");
     let node = cluster.json("extents")[0]["nodes"][0].as_str().unwrap().to_owned();
     cluster.run("down");
-    cluster.run(&format!("metadata restore {backup} --overwrite --yes"));
-    cluster.ensure_running();
+    go_on_from(&cluster, &backup, "n0,n1,n2,n3");
     cluster.await_redundancy(&[]);
     let listed = cluster.json(&format!("disk list {node}"));
     let slow = items(&listed[0]["disks"]).iter().filter(|disk| disk["tier"] == "slow");
@@ -118,8 +128,7 @@ fn a_backup_does_not_replace_a_later_one_while_an_older_one_is_being_tried() {
     cluster.run(&format!("metadata backup {latest}"));
     let good = fs::read(&latest).unwrap();
 
-    cluster.run(&format!("metadata restore {older} --overwrite --yes"));
-    cluster.ensure_running();
+    go_on_from(&cluster, &older, "n0,n1,n2");
     let back_up = || cluster.command(&format!("metadata backup {latest}"));
     assert!(refuse(&mut back_up()).contains("a restore that has not been finished"));
     assert_eq!(fs::read(&latest).unwrap(), good);

@@ -29,6 +29,7 @@ systemctl() {
   esac
 }
 ssh() { M=$1; eval "$2"; }
+weir() { :; }
 "#;
 
 struct Site {
@@ -113,16 +114,21 @@ fn steps_of(heading: &str) -> Vec<(Vec<&'static str>, &'static str)> {
     blocks.map(split).map(|(machines, commands)| (machines.split(' ').collect(), commands)).collect()
 }
 
+async fn running_site(host: &Host) -> (Site, Rc<dyn Store>) {
+    let site = Site::new(host);
+    for nth in 1..=5 {
+        site.on(host, &format!("s{nth}"), "systemctl start weir-etcd").await;
+    }
+    site.on(host, "admin", ". ~/weir/env; until etcdctl endpoint health; do sleep 0.5; done").await;
+    let endpoints: Vec<String> = (1..=5).map(|nth| site.endpoint(nth)).collect();
+    let store: Rc<dyn Store> = Rc::new(EtcdStore::connect(host, &endpoints, "weir").await.unwrap());
+    (site, store)
+}
+
 #[test]
 fn two_lost_members_are_replaced_by_the_runbook_and_can_then_stand_in_for_two_others() {
     run(async |host| {
-        let site = Site::new(&host);
-        for nth in 1..=5 {
-            site.on(&host, &format!("s{nth}"), "systemctl start weir-etcd").await;
-        }
-        site.on(&host, "admin", ". ~/weir/env; until etcdctl endpoint health; do sleep 0.5; done").await;
-        let endpoints: Vec<String> = (1..=5).map(|nth| site.endpoint(nth)).collect();
-        let store: Rc<dyn Store> = Rc::new(EtcdStore::connect(&host, &endpoints, "weir").await.unwrap());
+        let (site, store) = running_site(&host).await;
         let (leader, _) = lead(&host, &store).await;
         let commit = async |key: usize| {
             leader.write(&key.to_be_bytes(), Some(b"x"));
@@ -146,5 +152,26 @@ fn two_lost_members_are_replaced_by_the_runbook_and_can_then_stand_in_for_two_ot
         site.on(&host, "s4", "systemctl stop weir-etcd; systemctl start weir-etcd").await;
         commit(steps.len()).await;
         assert_eq!(lead(&host, &store).await.1.len(), steps.len() + 1);
+    });
+}
+
+#[test]
+fn a_lost_majority_is_replaced_by_the_runbook_with_an_empty_store_that_a_running_controller_can_lead() {
+    run(async |host| {
+        let (site, store) = running_site(&host).await;
+        let (leader, _) = lead(&host, &store).await;
+        leader.write(b"key", Some(b"x"));
+        leader.durable().await.unwrap();
+        for machine in ["s1", "s2", "s3"] {
+            site.on(&host, machine, "systemctl stop weir-etcd; rm -r /var/lib/weir-etcd/data").await;
+        }
+        site.write("s4/machine.env", "STORE_PEERS=s4=https://s4:2380\nSTORE_STATE=existing\n");
+        for (machines, commands) in steps_of("## etcd is lost") {
+            for machine in machines {
+                site.on(&host, machine, commands).await;
+            }
+        }
+        leader.deposed().await;
+        assert!(lead(&host, &store).await.1.is_empty());
     });
 }

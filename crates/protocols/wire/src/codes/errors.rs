@@ -143,8 +143,6 @@ codes! {
         StoreRefused = "store_refused",
         /// The cell and the directory do not belong together.
         WrongDirectory = "wrong_directory",
-        /// The cell has never been restored.
-        NotRestored = "not_restored",
         /// This works only after `weir upgrade finish`.
         NeedsUpgrade = "needs_upgrade",
         /// Not every process has the version that is to be switched on.

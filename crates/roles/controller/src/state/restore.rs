@@ -125,10 +125,10 @@ impl ControllerState {
             self.space.newest_foreign_pieces().filter(|&piece| self.space.is_foreign(&self.cell, piece));
         let newest = match seen.filter(|piece| piece.0 <= next.0.saturating_add(MAX_SKIPPED)).max() {
             Some(newest) => newest.max(next),
-            None if !self.cell.has_been_restored() => {
-                return Err(refusal!(NotRestored, "this cell has never been restored"));
+            // A backup that the nodes have brought up to date leaves no trace.
+            None if !self.cell.has_been_restored() || self.cell.given_up_below() > PieceId(0) => {
+                return Ok(());
             }
-            None if self.cell.given_up_below() > PieceId(0) => return Ok(()),
             None => next,
         };
         let below = newest.0.checked_add(MARGIN).filter(|&below| below <= MAX_NUMBER - MARGIN);

@@ -7,7 +7,7 @@ use weir_sim::Machine::{Controller, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::admin::{DeleteVolumes, DrainNode, FinishRestore};
 use weir_wire::disk::DiskAction;
-use weir_wire::{ErrorCode, Warning, WarningCode};
+use weir_wire::{Warning, WarningCode};
 
 use super::restores::*;
 use crate::{SECOND, replicated};
@@ -170,7 +170,7 @@ fn the_word_covers_no_later_restore_even_if_it_is_repeated() {
 #[test]
 fn the_word_deletes_nothing_that_is_on_record_or_is_being_written() {
     let cluster = Cluster::new(1, Shape::roomy(5));
-    assert_eq!(cluster.ask(&word(&cluster)).unwrap_err().code, ErrorCode::NotRestored);
+    cluster.ask(&word(&cluster)).unwrap();
     let volume = replicated(&cluster, 3, 1024);
     cluster.attach(&volume, 0).write(0..512);
     cluster.stop_gateway(0);

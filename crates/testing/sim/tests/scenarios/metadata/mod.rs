@@ -1,5 +1,6 @@
 //! Controllers that fail, and metadata stores that are slow, are lost or go back.
 
+mod caught_up_restores;
 mod confirmed_changes;
 mod doubted_restores;
 mod failed_witnesses;
@@ -8,6 +9,7 @@ mod finished_restores;
 mod giving_way;
 mod late_witnesses;
 mod recovery;
+mod restored_leaves;
 mod restores;
 mod rollbacks;
 mod slow_store;
