@@ -26,8 +26,15 @@ All of these served to tell, volume by volume, that nothing had been lost, or to
 the nodes' account of deletions, the special end of a log after a restore, and the guard for writes beyond a restored size.
 That is about 900 lines of product code. An extent that has been encoded since the backup is now lost to it, as a cleaned one always was.
 
+## With recorders
+
+A restored store now catches up from the [recorders](../docs/recorders.md), so the doubt is only the last resort. With the doubt alone, the checker's run gave no wrong answer,
+and no block at all. After `accept-loss` for the six busy volumes, 11.5% of all blocks were older bytes.
+
 ## Wrong turns
 
+- The rule that a backup is whole if no node has seen more was right only while witnesses synced the version of every command. Recorders took that over,
+  and eight scenarios then served from a backup that lacked a confirmed creation or growth. The rule now holds only at version 9.
 - A first version put the backup's list of terms into its file, so that a version from an earlier term could be recognised. Version 9 could not
   have read such a file, and the only gain was for a node that had missed the backup's whole term. Such a node now casts doubt, which is safe.
 - The first read after an acceptance failed in three scenarios. Several slices of a recovery ask whether the loss is accepted, and only one question

@@ -88,6 +88,13 @@ pub enum Refusal {
     OtherDisks(Gate<10>),
 }
 
+impl Refusal {
+    /// Refuses the claim of a volume that may have lost writes. A cell of version 9 says this too, so it is no variant.
+    pub fn in_doubt() -> Self {
+        Self::Invalid("it may have been written after the backup that was restored".into())
+    }
+}
+
 /// The length of a lease, which a gateway counts from when it sent the renewal. It outlasts a controller failover.
 pub const LEASE: Duration = Duration::from_secs(6);
 /// What a controller adds to [`LEASE`], for clocks that run at different speeds.

@@ -14,6 +14,8 @@ use weir_wire::{Warning, WarningCode, refusal};
 use crate::{Client, Result};
 
 const POLL_INTERVAL: Duration = Duration::from_millis(200);
+/// Every term waits a moment for its recorders, which is not worth telling.
+const WAIT_COUNTS_AFTER: Duration = Duration::from_millis(1500);
 /// A node objects to an old store a moment before it shows its copy, so an obstacle counts only if it lasts this long.
 const OBSTACLE_COUNTS_AFTER: Duration = Duration::from_secs(5);
 
@@ -79,7 +81,7 @@ impl Client {
         // An old store cannot say which version its cell has reached.
         let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders");
         let call = RecoverMetadata { gate, without: order.without.clone() };
-        let (mut last, mut since) = (Recovery::Whole, self.host().now());
+        let (mut last, mut since, mut is_told) = (Recovery::Whole, self.host().now(), false);
         loop {
             let recovery = self.ask(&call).await?;
             if recovery == Recovery::Whole {
@@ -88,10 +90,13 @@ impl Client {
                 return Ok(warnings);
             }
             if recovery != last {
-                tell(&recovery);
-                (last, since) = (recovery, self.host().now());
+                (last, since, is_told) = (recovery, self.host().now(), false);
             }
             let waited = self.host().now() - since;
+            if !is_told && (waited >= WAIT_COUNTS_AFTER || !matches!(last, Recovery::WaitingFor(_))) {
+                tell(&last);
+                is_told = true;
+            }
             match &last {
                 Recovery::Impossible(why) if waited >= OBSTACLE_COUNTS_AFTER => {
                     return Err(refusal!(StoreRefused, "the metadata cannot be recovered: {why}"));

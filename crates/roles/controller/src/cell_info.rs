@@ -76,8 +76,10 @@ impl CellInfo {
         // A history that the store has lost may have given the next numbers to gateways that still use them. The
         // term's nonce is random, so this skips over them.
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
+        // Later on, a change may be known only from the recorders' copies, and not from any version that a node shows.
+        let has_witnesses = Gate::<10>::open(record.cluster_version).is_err();
         let mut cell = Self {
-            backup: backup.filter(|_| record.has_unfinished_restore()),
+            backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses),
             record,
             history,
             has_been_shown_a_version: false,

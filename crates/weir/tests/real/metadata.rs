@@ -42,11 +42,8 @@ pub fn assert_not_served(cluster: &Cluster) {
 fn go_on_from(cluster: &Cluster, backup: &str, nodes: &str) {
     cluster.run(&format!("metadata restore {backup} --overwrite --yes"));
     cluster.run("up --detach c0");
-    let recover = format!("metadata recover --without {nodes} --yes");
-    // The cell needs some node to be up, but none may call before it has been left out.
-    refuse(&mut cluster.command(&format!("{recover} --timeout 3s")));
+    cluster.run(&format!("metadata recover --without {nodes} --yes"));
     cluster.ensure_running();
-    cluster.run(&recover);
 }
 
 #[test]

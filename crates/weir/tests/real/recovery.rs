@@ -147,7 +147,10 @@ fn every_cell_and_the_directory_come_back_when_all_stores_are_erased_at_once() {
         cluster.erase_stores();
         // Until a node calls, nothing tells this from a new cluster.
         cluster.start_only(&['e', 'c', 'd', 'g']);
-        assert!(refuse(&mut cluster.command("metadata recover --timeout 3s")).contains("waiting for nodes"));
+        assert!(
+            refuse(&mut cluster.command("metadata recover --json --timeout 3s"))
+                .contains("waiting for nodes")
+        );
         cluster.ensure_running();
         assert_recovers(&cluster, &settings, &attachment);
         for (name, other_cell) in [("v0", 1), ("v1", 0)] {
@@ -160,17 +163,17 @@ fn every_cell_and_the_directory_come_back_when_all_stores_are_erased_at_once() {
 
 #[test]
 fn recovery_names_the_nodes_that_it_waits_for_and_serves_nothing_without_them_until_that_is_accepted() {
-    let cluster = Cluster::start(&spec("", &[64; 3]));
-    cluster.store("early", 4, "--copies 3");
+    let cluster = start("", 3);
     cluster.run("down");
     cluster.erase_stores();
     cluster.run("up --detach c0 g0 n0");
-    let refusal = refuse(&mut cluster.command("metadata recover --timeout 5s"));
+    let refusal = refuse(&mut cluster.command("metadata recover --json --timeout 5s"));
     assert!(refusal.contains("n1, n2") && refusal.contains("--without"), "{refusal}");
     assert!(cluster.json("status")["warnings"].to_string().contains("`weir metadata recover`"));
 
     assert!(refuse(&mut cluster.command("metadata recover --without n1,n2")).contains("--yes"));
     assert!(cluster.run("metadata recover --without n1,n2 --yes").contains("accept-loss early"));
+    cluster.ensure_running();
     crate::metadata::assert_not_served(&cluster);
     cluster.run("volume accept-loss early --yes");
     cluster.verify("g0", "early");

@@ -1,6 +1,6 @@
-//! A store that comes from a backup.
+//! A store that comes from a backup, and that no recorders have brought up to date.
 //!
-//! If the nodes that validate it have seen nothing that the backup lacks, it is as good as the store that it replaces, and
+//! A cell of version 9 has none. If its witnesses have seen nothing that the backup lacks, nothing is lost, and
 //! the restore finishes itself. Otherwise each volume stays in doubt until an operator accepts its loss. And a later backup
 //! may name any piece from before the restore, so only an operator gives those up.
 //!

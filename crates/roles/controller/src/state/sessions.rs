@@ -133,9 +133,7 @@ impl ControllerState {
             return Ok(Claimed::Wait);
         }
         if self.volumes.is_in_doubt(claim.volume) {
-            return Err(Refusal::Invalid(
-                "it may have been written after the backup that was restored".into(),
-            ));
+            return Err(Refusal::in_doubt());
         }
         let new_writers = match self.volumes.decide_claim(&mut self.cx, &mut self.sessions, claim) {
             ClaimDecision::Answer(answer) => return Ok(answer),

@@ -447,7 +447,7 @@ impl Route {
         }
         let owner = match claimed {
             _ if cell.session() != Some(session) => return Ok(None),
-            Err(Refusal::Invalid(_)) => return Err(ClaimError::InDoubt),
+            Err(refusal) if refusal == Refusal::in_doubt() => return Err(ClaimError::InDoubt),
             Ok(Claimed::Wait) | Err(_) => return Ok(None),
             Ok(Claimed::Kept) => return Ok(Some(session)),
             Ok(Claimed::Refused(reason)) => return Err(ClaimError::Refused(reason)),

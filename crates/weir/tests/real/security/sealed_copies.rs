@@ -85,7 +85,7 @@ fn a_revocation_replaces_the_secret_and_the_authority_alone_then_recovers_the_ce
     fs::write(home(&cluster, "c0").join("client-key.pem"), leaked).unwrap();
     fs::write(home(&cluster, "c0").join("client-cert.pem"), certificate).unwrap();
     cluster.ensure_running();
-    let refusal = refuse(&mut cluster.command("metadata recover"));
+    let refusal = refuse(&mut cluster.command("metadata recover --json"));
     assert!(refusal.contains("under a secret that no controller has"), "{refusal}");
 
     renew(&cluster, "c0");

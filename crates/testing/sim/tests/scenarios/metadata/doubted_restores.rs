@@ -16,11 +16,20 @@ fn warns(cluster: &Cluster, code: WarningCode) -> bool {
     cluster.status().warnings.iter().any(|warning| warning.code == code)
 }
 
+fn written_before_upgrade() -> Cluster {
+    let cluster = Cluster::before_upgrade(1, Shape::roomy(8));
+    cluster.create_volume("disk", 256, Policy::new(3, None).unwrap(), false);
+    write(&cluster, 0..56, OLD);
+    restart_gateway(&cluster);
+    cluster.world.run_for(30 * SECOND);
+    cluster
+}
+
 /// Every piece that the backup names is still there, so only the nodes' versions show that it is old.
 #[test]
 fn a_write_to_an_extent_that_the_backup_does_not_know_reads_as_older_bytes_only_once_its_loss_is_accepted() {
-    for restarts_nodes in [false, true] {
-        let cluster = settled_volume(1);
+    for (restarts_nodes, is_upgraded) in [(false, true), (true, true), (false, false), (true, false)] {
+        let cluster = if is_upgraded { settled_volume(1) } else { written_before_upgrade() };
         restore_after_doing(&cluster, restarts_nodes, || write(&cluster, 0..1, NEW));
         for _ in 0..2 {
             assert_eq!(read(&cluster, 0), None);
@@ -35,8 +44,8 @@ fn a_write_to_an_extent_that_the_backup_does_not_know_reads_as_older_bytes_only_
 }
 
 #[test]
-fn a_restore_that_lacks_nothing_finishes_itself() {
-    let cluster = settled_volume(1);
+fn before_the_upgrade_is_finished_a_restore_that_lacks_nothing_finishes_itself() {
+    let cluster = written_before_upgrade();
     restore(&cluster, back_up(&cluster));
     run_all_for(&cluster, SECOND);
     assert_eq!(read(&cluster, 0), Some(OLD));

@@ -137,6 +137,7 @@ fn nothing_stays_in_use_after_a_restore_that_goes_back_past_earlier_restores() {
         cluster.stop_gateway(0);
         restore(&cluster, back_up(&cluster));
         run_all_for(&cluster, 10 * SECOND);
+        accept_loss(&cluster);
     }
     restore(&cluster, first);
     run_all_for(&cluster, 10 * SECOND);
@@ -441,7 +442,7 @@ fn a_full_cell_takes_every_overwrite_after_a_restore_that_lacks_nothing() {
     let volume = replicated(&cluster, 3, 4096);
     let blocks = cluster.attach(&volume, 0).fill(4096);
     cluster.stop_gateway(0);
-    restore(&cluster, back_up(&cluster));
+    super::caught_up_restores::restore_fresh_backup(&cluster);
     run_all_for(&cluster, 30 * SECOND);
     let guest = cluster.attach(&volume, 0);
     for block in (0..blocks).map(|nth| nth * 37 % blocks) {

@@ -137,17 +137,6 @@ fn a_volume_whose_sealed_log_has_been_cleaned_since_the_backup_gives_errors_unti
     }
 }
 
-/// The longer write makes the log open an extent in advance, which nodes that have stayed up know to be empty.
-#[test]
-fn a_restore_needs_no_acceptance_while_the_open_extents_are_where_they_were() {
-    for (blocks, restarts_nodes) in [(8, true), (8, false), (48, false)] {
-        let cluster = settled_volume(1);
-        (0..blocks).for_each(|block| write(&cluster, block..block + 1, NEW));
-        restore_after(&cluster, Duration::ZERO, restarts_nodes);
-        assert_eq!(read(&cluster, 0), Some(NEW));
-    }
-}
-
 /// Its log has one extent with the new blocks, and has opened the next in advance.
 pub fn busy_volume(seed: u64) -> Cluster {
     let cluster = settled_volume(seed);
@@ -189,82 +178,13 @@ pub fn run_all_for(cluster: &Cluster, time: Duration) {
 }
 
 #[test]
-fn a_restore_needs_no_acceptance_if_the_nodes_have_restarted_and_an_open_extent_is_empty() {
-    let cluster = settled_volume(1);
-    (0..48).for_each(|block| write(&cluster, block..block + 1, NEW));
-    restore_after(&cluster, Duration::ZERO, true);
-    assert_eq!(read(&cluster, 0), Some(NEW), "nothing has changed since the backup");
-}
-
-/// The controller has made a spare by then, and only a gateway that comes later knows of it.
-#[test]
-fn a_restore_needs_no_acceptance_if_a_node_of_the_open_extents_is_late() {
-    for seed in 0..4 {
-        let cluster = settled_volume(seed);
-        write(&cluster, 0..4, NEW);
-        let late = Node(cluster.extents()[1].nodes[0][1..].parse().unwrap());
-        restore(&cluster, back_up(&cluster));
-        let others =
-            cluster.shape.machines().into_iter().filter(|&it| it != late && !matches!(it, Gateway(_)));
-        others.for_each(|machine| cluster.ensure_running(machine));
-        cluster.world.run_for(120 * SECOND);
-        cluster.ensure_running(late);
-        cluster.world.run_for(SECOND);
-        run_all_for(&cluster, 10 * SECOND);
-        assert_eq!(read(&cluster, 3), Some(NEW), "seed {seed}");
-    }
-}
-
-#[test]
-fn a_restore_needs_no_acceptance_if_the_nodes_of_the_open_extents_answer_in_turns() {
-    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(8) });
-    cluster.create_volume("disk", 256, Policy::new(2, None).unwrap(), false);
-    write(&cluster, 0..4, NEW);
-    let [first, second] = [0, 1].map(|nth| Node(cluster.first_extent_nodes()[nth]));
-    restore(&cluster, back_up(&cluster));
-    cluster.heal();
-    cluster.process(second).crash();
-    let client = connect(&cluster);
-    let reading = client.read(0, BLOCK_BYTES as u32);
-    cluster.world.run_for(20 * SECOND);
-    cluster.process(first).crash();
-    cluster.ensure_running(second);
-    cluster.world.run_for(20 * SECOND);
-    cluster.ensure_running(first);
-    assert_eq!(cluster.wait("a read", reading).map(|block| block[0]).ok(), Some(NEW));
-}
-
-#[test]
-fn a_restore_needs_no_acceptance_if_everything_restarts_again_just_after_it() {
-    for seed in 0..4 {
-        let cluster = busy_volume(seed);
-        restore(&cluster, back_up(&cluster));
-        run_all_for(&cluster, SECOND * (1 + seed as u32));
-        cluster.black_out();
-        run_all_for(&cluster, SECOND);
-        assert_eq!(read(&cluster, 0), Some(NEW), "seed {seed}");
-    }
-}
-
-#[test]
-fn the_controller_needs_no_acceptance_to_end_open_extents_itself_after_a_restore() {
-    let cluster = busy_volume(1);
-    let extents = cluster.extents().len();
-    restore(&cluster, back_up(&cluster));
-    cluster.heal();
-    (0..cluster.shape.gateways).for_each(|gateway| cluster.process(Gateway(gateway)).crash());
-    cluster.wait_until("the empty extent to go", || cluster.extents().len() < extents);
-    run_all_for(&cluster, SECOND);
-    assert_eq!(read(&cluster, 0), Some(NEW));
-}
-
-#[test]
 fn a_second_restore_of_the_same_backup_is_not_vouched_for_by_the_first() {
     let cluster = settled_volume(1);
     write(&cluster, 48..104, NEW);
     let backup = back_up(&cluster);
     restore(&cluster, backup.clone());
     run_all_for(&cluster, SECOND);
+    accept_loss(&cluster);
     assert_eq!(read(&cluster, 48), Some(NEW));
     cluster.world.run_for(10 * ENCODE_AFTER);
     restore(&cluster, backup);
