@@ -36,3 +36,6 @@ A record with a key grows by 28 bytes.
 It has no recorders, since the cells have all its names and quotas. But an erased cell looks new until a node calls. The directory took its word, forgot its names, and could give them out again.
 Its listing also used up a volume number, so that the store no longer looked empty. And a directory whose own store was new took the recovered cell for a stranger.
 Letting the recovered store name the empty one that it had replaced would have mended only the last. Now a cell that no node has joined does not answer the directory, unless an operator says that it is new.
+
+A gateway had a like fault. It joined the empty store, and its first lookup was answered by the recovered one. It then kept to the store of its session, which was gone, and never served.
+Now it keeps to a store only once that has renewed the session after a lookup.

@@ -40,6 +40,8 @@ pub struct Membership {
     is_refused: Cell<bool>,
     state_changed: Signal,
     is_joined: Cell<bool>,
+    /// The session in which a lookup last found its volume.
+    pub(super) found_volume_in: Cell<Option<SessionId>>,
     session_task: RefCell<Option<Task>>,
     guards: Cell<usize>,
     last_guard_dropped: Cell<Instant>,
@@ -60,6 +62,7 @@ impl Membership {
             is_refused: Cell::default(),
             state_changed: Signal::default(),
             is_joined: Cell::default(),
+            found_volume_in: Cell::default(),
             session_task: RefCell::default(),
             guards: Cell::default(),
             last_guard_dropped: Cell::default(),
@@ -76,10 +79,7 @@ impl Membership {
             let volume = self.controllers.call(&self.under(session, lookup)).await?;
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
-                // A store that has the volume is no empty one that was met by mistake, and now a client depends on it.
-                if let Some(store) = self.shared.store().filter(|_| session.is_some()) {
-                    self.controllers.keep_to_cell_of(store);
-                }
+                self.found_volume_in.set(session);
                 return Some((session, volume));
             }
         }

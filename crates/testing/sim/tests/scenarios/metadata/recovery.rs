@@ -359,3 +359,18 @@ fn leaving_out_recorders_that_were_needed_puts_the_volumes_in_doubt_until_that_i
         cluster.attach(&volume, 1).write(0..8);
     }
 }
+
+/// Its session is with the empty store, and its lookup is answered by the recovered one.
+#[test]
+fn a_gateway_whose_first_client_comes_before_any_node_has_called_an_erased_store_serves_the_recovered_one() {
+    for seed in 0..8 {
+        let cluster = Cluster::new(seed, Shape { controllers: 1, ..patient(4) });
+        let volume = written(&cluster, 2);
+        erase_in_a_blackout(&cluster, &[0, 1, 2, 3]);
+        cluster.world.run_for(2 * SECOND);
+        assert!(!is_read_within(&cluster, &volume, 0, 2 * SECOND));
+        cluster.heal();
+        cluster.world.run_for(10 * SECOND);
+        assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND), "seed {seed}");
+    }
+}
