@@ -104,6 +104,7 @@ async fn start(
         labels: Default::default(),
         disks: DISKS.files_in(directory, flash),
         format_foreign: false,
+        connection_threads: 0,
     };
     let (node, started) = (weir_node::run(host.clone(), config, devices), host.now());
     host.spawn(async { panic!("{}", node.await.unwrap_err()) });

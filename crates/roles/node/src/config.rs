@@ -21,6 +21,8 @@ pub struct Config {
     pub disks: Vec<DeviceConfig>,
     /// Whether a node that joins with none of its own disks may format those that hold something else.
     pub format_foreign: bool,
+    /// The most threads that take over connections while the node's own is short of time.
+    pub connection_threads: usize,
 }
 
 #[derive(Debug, thiserror::Error)]

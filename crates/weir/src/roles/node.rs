@@ -56,7 +56,7 @@ pub struct Node {
     /// Use a pool of threads for the disks, even if the kernel allows io_uring
     #[arg(long, env = "WEIR_NO_IO_URING", value_parser = clap::builder::FalseyValueParser::new())]
     no_io_uring: bool,
-    /// The most threads that submit disk requests when the node's own is short of time [default: half the cores, up to 4]
+    /// The most threads that submit disk requests, and the most that serve connections, when the node's own is short of time [default: half the cores, up to 4]
     #[arg(long, env = "WEIR_IO_THREADS", value_name = "N")]
     io_threads: Option<usize>,
 
@@ -115,6 +115,8 @@ impl Node {
         let monitor = self.common.observed(&host, "node", Dashboard::None)?;
         expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(self.controllers.clone()));
         let _claim = self.dir.as_deref().map(claim).transpose()?;
+        let io_threads =
+            self.io_threads.unwrap_or((host.cores() / CORES_PER_IO_THREAD).min(USUAL_MAX_IO_THREADS));
         let config = Config {
             advertise: self.common.advertised()?,
             name: self.common.name,
@@ -122,11 +124,10 @@ impl Node {
             labels: self.place.labels(),
             controllers: self.controllers,
             disks,
+            connection_threads: io_threads,
             // The files in its own directory are the node's, however they have been damaged.
             format_foreign: self.overwrite || self.dir.is_some(),
         };
-        let io_threads =
-            self.io_threads.unwrap_or((host.cores() / CORES_PER_IO_THREAD).min(USUAL_MAX_IO_THREADS));
         let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring { io_threads } };
         let devices = weir_linux::devices(&host, engine);
         weir_linux::spare_wakers_when_busy()?;

@@ -46,5 +46,5 @@ pub async fn serve_peers(dispatcher: Rc<Dispatcher>, listener: Box<dyn Listener>
             responder.reply(());
         }
     };
-    rpc::serve_as(host, listener, is_this_gateway, handle).await;
+    rpc::serve_as(host, listener, |stream| stream, is_this_gateway, handle).await;
 }

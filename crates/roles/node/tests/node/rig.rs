@@ -37,6 +37,7 @@ pub fn config_of(disks: LocalDisks, throttle: bool) -> Config {
         labels: Default::default(),
         disks: disks.files_in("", throttle.then_some(flash_model)),
         format_foreign: false,
+        connection_threads: 1,
     }
 }
 

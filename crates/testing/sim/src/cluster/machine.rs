@@ -109,6 +109,7 @@ impl Cluster {
             controllers: shape.controller_addresses(shape.cell_of(number)),
             labels: on_machine(shape, shape.domain_of(number)),
             disks: shape.disks_of(number),
+            connection_threads: 1,
             format_foreign: true,
         };
         self.rejoin_if_replaced(number, process);

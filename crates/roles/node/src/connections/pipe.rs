@@ -1,0 +1,185 @@
+//! The bytes on their way between the node's thread and one that has borrowed a connection, and that thread's task.
+
+use std::future::poll_fn;
+use std::io;
+use std::pin::pin;
+use std::sync::{Arc, Mutex, MutexGuard};
+use std::task::{Context, Poll, Waker};
+use std::time::Duration;
+
+use bytes::{Buf, Bytes, BytesMut};
+use futures::future::{Either, select};
+use weir_host::Host;
+use weir_host::net::{Detached, Stream};
+
+/// Linux accepts no more buffers than this in one system call.
+const MAX_PARTS: usize = 1024;
+const READ_BYTES: usize = 16 << 10;
+/// Neither thread takes in more while this much waits for the other.
+const MAX_WAITING_BYTES: usize = 1 << 20;
+/// What was written before a close is delivered for this long.
+const LINGER: Duration = Duration::from_secs(1);
+
+#[derive(Clone, Default)]
+pub struct Pipe(Arc<Mutex<State>>);
+
+#[derive(Default)]
+struct State {
+    incoming: BytesMut,
+    outgoing: Vec<Bytes>,
+    /// This includes what the borrower has taken from `outgoing` and not written yet.
+    unwritten_bytes: usize,
+    is_wanted_back: bool,
+    is_closed: bool,
+    /// The borrower has written everything and let go of the stream, or the stream has failed.
+    returned: Option<io::Result<Detached>>,
+    reader: Option<Waker>,
+    writer: Option<Waker>,
+    borrower: Option<Waker>,
+}
+
+/// Waking another thread may take a system call, so the lock is released first.
+fn wake_after<const N: usize>(state: MutexGuard<'_, State>, wakers: [Option<Waker>; N]) {
+    drop(state);
+    wakers.into_iter().flatten().for_each(Waker::wake);
+}
+
+impl Pipe {
+    fn state(&self) -> MutexGuard<'_, State> {
+        self.0.lock().expect("nothing that holds the lock panics")
+    }
+
+    /// Appends what has arrived and returns its size. After the last of that, it returns the stream.
+    pub fn poll_read(
+        &self,
+        cx: &Context<'_>,
+        into: &mut BytesMut,
+        wants_back: bool,
+    ) -> Poll<Either<usize, io::Result<Detached>>> {
+        let mut state = self.state();
+        let (incoming, is_news) = (std::mem::take(&mut state.incoming), wants_back && !state.is_wanted_back);
+        state.is_wanted_back |= wants_back;
+        let outcome = match incoming.len() {
+            0 if state.is_closed => Poll::Ready(Either::Left(0)),
+            0 => state.returned.take().map_or(Poll::Pending, |stream| Poll::Ready(Either::Right(stream))),
+            bytes => Poll::Ready(Either::Left(bytes)),
+        };
+        state.reader = outcome.is_pending().then(|| cx.waker().clone());
+        let borrower = state.borrower.take_if(|_| is_news || incoming.len() >= MAX_WAITING_BYTES);
+        wake_after(state, [borrower]);
+        if !incoming.is_empty() {
+            into.unsplit(incoming);
+        }
+        outcome
+    }
+
+    /// Takes all of the parts or none. It takes none while the stream is on its way back.
+    pub fn poll_write(&self, cx: &Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
+        let mut state = self.state();
+        if state.is_closed || matches!(state.returned, Some(Err(_))) {
+            return Poll::Ready(Err(io::ErrorKind::BrokenPipe.into()));
+        } else if state.is_wanted_back || state.unwritten_bytes >= MAX_WAITING_BYTES {
+            state.writer = Some(cx.waker().clone());
+            let writer = state.returned.as_ref().map(|_| cx.waker().clone());
+            wake_after(state, [writer]);
+            return Poll::Pending;
+        }
+        let bytes = parts.iter().map(Bytes::len).sum();
+        state.outgoing.extend_from_slice(parts);
+        state.unwritten_bytes += bytes;
+        let borrower = state.borrower.take();
+        wake_after(state, [borrower]);
+        Poll::Ready(Ok(bytes))
+    }
+
+    /// Returns a stream that has come back whole, with what has been read from it. The reader may not be reading.
+    pub fn take_returned(&self) -> Option<(Detached, BytesMut)> {
+        let mut state = self.state();
+        let stream = state.returned.take_if(|returned| returned.is_ok())?.ok()?;
+        Some((stream, std::mem::take(&mut state.incoming)))
+    }
+
+    pub fn close(&self) {
+        let mut state = self.state();
+        (state.is_closed, state.is_wanted_back) = (true, true);
+        let wakers = [state.reader.take(), state.writer.take(), state.borrower.take()];
+        wake_after(state, wakers);
+    }
+
+    /// The borrower's task.
+    pub async fn carry(self, host: Host, stream: Detached) {
+        let returned = async {
+            let (stream, mut unwritten, mut buffer) = (stream.attach()?, Vec::new(), BytesMut::new());
+            {
+                let moving = poll_fn(|cx| self.poll_move(cx, &*stream, &mut unwritten, &mut buffer));
+                let lingered = async {
+                    poll_fn(|_| if self.state().is_closed { Poll::Ready(()) } else { Poll::Pending }).await;
+                    host.sleep(LINGER).await;
+                    Err(io::ErrorKind::TimedOut.into())
+                };
+                select(pin!(moving), pin!(lingered)).await.factor_first().0?;
+            }
+            if self.state().is_closed { Err(io::ErrorKind::BrokenPipe.into()) } else { stream.detach() }
+        };
+        let returned = returned.await;
+        let mut state = self.state();
+        state.returned = Some(returned);
+        let wakers = [state.reader.take(), state.writer.take()];
+        wake_after(state, wakers);
+    }
+
+    /// Moves bytes both ways, until the stream should go back and nothing is left to write.
+    fn poll_move(
+        &self,
+        cx: &mut Context<'_>,
+        stream: &dyn Stream,
+        unwritten: &mut Vec<Bytes>,
+        buffer: &mut BytesMut,
+    ) -> Poll<io::Result<()>> {
+        stream.check_permitted(cx)?;
+        let mut state = self.state();
+        state.borrower = Some(cx.waker().clone());
+        unwritten.append(&mut state.outgoing);
+        let (room, mut has_ended) = (MAX_WAITING_BYTES.saturating_sub(state.incoming.len()), false);
+        drop(state);
+        while !has_ended
+            && buffer.len() < room
+            && let Poll::Ready(bytes) = stream.poll_read(cx, buffer, READ_BYTES)?
+        {
+            has_ended = bytes == 0;
+        }
+        if !buffer.is_empty() {
+            if buffer.len() >= room {
+                cx.waker().wake_by_ref();
+            }
+            let mut state = self.state();
+            state.incoming.unsplit(buffer.split());
+            let reader = state.reader.take();
+            wake_after(state, [reader]);
+        }
+        let mut written = 0;
+        while !unwritten.is_empty()
+            && let Poll::Ready(bytes) =
+                stream.poll_write_shared(cx, &unwritten[..unwritten.len().min(MAX_PARTS)])?
+        {
+            written += bytes;
+            drop_first(unwritten, bytes);
+        }
+        let mut state = self.state();
+        state.unwritten_bytes -= written;
+        state.is_wanted_back |= has_ended;
+        let is_done = state.is_wanted_back && state.unwritten_bytes == 0;
+        let writer = state.writer.take_if(|_| written > 0);
+        wake_after(state, [writer]);
+        if is_done { Poll::Ready(Ok(())) } else { Poll::Pending }
+    }
+}
+
+fn drop_first(parts: &mut Vec<Bytes>, mut bytes: usize) {
+    parts.retain_mut(|part| {
+        let dropped = bytes.min(part.len());
+        part.advance(dropped);
+        bytes -= dropped;
+        !part.is_empty()
+    });
+}
