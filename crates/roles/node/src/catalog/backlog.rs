@@ -316,7 +316,9 @@ impl Backlog {
                 && space.access(spindle) >= Access::Draining
             {
                 // Each round ends with a sync, which costs a seek too. So the next best pieces are taken along.
-                let close = ranked[place..].iter().take_while(|(score, ..)| *score >= best * MIN_SCORE_SHARE);
+                // A spare round takes slow pieces too, since theirs are the slots that compaction moves.
+                let least = if rest.is_zero() { best * MIN_SCORE_SHARE } else { 0.0 };
+                let close = ranked[place..].iter().take_while(|(score, ..)| *score >= least);
                 let round = close.filter(|(.., other)| *other == spindle).take(MAX_PIECES_FOR_ROOM);
                 round.for_each(|&(_, piece, _)| self.schedule(piece, space));
             }

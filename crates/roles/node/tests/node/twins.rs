@@ -92,20 +92,3 @@ fn a_power_cut_and_damage_in_one_place_never_hide_the_loss_of_an_acknowledged_ap
     }
     assert!(mended > 100 && noticed > 100, "only {mended} and {noticed} show anything");
 }
-
-#[test]
-fn many_small_appends_from_many_volumes_share_their_pages_of_flash() {
-    const APPENDS: u32 = 4000;
-    let rig = Rig::new(1, config(64, 512 << 10, false));
-    let written_bytes = || rig.next_heartbeat().counters.flash_written_bytes;
-    let before = written_bytes();
-    let send = |nth: u32| {
-        rig.world.run_for(Duration::from_micros(500));
-        rig.send_append((nth % 40).into(), 100, nth / 40..nth / 40 + 1, Heat::COLD)
-    };
-    for call in Vec::from_iter((0..APPENDS).map(send)) {
-        rig.wait(call).unwrap();
-    }
-    let pages = (written_bytes() - before) / 4096;
-    assert!(pages < u64::from(APPENDS) * 5 / 3, "{pages} pages");
-}

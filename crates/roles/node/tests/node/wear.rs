@@ -1,0 +1,51 @@
+//! What a busy node writes to flash for each slot that it is given.
+
+use std::time::Duration;
+
+use rand::distr::weighted::WeightedIndex;
+use rand::rngs::SmallRng;
+use rand::{Rng, SeedableRng};
+use weir_core::Heat;
+use weir_device::LocalDisks;
+
+use crate::rig::*;
+
+const VOLUMES: usize = 36;
+const EXTENT_SLOTS: u32 = 1024;
+
+/// Sends 2,100 appends a second, of these sizes, and measures once the journal has gone round.
+fn pages_for_each_slot(sizes: &[u32]) -> f64 {
+    let disks = LocalDisks { capacity_bytes: 2 << 30, spindles: 12, flash_bytes: 368 << 20 };
+    let (rig, mut rng) = (Rig::new(1, config_of(disks, true)), SmallRng::seed_from_u64(1));
+    let volumes = WeightedIndex::new((1..=VOLUMES).map(|rank| 1.0 / rank as f64)).unwrap();
+    let mut logs = Vec::from_iter((0..VOLUMES as u64).map(|piece| (piece, 0)));
+    let mut written_bytes_after = |slots: u32| {
+        let (mut calls, mut left) = (Vec::new(), slots);
+        while left > 0 {
+            let ((piece, length), count) =
+                (&mut logs[rng.sample(&volumes)], sizes[rng.random_range(0..sizes.len())].min(left));
+            if *length + count > EXTENT_SLOTS {
+                (*piece, *length) = (*piece + VOLUMES as u64, 0);
+            }
+            calls.push(rig.send_append(*piece, EXTENT_SLOTS, *length..*length + count, Heat::UNREAD));
+            (*length, left) = (*length + count, left - count);
+            rig.world.run_for(Duration::from_micros(rng.random_range(0..952)));
+        }
+        calls.into_iter().for_each(|call| _ = rig.wait(call).unwrap());
+        rig.next_heartbeat().counters.flash_written_bytes
+    };
+    let [before, after] = [30_000; 2].map(&mut written_bytes_after);
+    let pages = (after - before) as f64 / 4096.0 / 30_000.0;
+    println!("{pages} pages");
+    pages
+}
+
+#[test]
+fn three_copies_of_small_writes_take_under_five_times_their_size() {
+    assert!(3.0 * pages_for_each_slot(&[1]) < 5.0);
+}
+
+#[test]
+fn three_copies_of_mixed_writes_take_under_three_and_a_half_times_their_size() {
+    assert!(3.0 * pages_for_each_slot(&[[1; 10].as_slice(), &[4; 7], &[16; 3]].concat()) < 3.5);
+}
