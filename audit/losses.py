@@ -36,7 +36,7 @@ async def unattended(cluster, load, faults, rounds):
 
 @trial(sizes=UNEQUAL[:8])
 async def blank(cluster, load, faults, rounds):
-    """After a blackout, the nodes of a new extent have blank disks among their own, and nobody adds them."""
+    """After a blackout, the nodes of a new extent have blank disks among their own, and get `weir node rejoin`."""
     await load.start()
     for _ in rounds():
         await asyncio.sleep(2)

@@ -99,7 +99,7 @@ async def late_disks(cluster, load, faults, rounds):
                 (DATA / node / part).rename(DATA / f"{node}.old")
             cluster.start(*cluster.everyone)
             await asyncio.sleep(cluster.random.choice([5, 14, 20]))
-            # A node whose disks are all blank has taken them for its own, and so it must restart.
+            # A node without any of its disks makes their files anew so often that it would race with the renaming.
             whole = [node for node, part in late.items() if not part]
             await cluster.stop(*cluster.random.choice([whole, nodes, cluster.everyone]))
             for node, part in late.items():

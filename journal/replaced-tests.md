@@ -213,6 +213,7 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | The node's tests of hidden disks assert a report, and that no disk is added over them. They no longer assert a drain | **Weaker:** Weir does less. `disks_that_are_hidden_under_running_nodes_are_reported_and_waited_for_after_a_restart` checks that nothing is lost |
 | `writes_go_on_while_the_paths_of_spindles_are_away` replaces two tests in which they waited, and the test of a last spindle has lost its case of one that is astray | Such a spindle stays in service |
 | The node's tests of spare flash and of a new disk in the flags assert that nothing is formatted | They asserted that a start formats blank disks |
+| `a_mark_that_one_node_has_forged_loses_no_block` has each of the three nodes forge in turn. None may cost a block, and one at least must be noticed | It relied on the draw to have the salvage read the forged copy |
 | The test of a blackout that empties one flash device gives `node rejoin` | It asserted that no command is needed |
 | `a_store_that_is_rolled_back_by_less_than_a_heartbeat_serves_no_old_data` keeps one home of the first extent and one other node, where it kept `n0` and `n1` | It forgets all the rest, and so relied on the draw not to give up both copies |
 | The seven expected failures of P49, and the one of M12 | The same scenes in `caught_up_restores.rs`, which pass | Stricter. M12's now needs no acceptance, and checks the latest write too |

@@ -114,7 +114,7 @@ pub struct Survey {
 pub struct Harm {
     pub extent: ExtentNumber,
     pub slots: LostSlots,
-    /// So many pieces are gone that the others cannot stand in for them.
+    /// So many pieces are gone that the others cannot make up for them.
     pub pieces: Vec<PieceId>,
     /// Whether a node or a disk that returns could bring any of it back.
     pub has_hope: bool,

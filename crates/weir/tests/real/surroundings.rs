@@ -19,7 +19,7 @@ fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
     let (etc, ip) = (cluster.path("etc"), controller.ip());
     fs::create_dir(&etc).unwrap();
     fs::write(etc.join("resolv.conf"), format!("nameserver {ip}\noptions timeout:5 attempts:1\n")).unwrap();
-    // The file stands in for the second name server.
+    // The file takes the place of the second name server.
     fs::write(etc.join("nsswitch.conf"), "hosts: dns files\n").unwrap();
     fs::write(etc.join("hosts"), format!("{ip} controller.test\n")).unwrap();
     let mut status = Command::new("unshare");

@@ -26,7 +26,7 @@ pub struct Damage {
 pub struct Leave {
     /// It leaves this even if pieces then get no target.
     pub always_bytes: u64,
-    /// It leaves this much more on the nodes that accept pieces, as far as those that take only repairs can stand in.
+    /// It leaves this much more on the nodes that accept pieces, as far as those that take only repairs can make up for them.
     pub if_possible_bytes: u64,
 }
 

@@ -2,7 +2,7 @@
 //!
 //! The controller gives each extent a key of its own, which nodes never see. In a signed slot, the last four bytes of
 //! the tag do not name the volume. They are the start of the HMAC-SHA256 of the slot's number and all that comes before
-//! them. So a slot is good in one place only, and an older version of its block cannot stand in for it. A node cannot
+//! them. So a slot is good in one place only, and an older version of its block cannot pass for it. A node cannot
 //! try a guess by itself, and each wrong one is logged.
 //!
 //! A replay fetches only tags. So a record that has no argument holds there a second signature, of its tag alone.

@@ -322,7 +322,7 @@ fn a_copy_that_has_lost_any_frame_of_an_older_segment_is_not_intact() {
     }
 }
 
-/// The summary of the segment before, or the lengths that stand in for it, are written only after that commit.
+/// The summary of the segment before, or the lengths that replace it, are written only after that commit.
 #[test]
 fn a_copy_that_has_lost_a_frame_is_not_intact_after_a_power_cut_just_as_a_segment_is_begun() {
     for (flash_kib, frames) in [(16 << 10, 12), (52 << 10, 34)] {

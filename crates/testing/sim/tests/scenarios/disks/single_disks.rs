@@ -198,6 +198,29 @@ fn a_node_whose_last_spindle_is_draining_counts_as_no_room_if_it_is_off_during_a
 }
 
 #[test]
+fn a_drain_that_has_not_reached_its_node_counts_at_once_and_begins_when_the_node_is_back() {
+    for (nodes, is_there_room_for_another) in [(5, false), (6, true)] {
+        let cluster =
+            Cluster::new(1, Shape { spindles: 1, rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });
+        cluster.attach(&replicated(&cluster, 3, BLOCKS), 0).write(0..256);
+        let path = first_spindle(&cluster, 0);
+        cluster.process(Node(0)).crash();
+        assert!(
+            cluster
+                .command_disk(0, &path, DiskAction::Drain)
+                .unwrap_err()
+                .message
+                .contains("once it answers")
+        );
+        assert_eq!(cluster.drain(1), is_there_room_for_another);
+        cluster.restart(Controller(0));
+        cluster.heal();
+        let is_empty = |disk: &DiskReport| disk.state == DiskState::Draining && disk.used_bytes == 0;
+        cluster.wait_until("the drain", || cluster.disks_of(0).iter().any(is_empty));
+    }
+}
+
+#[test]
 fn the_drain_of_a_disk_that_is_astray_is_checked_like_any_other() {
     for (nodes, path, fits) in
         [(4, None, false), (5, None, true), (5, Some(FLASH), false), (6, Some(FLASH), true)]

@@ -299,13 +299,19 @@ fn a_clone_is_flattened_with_a_block_that_is_lost_for_good_and_the_block_counts_
     assert_eq!(changed.unwrap(), [7 * 4096..8 * 4096, 20 * 4096..21 * 4096]);
 }
 
+/// A salvage reads the slot from only one copy, so each node forges in turn.
 #[test]
 fn a_mark_that_one_node_has_forged_loses_no_block() {
+    assert!([0, 1, 2].map(check_forged_mark_loses_no_block).contains(&true), "no forgery has been read");
+}
+
+/// Returns whether the forgery has been noticed.
+fn check_forged_mark_loses_no_block(forger: usize) -> bool {
     let cluster = cell(true);
     let disk = settled(&cluster, copies(3));
     let nodes = cluster.first_extent_nodes();
     let mark = [&[0; 4096][..], &weir_core::slot::LOST].concat();
-    for drive in cluster.drives_of(nodes[0], "slow") {
+    for drive in cluster.drives_of(nodes[forger], "slow") {
         for at in drive.find(&disk.contents(0)[..30]) {
             // The checksum on a disk is masked, and the mask stays.
             let old = drive.read(at, mark.len() + 4);
@@ -318,8 +324,9 @@ fn a_mark_that_one_node_has_forged_loses_no_block() {
     nodes.iter().for_each(|&node| disk.rot(node, 7));
     cluster.scrub();
     cluster.world.run_for(100 * SECOND);
-    assert!(cluster.status().warns(WarningCode::JobFailedCheck));
+    let is_noticed = cluster.status().warns(WarningCode::JobFailedCheck);
     assert_eq!(disk.unreadable(), [7]);
+    is_noticed
 }
 
 #[test]
