@@ -44,3 +44,8 @@ A node that 0.2.0 had in doubt gets its former identity back in its record. Unde
 - Two nodes that had just started without their disks still counted as answering, so each passed for the other's copy and `node rejoin` gave up last copies.
 - `weir up` rejoins with `--overwrite`, which would have erased the disks of two nodes that had exchanged them. Heartbeats now name the identity on such a disk, and the controller refuses while its owner lacks one.
 - `node rejoin --overwrite` did not reach a node none of whose disks was blank, which then exited.
+
+## On real processes
+
+The review's three scripts pass, with and without their triggers. That for last copies does not always put any on the unplugged disk. A variant that does showed the warning, the refusal, and all data back after `--lose-data` and `disk add`.
+A cell of 21f389c9 with two nodes in doubt beneath late mounts was upgraded, once with the nodes first and once with the controller first. Both nodes were turned away, one joined with its mount and one by `node rejoin`, and all data read right after a blackout with three more late mounts.
