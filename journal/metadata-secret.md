@@ -38,4 +38,4 @@ Its listing also used up a volume number, so that the store no longer looked emp
 Letting the recovered store name the empty one that it had replaced would have mended only the last. Now a cell that no node has joined does not answer the directory, unless an operator says that it is new.
 
 A gateway had a like fault. It joined the empty store, and its first lookup was answered by the recovered one. It then kept to the store of its session, which was gone, and never served.
-Now it keeps to a store only once that has renewed the session after a lookup.
+Keeping to the store only from the next renewal left a moment in which another cluster's controller could end the session, and a scenario caught that. Now a gateway keeps to no store that has no nodes.

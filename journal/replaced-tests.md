@@ -220,4 +220,6 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | an emptied, or rolled back, store is refused and deletes nothing | `an_erased_or_older_embedded_store_is_rebuilt_by_weir_up` | Stricter: nothing is served early or rebuilt, as before, and all is back without the right store |
 | The four real tests that a backup brings back what it knew | `a_restored_backup_is_brought_up_to_date_from_the_nodes` | Stricter: it also brings back what it did not know |
 | `finish-restore` is refused in a cell that was never restored | It succeeds, and does nothing | A backup that has caught up leaves no trace, and the last release's manual says to give that command |
+| directories with different stores give no name out twice | It first creates a volume | As strict. It assumed that the first directory had reached the cells, which now waits for their nodes |
+| a directory takes an empty store for a cell that is gone | It first dismisses the former cell | Stricter: until then the cell's names must not be given out |
 | The audit's checks that a restore ends attachments, and keeps a later volume's pieces unrecorded | Both are back | They asserted the loss |

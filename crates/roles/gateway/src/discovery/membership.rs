@@ -40,8 +40,6 @@ pub struct Membership {
     is_refused: Cell<bool>,
     state_changed: Signal,
     is_joined: Cell<bool>,
-    /// The session in which a lookup last found its volume.
-    pub(super) found_volume_in: Cell<Option<SessionId>>,
     session_task: RefCell<Option<Task>>,
     guards: Cell<usize>,
     last_guard_dropped: Cell<Instant>,
@@ -62,7 +60,6 @@ impl Membership {
             is_refused: Cell::default(),
             state_changed: Signal::default(),
             is_joined: Cell::default(),
-            found_volume_in: Cell::default(),
             session_task: RefCell::default(),
             guards: Cell::default(),
             last_guard_dropped: Cell::default(),
@@ -79,7 +76,12 @@ impl Membership {
             let volume = self.controllers.call(&self.under(session, lookup)).await?;
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
-                self.found_volume_in.set(session);
+                // A client now depends on the session's store. But one without nodes is empty, and the answer has come
+                // from the store that has been recovered in its place.
+                let has_nodes = self.state.borrow().nodes.as_ref().is_some_and(|nodes| !nodes.is_empty());
+                if let Some(store) = self.shared.store().filter(|_| session.is_some() && has_nodes) {
+                    self.controllers.keep_to_cell_of(store);
+                }
                 return Some((session, volume));
             }
         }

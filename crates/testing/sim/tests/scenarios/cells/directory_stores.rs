@@ -139,6 +139,7 @@ fn a_directory_that_has_gone_back_in_time_gives_no_name_out_twice() {
 #[test]
 fn directories_with_different_stores_give_no_name_out_twice() {
     let cluster = two_cells();
+    assert!(create(&cluster, "first", 0));
     start_directory(&cluster, Directory(1), &MemoryStore::default(), &[0, 1]);
     cluster.world.run_for(10 * SECOND);
     assert!(create(&cluster, "db", 0));
