@@ -8,12 +8,14 @@ use weir_host::Instant;
 const MEMORY: Duration = Duration::from_secs(2);
 /// An extent should last at least about this long.
 const LIFETIME: Duration = Duration::from_secs(10);
+const SHORTEST_BUSY_LIFETIME: Duration = Duration::from_millis(500);
 /// Room for this long is opened ahead of need, which also outlasts a controller's failover.
 const LEAD: Duration = Duration::from_secs(3);
 const MIN_SLOTS: u32 = 64;
 /// With fewer small writes than this, a client's window outlasts the wait for a frozen node.
 const BUSY_WRITES_PER_SECOND: f32 = 100.0;
-const MAX_SMALL_WRITE_SLOTS: u32 = 16;
+/// A group of small writes counts as one.
+const MAX_SMALL_WRITE_SLOTS: u32 = 32;
 
 #[derive(Default)]
 pub struct WriteRate {
@@ -54,6 +56,15 @@ impl WriteRate {
     /// Whether so many small writes had lately come, as of the last, that they would soon fill a client's window.
     pub fn is_busy(&self) -> bool {
         self.recent_small_writes >= BUSY_WRITES_PER_SECOND * MEMORY.as_secs_f32()
+    }
+
+    /// Returns the size below which a busy log's extents would keep the controller busy, however small its volume is.
+    pub fn busy_slots(&self) -> u32 {
+        if self.is_busy() {
+            (self.recent_slots * SHORTEST_BUSY_LIFETIME.div_duration_f32(MEMORY)) as u32
+        } else {
+            0
+        }
     }
 
     /// The simulator's random loads are seldom busy, so it uses this.

@@ -304,7 +304,7 @@ impl Writer {
             rate: &self.log.rate.borrow(),
             write_admission: self.ownership.write_admission(),
             is_under_pressure: self.ownership.cell.space().under_pressure,
-            most_slots: self.ownership.max_extent_slots(),
+            most_slots: self.ownership.max_extent_slots(self.log.rate.borrow().busy_slots()),
             now,
         })
     }
