@@ -18,6 +18,7 @@ use crate::clock::{self, Clock};
 use crate::coalescing::Coalescer;
 use crate::mailbox::Mailbox;
 use crate::poller::Poller;
+use crate::polling::{self, Polling};
 use crate::preemption::Preemption;
 use crate::tasks::Tasks;
 use crate::{spare_blocks, wake};
@@ -38,11 +39,19 @@ pub struct EventLoop {
     pub clock: Clock,
     pub coalescer: RefCell<Coalescer>,
     pub admission: RefCell<Admission>,
-    pub preemption: Preemption,
+    is_a_node: Cell<bool>,
+    preemption: Preemption,
+    polling: RefCell<Polling>,
     /// An answer is expected by then, so the loop polls for it and does not sleep.
     pub awake_until: Cell<Instant>,
     /// The total time that all turns have taken, by the wall clock.
     pub working_time: Cell<Duration>,
+}
+
+/// Lets the calling thread's loop give up [preemption](crate::preemption) while it serves many streams, and
+/// [poll](crate::polling) while it serves few. A gateway does neither, since it shares its machine with guests.
+pub fn tune_for_a_node() -> io::Result<()> {
+    EventLoop::current().map(|events| events.is_a_node.set(true))
 }
 
 impl EventLoop {
@@ -60,7 +69,9 @@ impl EventLoop {
             clock,
             coalescer,
             admission,
+            is_a_node: Cell::new(false),
             preemption,
+            polling: RefCell::default(),
             awake_until,
             working_time,
         });
@@ -88,14 +99,9 @@ impl EventLoop {
         let (mut main, main_id) = (pin!(main), self.tasks.reserve());
         wake::make_ready(main_id);
         let (mut began, mut affinity) = (clock::now(), Affinity::default());
-        let (mut reviewed_at, mut prefetched) = (Instant::default(), None);
+        let mut reviewed_at = Instant::default();
         loop {
             for (task, polls) in std::iter::from_fn(wake::next_ready).zip(1..) {
-                // The next task's state is fetched into the processor's cache while this task runs.
-                if std::mem::replace(&mut prefetched, wake::first_ready()) != Some(task) {
-                    self.tasks.prefetch(task);
-                }
-                prefetched.inspect(|&next| self.tasks.prefetch(next));
                 let waker = wake::waker(self.mailbox.owner, task);
                 let cx = &mut Context::from_waker(&waker);
                 if task != main_id {
@@ -118,7 +124,14 @@ impl EventLoop {
     /// Adapts the thread to its load.
     fn review(&self, affinity: &mut Affinity, now: Instant) {
         let has_many_streams = self.coalescer.borrow().has_many_streams();
-        self.preemption.review(has_many_streams);
+        if self.is_a_node.get() {
+            self.preemption.review(has_many_streams);
+            self.polling.borrow_mut().review(if has_many_streams {
+                None
+            } else {
+                polling::scheduler_times()
+            });
+        }
         if has_many_streams {
             affinity.review(now);
         }
@@ -130,7 +143,8 @@ impl EventLoop {
         let now = clock::now();
         self.working_time.update(|time| time + (now - began));
         self.admission.borrow_mut().end_turn(began, now, !wake::any_ready()).for_each(Waker::wake);
-        let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && now >= self.awake_until.get();
+        let polls = now < self.awake_until.get() || self.polling.borrow().should_poll(now);
+        let is_idle = !wake::any_ready() && !self.poller.has_yielded_tasks() && !polls;
         let pause = self.coalescer.borrow_mut().end_turn(began, now, self.clock.earliest());
         if let Some(pause) = pause.filter(|_| is_idle) {
             clock::sleep(pause);
@@ -141,7 +155,11 @@ impl EventLoop {
         self.coalescer.borrow_mut().note_messages(messages);
         self.mailbox.collect(wake::make_ready);
         // Alarms come last, so that after a pause an answer that has arrived is seen before its timeout.
-        self.clock.ring_due()
+        let now = self.clock.ring_due();
+        if messages > 0 {
+            self.polling.borrow_mut().note_message(now);
+        }
+        now
     }
 }
 

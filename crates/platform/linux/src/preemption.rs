@@ -4,20 +4,10 @@
 //! others does not sleep, and each of them would interrupt its turn and displace what it has in the processor's cache.
 
 use std::cell::Cell;
-use std::io;
-
-use crate::event_loop::EventLoop;
-
-/// Keeps the calling thread's loop from preempting the threads that wake it, for as long as it serves many streams.
-/// That suits a node. A gateway shares its machine with guests, which it would then have to wait for.
-pub fn spare_wakers_when_busy() -> io::Result<()> {
-    EventLoop::current().map(|events| events.preemption.spares_wakers.set(true))
-}
 
 /// The preemption setting of one loop.
 #[derive(Default)]
 pub struct Preemption {
-    spares_wakers: Cell<bool>,
     is_given_up: Cell<bool>,
 }
 
@@ -25,9 +15,8 @@ impl Preemption {
     /// With few streams, preemption stays on: clients that each wait for their answers would lose more by the wait for
     /// a core than their gateways would gain.
     pub fn review(&self, has_many_streams: bool) {
-        let gives_up = self.spares_wakers.get() && has_many_streams;
-        if self.is_given_up.replace(gives_up) != gives_up {
-            preempt_when_woken(!gives_up);
+        if self.is_given_up.replace(has_many_streams) != has_many_streams {
+            preempt_when_woken(!has_many_streams);
         }
     }
 }
@@ -52,7 +41,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn only_a_loop_that_was_told_to_stops_preempting_and_only_while_it_has_many_streams() {
+    fn a_loop_stops_preempting_only_while_it_has_many_streams() {
         let scenario = || {
             let preemption = Preemption::default();
             let policy_with = |has_many_streams| {
@@ -63,8 +52,6 @@ mod tests {
             preempt_when_woken(true);
             let usual = policy_with(false);
             let busy = if usual == libc::SCHED_OTHER { libc::SCHED_BATCH } else { usual };
-            assert_eq!(policy_with(true), usual);
-            preemption.spares_wakers.set(true);
             assert_eq!([true, false].map(policy_with), [busy, usual]);
         };
         std::thread::spawn(scenario).join().unwrap();

@@ -53,11 +53,6 @@ pub fn next_ready() -> Option<TaskId> {
     })
 }
 
-/// Returns the task that [`next_ready`] would return.
-pub fn first_ready() -> Option<TaskId> {
-    READY.with_borrow(|ready| ready.queue.front().copied())
-}
-
 pub fn any_ready() -> bool {
     READY.with_borrow(|ready| !ready.queue.is_empty())
 }

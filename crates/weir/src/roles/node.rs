@@ -130,7 +130,7 @@ impl Node {
         };
         let engine = if self.no_io_uring { IoEngine::ThreadPool } else { IoEngine::Uring { io_threads } };
         let devices = weir_linux::devices(&host, engine);
-        weir_linux::spare_wakers_when_busy()?;
+        weir_linux::tune_for_a_node()?;
         match weir_node::run_monitored(host, config, devices, monitor).await? {}
     }
 
