@@ -136,7 +136,10 @@ impl<const COLUMNS: usize> Chunk<COLUMNS> {
 
     /// Returns where the key is, or else where it belongs.
     fn find(&self, key: u64) -> Result<usize, usize> {
-        let (mut from, mut to) = (0, self.rows);
+        // Keys rise by one at least, and mostly by no more, which leaves few rows to look at.
+        let before_last = Row { chunk: self, index: self.rows - 1 }.get(0).saturating_sub(key);
+        let mut from = (self.rows - 1).saturating_sub(before_last as usize);
+        let mut to = (self.rows - 1).min(key.saturating_sub(self.first_key) as usize) + 1;
         while from < to {
             let index = from.midpoint(to);
             match (Row { chunk: self, index }).get(0) {
@@ -166,6 +169,9 @@ impl<const COLUMNS: usize> Chunk<COLUMNS> {
 impl<const COLUMNS: usize> Row<'_, COLUMNS> {
     pub fn get(self, column: usize) -> u64 {
         let Column { common, first_bit, bits } = self.chunk.columns[column];
+        if bits == 0 {
+            return common;
+        }
         let bit = self.index * self.chunk.row_bits + first_bit as usize;
         let window = self.chunk.bytes[bit / 8..].first_chunk().expect("a window of padding");
         common | ((u128::from_le_bytes(*window) >> (bit % 8)) as u64 & lowest(bits))

@@ -19,6 +19,8 @@ const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
 // These are the columns. Those of an entry come first.
 const FIRST_PIECE: usize = 12;
+/// The halves of the signing key are in this column and the next.
+const KEY: usize = 9;
 /// This has a bit for each piece that is an exception.
 const EXCEPTIONS: usize = FIRST_PIECE + 1;
 const NODES: usize = EXCEPTIONS + 1;
@@ -82,6 +84,10 @@ impl ExtentTable {
 
     pub fn memory_bytes(&self) -> usize {
         self.extents.memory_bytes() + self.exceptions.memory_bytes()
+    }
+
+    pub fn has_key(&self, number: ExtentNumber) -> bool {
+        self.extents.get(number.0).is_some_and(|row| row.get(KEY) | row.get(KEY + 1) != 0)
     }
 
     pub fn entry(&self, number: ExtentNumber) -> Option<Entry> {

@@ -28,7 +28,7 @@ type Answers = Vec<(usize, Bytes)>;
 
 impl ExtentReader {
     pub fn is_signed(&self, extent: ExtentNumber) -> bool {
-        self.extents.all().entry(extent).is_some_and(|entry| entry.key.is_some())
+        self.extents.all().has_key(extent)
     }
 
     /// Takes intact slots of a signed extent, which should be those with these `numbers`. Returns the true ones, plain.
