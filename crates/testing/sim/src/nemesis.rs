@@ -181,6 +181,8 @@ pub struct Nemesis<'a> {
     old_images: BTreeMap<usize, DrivesImage>,
     /// The metadata store as it was before each fault so far.
     old_stores: Vec<Image>,
+    /// How the store has lost something, until it is known to have been recovered.
+    store_loss: Option<stores::Loss>,
     dead_links: Vec<DeadLink>,
     /// What will undo the faults, each with the time at which it is due.
     heals: Vec<(Duration, Heal)>,
@@ -213,6 +215,7 @@ impl<'a> Nemesis<'a> {
             may_slow_later,
             old_images,
             old_stores: Vec::new(),
+            store_loss: None,
             dead_links: Vec::new(),
             heals,
         }
@@ -222,7 +225,7 @@ impl<'a> Nemesis<'a> {
         for _ in 0..count {
             let node = self.any_node();
             self.old_images.insert(node, self.cluster.image_of(node));
-            self.old_stores.push(self.cluster.stores[0].image());
+            self.remember_the_store();
             self.check_placement_if_answered();
             let victim = self.any_machine();
             self.start_requests();
@@ -238,7 +241,7 @@ impl<'a> Nemesis<'a> {
     pub fn heal_and_settle(&mut self) {
         tracing::info!("the faults are over");
         self.heals.clear();
-        self.rolled_back = None;
+        (self.rolled_back, self.store_loss) = (None, None);
         for node in std::mem::take(&mut self.harmed) {
             // Damage to what a node reads only at its start must show now, so the node is restarted.
             self.cluster.process(Machine::Node(node)).lose_power();
@@ -271,6 +274,7 @@ impl<'a> Nemesis<'a> {
 
     /// Destroys as many nodes as may be, while all power is off. Everything must be readable without them.
     pub fn destroy_and_read_back(&mut self) {
+        self.keep_losses_apart(Fault::Blackout);
         self.black_out();
         self.allow_for_losses();
         self.heals.clear();
@@ -348,6 +352,7 @@ impl<'a> Nemesis<'a> {
         let Cluster { world, shape, .. } = self.cluster;
         let store = &self.cluster.stores[0];
         let (name, other) = (victim.to_string(), self.any_machine().to_string());
+        self.keep_losses_apart(fault);
         tracing::info!("injecting {fault:?}");
         let heal = match fault {
             Fault::Crash | Fault::PowerLoss | Fault::Pause => {

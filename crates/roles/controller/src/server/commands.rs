@@ -12,8 +12,8 @@ use futures::future::ready;
 use weir_wire::admin::Outcome;
 use weir_wire::codes::UNSAVED;
 use weir_wire::control::{Answer, NotActive};
-use weir_wire::refusal;
 use weir_wire::rpc::{Call, Responder};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;
 use super::leader::Leader;
@@ -32,9 +32,8 @@ impl Commands<'_> {
     /// Whether this controller leads a store that knows no node, or whose nodes obey another, while nodes greet it as one of
     /// several. It has then probably been given the wrong store, and must not answer in place of the right one's leader.
     fn is_astray(&self) -> bool {
-        let leads_no_node = |leader: &Rc<Leader>| {
-            leader.look(|state| state.nodes().ids().next().is_none() || state.is_led_elsewhere())
-        };
+        let leads_no_node =
+            |leader: &Rc<Leader>| leader.look(|state| !state.has_nodes() || state.is_led_elsewhere());
         self.0.leader.borrow().as_ref().is_some_and(leads_no_node)
             && self.0.callers.borrow_mut().reach(self.0.host.now()).direct > 0
     }
@@ -64,7 +63,9 @@ impl Commands<'_> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
-        self.answer_when_saved(to, Result::is_ok, take);
+        self.answer_when_saved(to, Result::is_ok, |leader| {
+            take(leader.clone()).map(move |it| unless_denied_blindly(&leader, it))
+        });
     }
 
     /// Answers with any kind of reply, from which `may_have_changed` tells whether there is something to save.
@@ -124,6 +125,16 @@ impl Commands<'_> {
         F: Future<Output = Answer<T>> + 'static,
     {
         if self.is_astray() { to.reply(Err(NotActive)) } else { self.0.answer(to, take) }
+    }
+}
+
+/// A store that names no node may be an erased one whose nodes are all away, and must not deny that something exists.
+pub fn unless_denied_blindly<T>(leader: &Leader, outcome: Outcome<T>) -> Outcome<T> {
+    let is_denial =
+        |why: &AdminError| matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot);
+    match outcome {
+        Ok(Err(why)) if is_denial(&why) && !leader.look(ControllerState::has_nodes) => Err(NotActive),
+        outcome => outcome,
     }
 }
 

@@ -37,15 +37,24 @@ impl ControllerState {
 
     /// Whether a command that was carried out now could probably be confirmed.
     pub fn takes_commands(&self) -> bool {
-        self.is_validated()
+        self.speaks_for_cell()
             && self.nodes.has_witnesses_at_hand(self.cx.now)
             && !self.is_choosing_first_recorders()
+    }
+
+    /// A store that names no node is validated at once, but it may be an erased one whose nodes are about to call.
+    pub fn speaks_for_cell(&self) -> bool {
+        self.is_validated() && (self.has_nodes() || self.have_all_nodes_called())
+    }
+
+    pub fn has_nodes(&self) -> bool {
+        self.nodes.ids().next().is_some()
     }
 
     /// A store that may yet be recovered from the nodes begins no session, and denies none. A gateway that has seen more than it
     /// has is refused at once.
     pub fn judges_sessions(&self, seen: Option<MetadataVersion>) -> bool {
-        self.is_validated() && (self.nodes.ids().next().is_some() || self.have_all_nodes_called())
+        self.speaks_for_cell()
             || self.recorders_gate().is_none() && self.cell.recovery().is_none()
             || seen.is_some_and(|seen| !self.cell.follows(seen))
     }

@@ -7,10 +7,38 @@ use rand::seq::IndexedRandom;
 use weir_metastore::store::Image;
 use weir_wire::admin::CapVolume;
 
-use super::{Heal, Nemesis};
+use super::{Fault, Heal, Nemesis};
 use crate::random_choices::RandomChoices;
 
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+pub(super) enum Loss {
+    WentBack,
+    Erased,
+}
+
 impl Nemesis<'_> {
+    pub(super) fn remember_the_store(&mut self) {
+        if self.store_loss != Some(Loss::Erased) {
+            self.old_stores.push(self.cluster.stores[0].image());
+        }
+    }
+
+    /// Whether a store is recovered without an operator although nodes lose their disks too. With few recorders it is not,
+    /// and a blank node would take an empty store for that of a new cell.
+    fn may_overlap_with_harm(&self, loss: Loss) -> bool {
+        loss == Loss::WentBack && self.cluster.shape.domains() >= 4 * self.tolerance + 2
+    }
+
+    /// Has the store recovered first, if this fault could keep it from that.
+    pub(super) fn keep_losses_apart(&mut self, fault: Fault) {
+        use Fault::*;
+        let is_harmful = matches!(fault, DeadDisk | FailingDisk | FlippedBits | Wipe | Rollback | Blackout);
+        if is_harmful && self.store_loss.is_some_and(|loss| !self.may_overlap_with_harm(loss)) {
+            self.heal_and_settle();
+            self.start_requests();
+        }
+    }
+
     /// The old store lacks a confirmed command, so it must give out nothing until it has been recovered.
     pub(super) fn put_in_an_old_store(&mut self) {
         let cluster = self.cluster;
@@ -42,20 +70,25 @@ impl Nemesis<'_> {
         }
         tracing::info!("putting the right store back");
         put_in(right);
+        // The other store may have been recovered meanwhile, and have gone on.
+        self.store_loss = self.store_loss.max(Some(Loss::WentBack));
     }
 
     /// The right store never comes back, so whatever it had must be recovered from the nodes.
     pub(super) fn lose_the_store(&mut self) {
         let cluster = self.cluster;
         let old = self.old_stores.choose(&mut self.rng).expect("one is taken before each fault").clone();
-        let (how, image) = match self.rng.random_range(0..3) {
-            // A blank node would take an empty store for that of a new cell, and would have to be erased again.
-            0 if self.harmed.is_empty() => ("erasing", Image::default()),
-            1 => ("restoring", cluster.restored_from(old)),
-            _ => ("rolling back", old),
+        let (loss, image) = match self.rng.random_range(0..3) {
+            0 => (Loss::Erased, Image::default()),
+            1 => (Loss::WentBack, cluster.restored_from(old)),
+            _ => (Loss::WentBack, old),
         };
+        if !self.harmed.is_empty() && !self.may_overlap_with_harm(loss) {
+            self.heal_and_settle();
+        }
+        self.store_loss = self.store_loss.max(Some(loss));
         self.run_until_an_acknowledgement();
-        tracing::info!("{how} the store");
+        tracing::info!(is_erased = loss == Loss::Erased, "losing the store");
         let stopped = match self.rng.random_range(0..3) {
             0 => cluster.shape.machines(),
             1 => cluster.shape.controllers_of(0).collect(),

@@ -11,6 +11,7 @@ use weir_wire::WarningCode;
 use weir_wire::loss::AcceptLoss;
 use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
 use weir_wire::rpc::{Addressee, Link};
+use weir_wire::snapshots::FindSnapshots;
 
 use crate::{MILLISECOND, SECOND, copies, cut_off, is_read_within, plain_client, replicated};
 
@@ -372,5 +373,17 @@ fn a_gateway_whose_first_client_comes_before_any_node_has_called_an_erased_store
         cluster.heal();
         cluster.world.run_for(10 * SECOND);
         assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND), "seed {seed}");
+    }
+}
+
+#[test]
+fn an_erased_store_denies_no_snapshot_before_its_nodes_have_called() {
+    for away in [&[][..], &[0, 1, 2, 3]] {
+        let cluster = Cluster::new(1, patient(4));
+        let find = FindSnapshots { names: vec![cluster.snapshot(&written(&cluster, 2), "one").name.clone()] };
+        erase_in_a_blackout(&cluster, away);
+        (0..50).for_each(|_| assert!(cluster.try_ask(&find).is_none_or(|found| found.is_ok())));
+        cluster.heal();
+        assert!(cluster.ask(&find).is_ok());
     }
 }
