@@ -59,3 +59,4 @@ Twelve nodes in four racks served nothing while two empty nodes stayed away, bec
 
 A cell of three nodes cannot be helped. After a blackout, two answers look the same whether nothing happened, or the third node saved a change with one of them whose disk has since gone back. The same holds for two of five.
 A blank node used to be excused from that, which served older bytes. It now counts as silent, so such a cell needs one command where it used to need none.
+At first `weir node rejoin` counted as that command. But every emptied node gets that one, whatever has happened to the store, and the older bytes came back. So it takes `weir metadata dismiss`.

@@ -189,7 +189,7 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 |---|---|
 | The tests in `rollbacks.rs`, `wrong_store.rs` and `confirmed_changes.rs` that expect an old store to be refused now run in both versions | Version 9 asserts what it did. Version 10 must recover the store, and every answer is checked as before |
 | `status_does_not_advise_forgetting…`, `status_says_what_to_do_when_too_few…`, `a_quorum_member_that_is_cordoned…` and `a_volume_that_must_wait_for_dead_nodes…` run only at version 9 | They are about the refusal, the rollback quorum and a wait that version 10 does not have |
-| `forgetting_a_node_that_never_returns_ends_the_wait` forgets all four nodes, and `an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies` forgets the two that it destroys | **Weaker** on availability. A silent or blank recorder is no longer excused |
+| `forgetting_a_node_that_never_returns_ends_the_wait` forgets all four nodes, and `an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies` dismisses the copies of the two that it destroys | **Weaker** on availability. A silent or blank recorder is no longer excused |
 | `a_volume_waits_and_says_for_which_node_unless_two_copies_are_intact` has six nodes for 3 copies | With five, the whole cell now waits, for the same reason |
 | `once_those_nodes_are_lost_writes_are_refused_and_reads_go_on…` cuts off three of five and five of seven only at version 9, and has two new cases | **Weaker** on availability. A quorum that is cut off could be serving another store, so reads stop |
 | `a_takeover_with_too_few_nodes_to_write_on_goes_on_when_the_copy_that_it_missed_returns` expects the recorders' warning | That names the same node, and comes first |

@@ -183,6 +183,7 @@ pub struct Nemesis<'a> {
     old_stores: Vec<Image>,
     /// How the store has lost something, until it is known to have been recovered.
     store_loss: Option<stores::Loss>,
+    _operator: weir_host::Task,
     dead_links: Vec<DeadLink>,
     /// What will undo the faults, each with the time at which it is due.
     heals: Vec<(Duration, Heal)>,
@@ -216,6 +217,7 @@ impl<'a> Nemesis<'a> {
             old_images,
             old_stores: Vec::new(),
             store_loss: None,
+            _operator: cluster.keep_dismissing_lost_copies(),
             dead_links: Vec::new(),
             heals,
         }

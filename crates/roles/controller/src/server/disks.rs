@@ -32,12 +32,7 @@ pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> 
         Err(refusal) => return Ok(Err(refusal)),
     };
     let mut why = match pass_on(&leader, node, &call.node, &call.command).await {
-        Ok(Ok(())) => {
-            if call.command.action == DiskAction::Remove {
-                leader.decide(|state| state.give_up_lost_copy_on(node));
-            }
-            return Ok(Ok(()));
-        }
+        Ok(Ok(())) => return Ok(Ok(())),
         Ok(Err(why)) => why,
         Err(silence) if is_drain => {
             let note = "The drain begins once it answers, unless you give `weir disk resume`";
@@ -57,10 +52,10 @@ pub async fn command_disk(leader: Rc<Leader>, call: CommandDisk) -> Outcome<()> 
 
 pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<AdminError>> {
     let given = leader.decide(|state| state.now());
-    let (node, lost) = loop {
+    let lost = loop {
         let is_late = leader.host.now() - given > HEARD_WITHIN;
         match leader.decide(|state| state.rejoin_node(&call, given)) {
-            Ok(Rejoining::Joined(node, lost)) => break (node, lost),
+            Ok(Rejoining::Joined(lost)) => break lost,
             Ok(Rejoining::Unheard) if is_late => {
                 let silent = refusal!(NodeDown, "{} does not call the controller: start it first", call.name);
                 return leader.confirmed(Err(silent.node(&call.name))).await;
@@ -72,9 +67,8 @@ pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<Ad
     };
     let even_with_last_copies =
         if call.even_with_last_copies { Added::new(call.gate, ()) } else { Added::default() };
-    let (mut left_out, mut awaits_a_disk) = (Vec::new(), false);
-    for disk in lost {
-        let (is_member, DiskReport { path, tier, state, .. }) = (disk.is_member(), disk);
+    let mut left_out = Vec::new();
+    for DiskReport { path, tier, state, .. } in lost {
         let order = |action| {
             let command = DiskCommand { path: path.clone(), action };
             command_disk(
@@ -85,7 +79,6 @@ pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<Ad
         if let Err(why) = order(DiskAction::Add { tier, file_bytes: None, overwrite: call.overwrite }).await?
         {
             left_out.push(why);
-            awaits_a_disk |= is_member && state != DiskState::Missing;
             // Any other stays listed, so that status goes on saying what is at its path.
             if state == DiskState::Missing
                 && let Err(refusal) = order(DiskAction::Remove).await?
@@ -93,9 +86,6 @@ pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<Ad
                 return Ok(Err(refusal));
             }
         }
-    }
-    if !awaits_a_disk {
-        leader.decide(|state| state.give_up_lost_copy_on(node));
     }
     leader.confirmed(Ok(left_out)).await
 }

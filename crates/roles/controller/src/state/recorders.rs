@@ -189,11 +189,15 @@ impl ControllerState {
             && self.unheard_recorders().contains(name)
     }
 
-    /// Call this when an operator has given up a disk of the node, which may have had its copy.
-    pub fn give_up_lost_copy_on(&mut self, id: NodeId) {
-        if self.awaits_lost_copy_on(id) && self.check_store().is_ok() {
-            self.give_up_copy_on(id);
-        }
+    /// Takes an operator's word that the store lacks nothing which the node's lost copy had, and returns whether it was needed.
+    /// New disks alone are no such word, since they say nothing of the store.
+    pub(super) fn dismiss_lost_copy(&mut self, name: &str) -> bool {
+        let id = self
+            .nodes
+            .named(name)
+            .ok()
+            .filter(|&id| self.awaits_lost_copy_on(id) && self.check_store().is_ok());
+        id.inspect(|&id| self.give_up_copy_on(id)).is_some()
     }
 
     pub(super) fn give_up_copy_on(&mut self, id: NodeId) {

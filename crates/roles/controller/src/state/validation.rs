@@ -32,7 +32,7 @@ impl ControllerState {
         if self.cell.dismiss(&mut self.cx, name) {
             self.restart_grace_period();
         }
-        self.cell.is_dismissed(name)
+        self.dismiss_lost_copy(name) || self.cell.is_dismissed(name)
     }
 
     /// Whether a command that was carried out now could probably be confirmed.

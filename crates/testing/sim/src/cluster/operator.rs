@@ -5,18 +5,21 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use weir_core::Policy;
+use weir_core::compat::Gate;
 use weir_core::slot::BLOCK_BYTES;
+use weir_host::Task;
 use weir_metastore::store::Image;
 use weir_metastore::{MemoryStore, Overwrite};
-use weir_wire::ErrorCode;
 use weir_wire::admin::{
-    CreateVolumes, DeleteVolumes, ExtentReport, ForgetNode, GetStatus, ListExtents, ListVolumes, StartScrub,
-    VolumeReport,
+    CreateVolumes, DeleteVolumes, DismissObjection, ExtentReport, ForgetNode, GetStatus, ListExtents,
+    ListVolumes, StartScrub, VolumeReport,
 };
 use weir_wire::control::Answer;
 use weir_wire::names::{ListDeleted, PurgeVolumes};
+use weir_wire::recorder::{RecoverMetadata, Recovery};
 use weir_wire::rpc::Call;
 use weir_wire::status::{NodeState, Status};
+use weir_wire::{Controllers, ErrorCode, WarningCode};
 
 use super::{Cluster, Machine};
 use crate::Volume;
@@ -164,6 +167,27 @@ impl Cluster {
     #[track_caller]
     pub fn restore_store_from_itself(&self) {
         self.restore_cell_from_itself(0);
+    }
+
+    /// Gives `weir metadata dismiss` whenever the first cell waits for a recorder that has lost its copy, as a small one does
+    /// after a blackout.
+    pub fn keep_dismissing_lost_copies(&self) -> Task {
+        let (host, controllers) =
+            (self.world.host(), Controllers::new(&self.world.host(), &self.shape.controller_addresses(0)));
+        self.world.host().spawn_scoped(async move {
+            loop {
+                host.sleep(Duration::from_secs(1)).await;
+                let recovery =
+                    controllers.call(&RecoverMetadata { gate: Gate::early(), without: Vec::new() }).await;
+                let Recovery::WaitingFor(names) = recovery else { continue };
+                let status = controllers.call(&GetStatus).await;
+                for name in names.into_iter().filter(|_| status.warns(WarningCode::StoreUnvalidated)) {
+                    let _perhaps_silent = controllers
+                        .try_each(&DismissObjection { gate: Gate::ALWAYS, name }, 10 * TRY_TIMEOUT)
+                        .await;
+                }
+            }
+        })
     }
 
     /// Returns what an empty store holds once a backup of `image` has been restored to it.

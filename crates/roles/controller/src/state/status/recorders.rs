@@ -45,8 +45,8 @@ impl ControllerState {
         }
         if !blank.is_empty() {
             text += &format!(
-                " Only the former disks of {} could tell. Bring them back. If one is gone, give it up with \
-                 `weir disk remove`, or forget its node.",
+                " Only the former disks of {} could tell. Bring them back. If they are gone, and you know that the store has \
+                 not gone back, run `weir metadata dismiss` for each such node.",
                 list(blank.into_iter())
             );
         }

@@ -239,8 +239,11 @@ fn nodes_that_started_without_their_journals_are_heard_once_those_return_or_are_
         assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
         cluster.restart(Controller(0));
         assert!(!is_read_within(&cluster, &volume, 1, 30 * SECOND));
-        assert!(cluster.status().warnings[0].message.contains("give it up with `weir disk remove`"));
+        let advice =
+            if recovers { "run `weir metadata dismiss`" } else { "give it up with `weir disk remove`" };
+        assert!(cluster.status().warnings[0].message.contains(advice));
 
+        let _operator = (are_given_up && recovers).then(|| cluster.keep_dismissing_lost_copies());
         match are_given_up {
             true => cluster.command_disk(nodes[0], "flash/journal", DiskAction::Remove).unwrap(),
             false => cluster.heal_disks(nodes[0]),

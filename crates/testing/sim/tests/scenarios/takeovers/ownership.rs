@@ -22,7 +22,7 @@ fn an_acknowledged_write_survives_a_blackout_on_any_one_of_its_copies() {
         homes.iter().for_each(|&node| cluster.destroy(node));
         cluster.heal();
         // For all that the leader knows, those two had saved a change with a third whose disks have gone back.
-        homes.iter().for_each(|&node| cluster.forget(node));
+        let _operator = cluster.keep_dismissing_lost_copies();
         cluster.attach(&volume, 1).verify(0..8);
     }
 }
