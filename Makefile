@@ -11,8 +11,9 @@ DRAWN := $(if $(filter new,$(DRAW)),$(strip $(shell od -An -N4 -tu4 /dev/urandom
 export PROPTEST_RNG_SEED ?= $(if $(filter 0,$(DRAWN)),1,$(DRAWN))
 export WEIR_FIRST_SEED ?= $(DRAWN)
 WEIR := target/release/weir --cluster $(CLUSTER)
+PYTHON_TOOLS := $(or $(XDG_CACHE_HOME),$(HOME)/.cache)/weir/python-tools/bin
 
-.PHONY: run hints stop test quick samples fuzz build deb
+.PHONY: run hints stop test test-python quick samples fuzz build deb
 
 # Starts eight unequal nodes on this machine, with a volume. Whatever is there already is kept.
 run: build
@@ -39,13 +40,20 @@ hints:
 stop:
 	@[ ! -e $(CLUSTER)/cluster.json ] || $(WEIR) down
 
-test: fuzz/Cargo.lock
-	scripts/install-tools
+test: fuzz/Cargo.lock test-python
 	cargo fmt --all --check
 	cargo clippy --workspace --all-targets --locked -- -D warnings
 	cd fuzz && cargo fmt --check && cargo clippy --target-dir ../target -- -D warnings
 	cargo test --workspace --locked --no-fail-fast; outcome=$$?; \
 	  echo "Property cases from $(PROPTEST_RNG_SEED), seeds from $(WEIR_FIRST_SEED). To repeat: make test DRAW=$(DRAWN)"; exit $$outcome
+
+# Ruff finds the Python in the tree. The audit's trials need root and hours, so only its checker is tested here.
+test-python:
+	scripts/install-tools
+	$(PYTHON_TOOLS)/ruff format --check
+	$(PYTHON_TOOLS)/ruff check
+	$(PYTHON_TOOLS)/mypy $$($(PYTHON_TOOLS)/ruff check --show-files)
+	$(PYTHON_TOOLS)/python audit/audit selftest
 
 # Leaves out the tests with real processes, the models, the random seeds, and the slowest of the others.
 quick:

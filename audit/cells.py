@@ -4,36 +4,44 @@ import asyncio
 import re
 import shutil
 import signal
+from collections.abc import Sequence
+from functools import partial
+from pathlib import Path
 
-from cluster import CLIENTS, DATA, MIB
-from load import Guest
+import records
+from cluster import CLIENTS, DATA, MIB, Cluster
+from faults import Faults
+from load import Guest, Load
 from nbd import Connection, numbers
-from trials import UNEQUAL, trial
+from trials import UNEQUAL, Rounds, trial
 
 
-async def metadata(cluster, verb, controller, path):
+async def metadata(cluster: Cluster, verb: str, controller: str, path: Path) -> None:
     """Makes or restores a backup, as soon as the store answers."""
     for _ in range(30):
-        status, _, error = await cluster.execute(cluster.binary, "metadata", *verb.split(), path, *cluster.store_of(controller).split())
+        status, _, error = await cluster.execute(
+            cluster.binary, "metadata", *verb.split(), path, *cluster.store_of(controller).split()
+        )
         if status == 0:
-            return cluster.record("step", text=f"metadata {verb}", t=cluster.now())
+            cluster.record(records.Step(e="step", text=f"metadata {verb}", t=cluster.now()))
+            return
         await asyncio.sleep(1)
     raise TimeoutError(f"`metadata {verb}` kept failing: {error}")
 
 
-async def expect_names(cluster, load, promise, when):
+async def expect_names(cluster: Cluster, load: Load, promise: int, when: str) -> None:
     there = {each["name"] for kind in ("volume", "snapshot") for each in (await cluster.insist(f"{kind} list"))["out"]}
     gone = {*load.volumes, *load.snapshots} - there
     cluster.expect(promise, not gone, f"{when}, {gone} no longer exist")
 
 
-async def written(load, name, **shape):
-    disk = await load.create(f"{name}{next(numbers)}", MIB, **shape)
+async def written(load: Load, name: str, cell: int = 0, flags: str = "") -> records.Disk:
+    disk = await load.create(f"{name}{next(numbers)}", MIB, cell=cell, flags=flags)
     await Guest(load.cluster, disk).sweep("write")
     return disk
 
 
-async def lose_a_cell(cluster, load, faults, cell, with_directory):
+async def lose_a_cell(cluster: Cluster, load: Load, faults: Faults, cell: int, with_directory: bool) -> None:
     names = cluster.far_cell if cell else cluster.etcd + cluster.controllers + cluster.nodes
     disk, is_frozen = await written(load, "other", cell=1 - cell), cluster.random.random() < 0.4
     when = f"with cell {cell} down" + " and the directory restarted" * with_directory
@@ -50,7 +58,7 @@ async def lose_a_cell(cluster, load, faults, cell, with_directory):
         cluster.start(*names)
 
 
-async def lose_the_directory(cluster, load, faults, how):
+async def lose_the_directory(cluster: Cluster, load: Load, faults: Faults, how: str) -> None:
     """It comes back with its own store, with an earlier one or with none."""
     await faults.save("d0", "")
     disks = [await written(load, "unseen", cell=cell) for cell in (0, 1)]
@@ -68,7 +76,7 @@ async def lose_the_directory(cluster, load, faults, how):
         await load.probe(52, disk, 20, f"after the directory had come back with {how} store")
 
 
-async def restore_a_cell(cluster, load, faults):
+async def restore_a_cell(cluster: Cluster, load: Load, faults: Faults) -> None:
     """The second cell is restored from a backup in which a volume has a name that has since gone to the first."""
     kept, moved = [await written(load, name, cell=1, flags="--stripe none") for name in ("kept", "moved")]
     name, path = moved["export"], DATA / "backup"
@@ -89,16 +97,17 @@ async def restore_a_cell(cluster, load, faults):
 
 
 @trial(sizes=UNEQUAL[:8], second_cell=True)
-async def cells(cluster, load, faults, rounds):
+async def cells(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """Each of two cells goes down, and the directory loses its store, while volumes in both are used."""
     await load.start()
     for name, shared in ("far", False), ("far-shared", True):
         await Guest(cluster, await load.create(name, shared=shared, cell=1)).sweep("write")
         load.use(name)
-    steps = [(lose_a_cell, 0, False), (lose_a_cell, 1, False), (lose_a_cell, cluster.random.randrange(2), True),
-             *((lose_the_directory, how) for how in ("its own", "an old", "no"))]
-    for step, *details in cluster.random.sample(steps, len(steps)):
-        await step(cluster, load, faults, *details)
+    cell, directory = partial(lose_a_cell, cluster, load, faults), partial(lose_the_directory, cluster, load, faults)
+    steps = [partial(cell, 0, False), partial(cell, 1, False), partial(cell, cluster.random.randrange(2), True)]
+    steps += [partial(directory, how) for how in ("its own", "an old", "no")]
+    for step in cluster.random.sample(steps, len(steps)):
+        await step()
         await faults.storm(2, 1)
         await cluster.whole()
     await load.stop()
@@ -106,13 +115,13 @@ async def cells(cluster, load, faults, rounds):
 
 
 @trial(policies=[3], sizes=UNEQUAL[:8], second_cell=True)
-async def restored_cell(cluster, load, faults, rounds):
+async def restored_cell(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """One of two cells is restored while the other is used, and a name has moved between them since the backup."""
     await load.start(snapshots=False)
     await restore_a_cell(cluster, load, faults)
 
 
-async def settle(cluster):
+async def settle(cluster: Cluster) -> None:
     """Waits until no extent has changed for 10 s."""
     for _ in range(12):
         before = sorted(cluster.extents["extents"])
@@ -122,7 +131,7 @@ async def settle(cluster):
     raise TimeoutError("the extents of an idle cell keep changing")
 
 
-async def restore(cluster, path, dead=()):
+async def restore(cluster: Cluster, path: Path, dead: Sequence[str] = ()) -> None:
     await cluster.stop(*cluster.etcd, *cluster.controllers, *cluster.gateways, *dead)
     for name in cluster.etcd:
         shutil.rmtree(DATA / name)
@@ -131,13 +140,13 @@ async def restore(cluster, path, dead=()):
     cluster.start(*cluster.everyone)
 
 
-async def attach(cluster, load):
+async def attach(cluster: Cluster, load: Load) -> tuple[records.Disk, str]:
     disk = await written(load, "held")
     return disk, (await cluster.insist(f"volume attach {disk['export']} --gateway g0"))["out"]["export"]
 
 
-async def check_restore(cluster, load, faults, disk, export):
-    def doubted():
+async def check_restore(cluster: Cluster, load: Load, faults: Faults, disk: records.Disk, export: str) -> None:
+    def doubted() -> list[str]:
         return re.findall(r"`weir (volume accept-loss \S+)`", " ".join(cluster.status["warnings"]))
 
     if await cluster.until(doubted, 20):
@@ -157,7 +166,7 @@ async def check_restore(cluster, load, faults, disk, export):
 
 
 @trial()
-async def new_store(cluster, load, faults, rounds, number=signal.SIGTERM):
+async def new_store(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds, number: int = signal.SIGTERM) -> None:
     """A cell is stopped in good order under load, and its metadata is moved to a new etcd by way of a backup."""
     await load.start()
     await faults.storm(4, 8)
@@ -176,13 +185,13 @@ async def new_store(cluster, load, faults, rounds, number=signal.SIGTERM):
 
 
 @trial()
-async def killed_store(cluster, load, faults, rounds):
+async def killed_store(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """The same, but the processes are killed."""
     await new_store(cluster, load, faults, rounds, signal.SIGKILL)
 
 
 @trial()
-async def backup(cluster, load, faults, rounds):
+async def backup(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """A running cell is backed up once its load has ended. Another volume is then written, and etcd is lost and restored."""
     await load.start()
     await faults.storm(4, 8)
@@ -193,7 +202,11 @@ async def backup(cluster, load, faults, rounds):
     await metadata(cluster, "backup", "c0", DATA / "backup")
     await written(load, "later")
     with faults.fault("restore an earlier backup, and restart the gateways", tests=[49]):
-        await restore(cluster, DATA / "backup", cluster.random.sample(cluster.nodes, cluster.random.choice([0, 3, len(cluster.nodes)])))
+        await restore(
+            cluster,
+            DATA / "backup",
+            cluster.random.sample(cluster.nodes, cluster.random.choice([0, 3, len(cluster.nodes)])),
+        )
     await check_restore(cluster, load, faults, *held)
     for name in "plain", "shared", "cold":
         await load.probe(49, load.volumes[name], 20, "after a restore")

@@ -1,15 +1,18 @@
 """Trials of losses that nobody helps with, and of the order of repair."""
 
 import asyncio
+from collections.abc import Sequence
+from functools import partial
 from statistics import mean
 
-from cluster import MIB
-from load import BLOCK, READS, Guest
-from trials import UNEQUAL, trial
+from cluster import MIB, Cluster
+from faults import Faults, Passing
+from load import BLOCK, READS, Guest, Load
+from trials import UNEQUAL, Rounds, trial
 
 
 @trial()
-async def unattended(cluster, load, faults, rounds):
+async def unattended(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """The gateways die under load and stay away. Twice, as many nodes as may be lost are then destroyed."""
     for name in "first", "second", "third", "fourth":
         await Guest(cluster, await load.create(name, shared=name == "fourth")).sweep("write")
@@ -19,11 +22,13 @@ async def unattended(cluster, load, faults, rounds):
         await asyncio.sleep(3)
         with faults.fault("kill the gateways"):
             await cluster.stop(*cluster.gateways)
-            await asyncio.gather(*(guest.stop(at_once=True) for name in load.volumes for guest in load.guests.pop(name)))
+            await asyncio.gather(
+                *(guest.stop(at_once=True) for name in load.volumes for guest in load.guests.pop(name))
+            )
         await asyncio.sleep(1.5)
         newest, lost = cluster.extents["extents"][-1][2], []
         for _ in range(2):
-            nodes = [node for node in dict.fromkeys(newest + cluster.nodes) if node not in lost][:cluster.tolerance]
+            nodes = [node for node in dict.fromkeys(newest + cluster.nodes) if node not in lost][: cluster.tolerance]
             await faults.destroy(*nodes)
             await cluster.whole()
             lost += nodes
@@ -35,12 +40,12 @@ async def unattended(cluster, load, faults, rounds):
 
 
 @trial(sizes=UNEQUAL[:8])
-async def blank(cluster, load, faults, rounds):
+async def blank(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """After a blackout, the nodes of a new extent have blank disks among their own, and get `weir node rejoin`."""
     await load.start()
     for _ in rounds():
         await asyncio.sleep(2)
-        nodes = cluster.extents["extents"][-1][2][:cluster.tolerance]
+        nodes = cluster.extents["extents"][-1][2][: cluster.tolerance]
         parts = {node: cluster.random.choice(["flash", "flash", "slow", "slow/spindle-1"]) for node in nodes}
         with faults.fault(f"blackout that wipes {parts}", tests=[1, 2, 16, 25]):
             await cluster.stop(*cluster.everyone)
@@ -50,8 +55,12 @@ async def blank(cluster, load, faults, rounds):
         await faults.recover(scrub=False)
 
 
+def own_block(guest: Guest, base: int) -> tuple[int, int]:
+    return base + guest.random.randrange(64) * BLOCK, BLOCK
+
+
 @trial()
-async def owners(cluster, load, faults, rounds):
+async def owners(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """Gateways die under the writes of three VMs, which have the same blocks on one shared volume and their own on another."""
     for name, flag in ("team", "--accept-late-writes"), ("apart", ""):
         disk, load.guests[name] = await load.create(name, shared=True), []
@@ -60,21 +69,21 @@ async def owners(cluster, load, faults, rounds):
             export = (await cluster.insist(f"volume attach {name} --gateway {gateway} {flag}"))["out"]["export"]
             guest = Guest(cluster, disk, 30, export, [gateway])
             if name == "apart":
-                guest.draw = lambda guest=guest, base=index * MIB: (base + guest.random.randrange(64) * BLOCK, BLOCK)
+                guest.draw = partial(own_block, guest, index * MIB)
             load.guests[name].append(guest.run(4, 150))
     for _ in rounds():
         await asyncio.sleep(3)
-        await cluster.random.choice([faults.kill, faults.kill, faults.restart, faults.pause])(
-            cluster.random.choice(cluster.gateways), cluster.random.choice([0, 2, 8]))
+        kinds: list[Passing] = [faults.kill, faults.kill, faults.restart, faults.pause]
+        await cluster.random.choice(kinds)(cluster.random.choice(cluster.gateways), cluster.random.choice([0, 2, 8]))
 
 
-def lacking(cluster, away):
+def lacking(cluster: Cluster, away: Sequence[str]) -> dict[str, int]:
     """For each extent, how many of its pieces are on these nodes."""
     return {name: len(set(nodes) & set(away)) for name, _, nodes in cluster.extents["extents"]}
 
 
 @trial(policies=[3], throttle=True)
-async def priorities(cluster, load, faults, rounds):
+async def priorities(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """Under reads, three of ten nodes vanish for a while, and later two are destroyed. The least redundant extents come first."""
     for index in range(3):
         disk = await load.create(f"large{index}", 48 * MIB, BLOCK, flags="--stripe none")
@@ -92,12 +101,17 @@ async def priorities(cluster, load, faults, rounds):
     early = [name for name, count in before.items() if count == 1 and after.get(name) == 0]
     cluster.expect(31, not early, f"{early} still had redundancy, and were repaired within 28 s of a mass failure")
     if urgent := [name for name, count in before.items() if count == 2]:
-        cluster.expect(31, any(after.get(name, 0) < 2 for name in urgent), f"none of {urgent}, which had one copy, was repaired in 28 s")
+        cluster.expect(
+            31,
+            any(after.get(name, 0) < 2 for name in urgent),
+            f"none of {urgent}, which had one copy, was repaired in 28 s",
+        )
     await cluster.whole()
     away = sorted(cluster.nodes, key=lambda name: cluster.status["nodes"][name]["used_bytes"])[-2:]
-    before, helped = lacking(cluster, away), {}
+    before = lacking(cluster, away)
+    helped: dict[str, float] = {}
 
-    def is_repaired():
+    def is_repaired() -> bool:
         now = lacking(cluster, away)
         for name, count in now.items():
             if count < before.get(name, 0):
@@ -108,7 +122,11 @@ async def priorities(cluster, load, faults, rounds):
     await cluster.until(is_repaired, 120)
     one, two = ([t for name, t in helped.items() if before[name] == count] for count in (1, 2))
     if one and two:
-        cluster.expect(31, mean(two) <= mean(one), f"{len(two)} extents with one copy got another at {mean(two):.1f} s on average, "
-                                                   f"and {len(one)} with two at {mean(one):.1f} s")
+        cluster.expect(
+            31,
+            mean(two) <= mean(one),
+            f"{len(two)} extents with one copy got another at {mean(two):.1f} s on average, "
+            f"and {len(one)} with two at {mean(one):.1f} s",
+        )
     await cluster.whole()
     faults.bring_back(*away)

@@ -2,40 +2,45 @@
 
 import asyncio
 import resource
+from collections.abc import Sequence
 
-from cluster import DATA
-from load import Guest
+import records
+from cluster import DATA, Cluster
+from faults import Faults
+from load import Guest, Load
 from nbd import numbers
-from trials import UNEQUAL, trial
+from trials import UNEQUAL, Rounds, trial
 
 
-def rotate(table, names):
+def rotate(table: dict[str, str], names: list[str]) -> None:
     values = [table.get(name, name) for name in names]
     table.update(zip(names, values[1:] + values[:1]))
 
 
-def move(cluster, names):
+def move(cluster: Cluster, names: list[str]) -> None:
     """Gives each of these stopped processes the next one's addresses, for good."""
     for table in cluster.home, cluster.address, *[cluster.front] * (names[0] in cluster.gateways):
         rotate(table, names)
 
 
 @trial()
-async def addresses(cluster, load, faults, rounds):
+async def addresses(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """Nodes and gateways come back at each other's addresses, at times after a blackout, and some nodes only later."""
     await load.start()
     for number, _ in enumerate(rounds()):
         await asyncio.sleep(2)
         nodes = cluster.random.sample(cluster.nodes, cluster.random.choice([2, 3, 5, len(cluster.nodes)]))
         # The address that is on record for a late node is meanwhile another's.
-        late = nodes[:cluster.random.randint(0, cluster.tolerance)]
+        late = nodes[: cluster.random.randint(0, cluster.tolerance)]
         if number % 2 == 0:
             # All the nodes of a new extent are late, and others answer at their addresses.
             late = cluster.random.choice([on for _, _, on in cluster.extents["extents"] if len(on) <= 3][-5:])
             others = cluster.random.sample([node for node in cluster.nodes if node not in late], len(late))
             nodes = [node for pair in zip(late, others) for node in pair]
         gateways = cluster.random.sample(cluster.gateways, cluster.random.choice([0, 0, 2, 3]))
-        dead = cluster.random.choice([nodes + gateways, nodes + cluster.gateways, nodes + gateways + cluster.controllers, cluster.everyone])
+        dead = cluster.random.choice(
+            [nodes + gateways, nodes + cluster.gateways, nodes + gateways + cluster.controllers, cluster.everyone]
+        )
         with faults.fault(f"move {nodes + gateways} to each other's addresses, and restart", dead, [2, 25]):
             await cluster.stop(*dead)
             for names in filter(None, [nodes, gateways]):
@@ -50,7 +55,7 @@ async def addresses(cluster, load, faults, rounds):
 
 
 @trial()
-async def names(cluster, load, faults, rounds):
+async def names(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """Intact disks run for a while under each other's names, or under new ones. None may be erased."""
     await load.start()
     for _ in rounds():
@@ -74,23 +79,30 @@ async def names(cluster, load, faults, rounds):
         await cluster.whole()
 
 
-async def await_disks(cluster, why):
+async def await_disks(cluster: Cluster, why: str) -> None:
     since = cluster.now() + 1
 
-    def idle():
-        return [path for node in cluster.status["nodes"].values() for path, state in node["disks"].items() if state != "active"]
+    def idle() -> list[str]:
+        return [
+            path
+            for node in cluster.status["nodes"].values()
+            for path, state in node["disks"].items()
+            if state != "active"
+        ]
 
     is_used = await cluster.until(lambda: cluster.status["t0"] > since and not idle(), 60)
     cluster.expect(26, is_used, f"60 s after {why}, these disks are not in use: {idle()}")
 
 
 @trial()
-async def late_disks(cluster, load, faults, rounds):
+async def late_disks(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """After a blackout, any number of nodes start with blank disks in place of theirs, which appear later."""
     await load.start()
     for _ in rounds():
         await asyncio.sleep(2)
-        nodes = cluster.random.sample(cluster.nodes, cluster.random.choice([cluster.tolerance, 3, 5, len(cluster.nodes)]))
+        nodes = cluster.random.sample(
+            cluster.nodes, cluster.random.choice([cluster.tolerance, 3, 5, len(cluster.nodes)])
+        )
         parts = cluster.random.choice([[""], ["slow"], ["flash"], ["", "slow", "flash", "slow/spindle-1"]])
         late = {node: cluster.random.choice(parts) for node in nodes}
         with faults.fault(f"blackout with late disks {late}", tests=[1, 2, 16, 25, 34]):
@@ -113,9 +125,10 @@ async def late_disks(cluster, load, faults, rounds):
 
 
 @trial(sizes=UNEQUAL[:8])
-async def outage(cluster, load, faults, rounds):
+async def outage(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """On any number of nodes, which have two flash devices, every disk refuses writes for a while, and then works again."""
-    def limit(nodes, size):
+
+    def limit(nodes: Sequence[str], size: int) -> None:
         for node in nodes:
             resource.prlimit(cluster.running[node].pid, resource.RLIMIT_FSIZE, (size, resource.RLIM_INFINITY))
 
@@ -138,7 +151,7 @@ async def outage(cluster, load, faults, rounds):
 
 
 @trial(sizes=[256, 192] + [128, 96] * 7, rack_size=2)
-async def racks(cluster, load, faults, rounds):
+async def racks(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """Controllers that lack `--failure-domain rack` take over, and whole racks are destroyed."""
     await load.start()
     for _ in rounds():
@@ -157,7 +170,7 @@ async def racks(cluster, load, faults, rounds):
 
 
 @trial()
-async def slip(cluster, load, faults, rounds, spares_some=False):
+async def slip(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds, spares_some: bool = False) -> str | None:
     """In a blackout etcd goes back by a moment, and some nodes are late. If it is refused, the right store is put back."""
     await load.start(snapshots=False, attachments=False)
     load.bases = ["plain", "shared"]
@@ -174,7 +187,7 @@ async def slip(cluster, load, faults, rounds, spares_some=False):
             await cluster.stop(*(each for each in cluster.everyone if each not in spared))
             faults.swap_stores()
             newest = list(dict.fromkeys(node for _, _, nodes in reversed(cluster.extents["extents"]) for node in nodes))
-            late = newest[:cluster.random.choice([cluster.tolerance, cluster.copies, 6])]
+            late = newest[: cluster.random.choice([cluster.tolerance, cluster.copies, 6])]
             await cluster.stop(*late)
             cluster.start(*(each for each in cluster.everyone if each not in late))
             await asyncio.sleep(cluster.random.choice([9, 15]))
@@ -182,7 +195,9 @@ async def slip(cluster, load, faults, rounds, spares_some=False):
             await asyncio.sleep(6)
             status = (await cluster.insist("status"))["out"]
             is_refused = any("metadata store is older" in warning for warning in status["warnings"])
-            cluster.record("step", text=f"{late} were late, and status says {status['warnings']}", t=cluster.now())
+            cluster.record(
+                records.Step(e="step", text=f"{late} were late, and status says {status['warnings']}", t=cluster.now())
+            )
             if is_refused:
                 await cluster.stop(*cluster.etcd, *cluster.controllers)
                 faults.swap_stores()
@@ -193,22 +208,25 @@ async def slip(cluster, load, faults, rounds, spares_some=False):
         cluster.expect(48, is_back, f"the cell does not serve: {cluster.status['warnings'][:1]}")
         if not is_back:
             return "the cell is stopped"
-        there = {each["name"] for kind in ("volume", "snapshot") for each in (await cluster.insist(f"{kind} list"))["out"]}
+        there = {
+            each["name"] for kind in ("volume", "snapshot") for each in (await cluster.insist(f"{kind} list"))["out"]
+        }
         gone = {*load.volumes, *load.snapshots} - there
         cluster.expect(48, not gone, f"{gone} had been confirmed, and no longer exist")
         if gone:
             return "what the clients use is gone"
         await cluster.whole()
+    return None
 
 
 @trial()
-async def nudge(cluster, load, faults, rounds):
+async def nudge(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> str | None:
     """The same, but the gateways run on, and so do the nodes that are not late."""
     return await slip(cluster, load, faults, rounds, spares_some=True)
 
 
 @trial(policies=[3], sizes=UNEQUAL[:8], rebuild_after=45)
-async def absent(cluster, load, faults, rounds):
+async def absent(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
     """After a blackout one node stays away, and is not soon taken for lost. Volumes must serve within 15 s."""
     await load.start(snapshots=False)
     away = cluster.extents["extents"][-1][2][0]
@@ -217,6 +235,8 @@ async def absent(cluster, load, faults, rounds):
         cluster.start(*(name for name in cluster.everyone if name != away))
     since = cluster.now()
     await load.read_everything()
-    cluster.expect(16, cluster.now() - since < 15, f"without {away}, the volumes served only after {cluster.now() - since:.1f} s")
+    cluster.expect(
+        16, cluster.now() - since < 15, f"without {away}, the volumes served only after {cluster.now() - since:.1f} s"
+    )
     with faults.fault("start", [away]):
         cluster.start(away)
