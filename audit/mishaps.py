@@ -3,10 +3,11 @@
 import asyncio
 import resource
 from collections.abc import Sequence
+from pathlib import Path
 
 import records
 from cluster import DATA, Cluster
-from faults import Faults
+from faults import Faults, written_spans
 from load import Guest, Load
 from nbd import numbers
 from trials import UNEQUAL, Rounds, trial
@@ -122,6 +123,59 @@ async def late_disks(cluster: Cluster, load: Load, faults: Faults, rounds: Round
         await cluster.whole()
         await await_disks(cluster, "they appeared")
         await faults.recover()
+
+
+def exchange(pairs: list[tuple[Path, Path]]) -> None:
+    for one, other in pairs:
+        one.rename(DATA / "in-hand")
+        other.rename(one)
+        (DATA / "in-hand").rename(other)
+
+
+@trial()
+async def swapped(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
+    """Nodes run for a while with each other's disks, and one has its spindles in each other's place. No command is given."""
+    await load.start()
+    for _ in rounds():
+        await asyncio.sleep(2)
+        alone, *nodes = cluster.random.sample(cluster.nodes, cluster.random.choice([3, 5, 9]))
+        parts = cluster.random.choices(["", "flash", "slow", "slow/spindle-1"], k=len(nodes) // 2)
+        pairs = [(DATA / a / part, DATA / b / part) for a, b, part in zip(nodes[::2], nodes[1::2], parts)]
+        dead = cluster.random.choice([[alone, *nodes], [alone, *nodes, *cluster.gateways], cluster.everyone])
+        with faults.fault(f"swap {parts} between the pairs of {nodes}, and restart", dead, [2, 25, 33]):
+            await cluster.stop(*dead)
+            exchange([*pairs, (DATA / alone / "slow/spindle-0", DATA / alone / "slow/spindle-1")])
+            cluster.start(*dead)
+            await asyncio.sleep(cluster.random.choice([3, 8, 14]))
+            await cluster.stop(*nodes)
+            exchange(pairs)
+            cluster.start(*nodes)
+        await await_disks(cluster, "they were put back")
+        await faults.recover()
+
+
+@trial(policies=[3])
+async def unasked(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
+    """Nodes have blank disks until their data has been rebuilt. They must write nothing to them before `node rejoin`."""
+    await load.start()
+    for _ in rounds():
+        nodes = cluster.random.sample(cluster.nodes, cluster.tolerance)
+        parts = {node: cluster.random.choice(["", "flash", "slow", "slow/spindle-1"]) for node in nodes}
+        with faults.fault(f"wipe {parts}, and give no command", tests=[2, 25]):
+            await cluster.stop(*nodes)
+            for node, part in parts.items():
+                await faults.replace(node, part)
+            cluster.replaced.clear()
+            cluster.start(*nodes)
+        await asyncio.sleep(3 * cluster.rebuild_after)
+        for node, part in parts.items():
+            touched = {path for path, _, _ in written_spans(node) if path.is_relative_to(DATA / node / part)}
+            used = [str(path) for path in touched if path.read_bytes().strip(b"\0")]
+            cluster.expect(25, not used, f"{used} were blank, and have been written without a command")
+        with faults.fault("rejoin", nodes):
+            for node in nodes:
+                await cluster.insist(f"node rejoin {node}")
+        await faults.recover(scrub=False)
 
 
 @trial(sizes=UNEQUAL[:8])
