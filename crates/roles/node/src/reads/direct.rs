@@ -3,14 +3,15 @@
 //! It is started as its call arrives, and one task answers all that have completed. Any other read gets a task, and so does
 //! one of these if it fails. That task reads again, and decides what the failure means.
 
+use std::io;
 use std::rc::Rc;
 
+use bytes::{Bytes, BytesMut};
 use weir_core::slot;
-use weir_device::DirectRequest;
-use weir_wire::node::{Class, Read};
+use weir_wire::node::{Class, NodeError, Read, Served};
 use weir_wire::rpc::Responder;
 
-use super::{Found, Reader, is_valid, slots_of};
+use super::{Found, is_valid, slots_of};
 use crate::Node;
 use crate::cache::Shard;
 use crate::format::Salt;
@@ -23,66 +24,73 @@ pub struct DirectRead {
 
 enum Source {
     Cache(Rc<Shard>),
-    Journal(Salt),
+    /// A miss is served like this only from a slow tier of SSDs, when nothing is promoted.
+    Store {
+        salt: Salt,
+        is_miss: bool,
+    },
 }
 
 impl Node {
     pub fn serve_read(self: &Rc<Self>, read: Read, responder: Responder<Read>) {
+        if !is_valid(&read) {
+            return responder.reply(Err(NodeError::Invalid));
+        }
         let reader = self.reader();
-        let found = is_valid(&read).then(|| reader.find(&read));
-        match found.as_ref().and_then(|found| reader.start_directly(&read, found)) {
-            Some((request, source)) => {
-                self.direct_reads.push(request, DirectRead { read, source, responder })
+        let found = reader.find(&read);
+        if read.class != Class::Client || read.count == 0 {
+            self.read_in_task(read, found, responder);
+        } else if let Some(shard) = found.shard.as_ref().filter(|_| !found.runs.is_empty()) {
+            let Some(request) = shard.try_read(&found.runs, slots_of(&read)) else {
+                return self.read_in_task(read, found, responder);
+            };
+            self.direct_reads
+                .push(request, DirectRead { read, source: Source::Cache(shard.clone()), responder });
+        } else {
+            let plan = reader.plan(read, found);
+            let promotes = !plan.promoted.is_empty() || !plan.prefetched.is_empty();
+            if !promotes && let Some((request, salt)) = reader.store.try_read(read.piece, slots_of(&read)) {
+                let source = Source::Store { salt, is_miss: plan.is_miss };
+                return self.direct_reads.push(request, DirectRead { read, source, responder });
             }
-            None => self.read_in_task(read, found, responder),
+            let node = self.clone();
+            self.host.spawn(async move {
+                reply(responder, node.reader().read_planned(&plan, node.host.now()).await)
+            });
         }
     }
 
     pub async fn answer_direct_reads(self: Rc<Self>) {
-        let answer =
-            |DirectRead { read, source, responder }, outcome: std::io::Result<bytes::BytesMut>, took| {
-                let intact = outcome.ok().and_then(|mut slots| {
-                    match source {
-                        Source::Cache(shard) => shard.unmask(read.piece, read.at, &mut slots),
-                        Source::Journal(salt) => salt.toggle(read.piece, read.at, &mut slots),
-                    }
-                    slot::are_intact(&slots, read.count).then(|| slots.freeze())
-                });
-                let reader = self.reader();
-                let Some(slots) = intact else {
-                    // The cache has counted this read already.
-                    let found = reader.find(&Read { promotion: None, ..read });
-                    return self.read_in_task(read, Some(found), responder);
-                };
-                reader.count(&read, false);
-                responder.reply_with(Ok(reader.served(&read, false, took)), slots);
+        let answer = |DirectRead { read, source, responder }, outcome: io::Result<BytesMut>, took| {
+            let intact = outcome.ok().and_then(|mut slots| {
+                match &source {
+                    Source::Cache(shard) => shard.unmask(read.piece, read.at, &mut slots),
+                    Source::Store { salt, .. } => salt.toggle(read.piece, read.at, &mut slots),
+                }
+                slot::are_intact(&slots, read.count).then(|| slots.freeze())
+            });
+            let reader = self.reader();
+            let Some(slots) = intact else {
+                // The cache has counted this read already.
+                let found = reader.find(&Read { promotion: None, ..read });
+                return self.read_in_task(read, found, responder);
             };
+            let is_miss = matches!(source, Source::Store { is_miss: true, .. });
+            reader.count(&read, is_miss);
+            responder.reply_with(Ok(reader.served(&read, is_miss, took)), slots);
+        };
         self.direct_reads.finish_for_ever(&self.host, answer).await;
     }
 
-    fn read_in_task(self: &Rc<Self>, read: Read, found: Option<Found>, responder: Responder<Read>) {
+    fn read_in_task(self: &Rc<Self>, read: Read, found: Found, responder: Responder<Read>) {
         let node = self.clone();
-        self.host.spawn(async move {
-            match node.reader().read_found(read, found).await {
-                Ok((slots, served)) => responder.reply_with(Ok(served), slots),
-                Err(error) => responder.reply(Err(error)),
-            }
-        });
+        self.host.spawn(async move { reply(responder, node.reader().read_found(read, found).await) });
     }
 }
 
-impl Reader<'_> {
-    fn start_directly(&self, read: &Read, found: &Found) -> Option<(DirectRequest, Source)> {
-        if read.class != Class::Client || read.count == 0 {
-            return None;
-        }
-        if let Some(shard) = found.shard.as_ref().filter(|_| !found.runs.is_empty()) {
-            return Some((shard.try_read(&found.runs, slots_of(read))?, Source::Cache(shard.clone())));
-        }
-        let (request, salt) = self.store.try_read_journal(read.piece, slots_of(read))?;
-        if found.shard.is_some() {
-            self.note_journaled(read, slots_of(read));
-        }
-        Some((request, Source::Journal(salt)))
+fn reply(responder: Responder<Read>, outcome: Result<(Bytes, Served), NodeError>) {
+    match outcome {
+        Ok((slots, served)) => responder.reply_with(Ok(served), slots),
+        Err(error) => responder.reply(Err(error)),
     }
 }

@@ -15,7 +15,7 @@ pub use direct::DirectRead;
 use weir_cache::{Reserved, Runs, Wanted};
 use weir_core::slot::{self, MAX_EXTENT_SLOTS};
 use weir_device::Priority;
-use weir_host::Host;
+use weir_host::{Host, Instant};
 use weir_wire::node::{Class, Flow, MAX_CALL_SLOTS, NodeError, Prefetch, Read, Served};
 
 use crate::cache::{FlashCache, Shard};
@@ -85,28 +85,33 @@ pub async fn first_damaged(host: &Host, slots: &Bytes) -> Option<usize> {
 
 impl Reader<'_> {
     pub async fn read(&self, read: Read) -> Result<(Bytes, Served), NodeError> {
-        self.read_found(read, is_valid(&read).then(|| self.find(&read))).await
+        if !is_valid(&read) {
+            return Err(NodeError::Invalid);
+        }
+        self.read_found(read, self.find(&read)).await
     }
 
-    /// Nothing has been `found` for a read that is not valid.
-    async fn read_found(&self, read: Read, found: Option<Found>) -> Result<(Bytes, Served), NodeError> {
+    async fn read_found(&self, read: Read, found: Found) -> Result<(Bytes, Served), NodeError> {
         let arrived = self.host.now();
-        let found = self.wait_for_fills(&read, found.ok_or(NodeError::Invalid)?).await;
+        let found = self.wait_for_fills(&read, found).await;
         // If a read that has waited still needs the spindle, its slots are so hot that more clients ask for
         // them the longer it takes. So it gets a quiet flow's priority, and the read that it has waited for
         // shares its seek.
         let flow = Flow { is_quiet: read.flow.is_quiet || found.has_waited, ..read.flow };
-        let read = Read { flow, ..read };
-        let plan = self.plan(read, found);
+        self.read_planned(&self.plan(Read { flow, ..read }, found), arrived).await
+    }
+
+    async fn read_planned(&self, plan: &Plan, arrived: Instant) -> Result<(Bytes, Served), NodeError> {
+        let read = plan.read;
         let fetched = if plan.stored.is_empty() && read.count > 0 {
             Ok(Bytes::new())
         } else {
             let fetched =
                 Box::pin(self.store.read(read.piece, plan.fetched.clone(), priority_of(&read))).await;
-            self.promote(&plan, fetched.as_ref().ok());
+            self.promote(plan, fetched.as_ref().ok());
             fetched
         };
-        let slots = self.answer(&plan, fetched).await?;
+        let slots = self.answer(plan, fetched).await?;
         Ok((slots, self.served(&read, plan.is_miss, self.host.now() - arrived)))
     }
 
@@ -120,13 +125,6 @@ impl Reader<'_> {
     fn count(&self, read: &Read, is_miss: bool) {
         if read.class == Class::Client {
             if is_miss { &self.cache.misses } else { &self.cache.hits }.update(|count| count + 1);
-        }
-    }
-
-    /// Remembers the heat of those of a read's slots that are in the journal.
-    fn note_journaled(&self, read: &Read, slots: Range<u32>) {
-        if let Some(promotion) = read.promotion {
-            self.cache.note_journaled(read.piece, slots.start, slots.map(|_| promotion.heat));
         }
     }
 
@@ -210,7 +208,8 @@ impl Reader<'_> {
         plan.is_miss |= needs_spindle;
         let promotion = read.promotion.filter(|_| matches!(read.class, Class::Client | Class::Warming));
         let (Some(promotion), Some(shard)) = (promotion, &plan.shard) else { return };
-        self.note_journaled(read, stored.start.max(destaged)..stored.end);
+        let journaled = stored.start.max(destaged)..stored.end;
+        self.cache.note_journaled(read.piece, journaled.start, journaled.map(|_| promotion.heat));
         if !needs_spindle || !self.cache.benefit.borrow_mut().allow_promotion(self.host.now()) {
             return;
         }

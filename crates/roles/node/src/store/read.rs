@@ -56,11 +56,11 @@ impl Store {
         damaged.map_or(Ok(slots), |at| Err(NodeError::Damaged { at }))
     }
 
-    /// Starts a client's read, if the slots lie together in the journal and its device has room for it.
-    pub fn try_read_journal(&self, piece: PieceId, slots: Range<u32>) -> Option<(DirectRequest, Salt)> {
+    /// Starts a client's read, if the slots lie together on one device and that has room for it.
+    pub fn try_read(&self, piece: PieceId, slots: Range<u32>) -> Option<(DirectRequest, Salt)> {
         let plan = self.plan(piece, slots).ok()?;
         let [Part { disk: Some(disk), offset, bytes }] = &plan[..] else { return None };
-        let device = disk.for_reading().ok().filter(|_| disk.tier == Tier::Flash)?;
+        let device = disk.for_reading().ok()?;
         Some((device.try_read(Class::Client, *offset, *bytes)?, self.salt()))
     }
 

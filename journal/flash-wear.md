@@ -1,0 +1,51 @@
+# Flash wore out
+
+With 3 copies, flash took 10.1 bytes for each byte of 4 KiB writes, and 7.3 for writes of 17 KiB. That is 2 to 6 drive writes a day at half of the main job's peak.
+`scenario flash-wear` allows 5 and 3.5, of which the copies themselves take 3.01.
+
+## Where the bytes went
+
+We expected commits to be nearly all of it, since each takes a page of padding and a receipt. A trace of the writes at 17 KiB showed otherwise: of 409,000 pages, the cache took 153,000 and receipts 6,000.
+And with commits and the cache mended, the scenario still showed 5.8 and 4.5. The rest was compaction, on nodes whose spindles were 3 to 10% busy.
+
+| Change | Why |
+|---|---|
+| A busy node gathers appends for up to 3 ms | They share the two pages |
+| Reads must pay for the caching of blocks that were only written | Without reads the probes have no evidence, so every write went to flash a second time, for ever |
+| While compaction is needed, each spindle has a *spare round* of destaging twice a second | A slow volume's slots were moved at each lap of the journal, to save a seek that nobody needed |
+
+## What each gained
+
+These are one simulated node's bytes for each byte, times three, from `tests/node/wear.rs`: 36 volumes, 2,100 appends a second, and the scenario's disks. Each row differs from the first in one thing, unless it says otherwise.
+
+| | 4 KiB | 17 KiB |
+|---|---|---|
+| **As built** | **4.11** | **3.42** |
+| Gathering for 2 ms | 4.58 | 3.55 |
+| Gathering for 1.5 ms | 5.04 | 3.64 |
+| A spare round every 800 ms | 4.08 | 3.99 |
+| Spare rounds take only pieces near the best score, as other rounds do | 4.09 | 3.63 |
+| That, every 250 ms | 4.15 | 3.36 |
+| That, without gathering | 8.91 | 4.72 |
+| No spare rounds | 4.78 | 5.50 |
+
+So 3 ms is the shortest wait that was tried and meets both limits. The cache's rule was measured on real processes, where the cache's pages in that trace fell from 153,000 to 25,000 with a first, more generous credit.
+
+The first spare rounds passed the scenario on a busy machine, at 3.46. That was luck: late wake-ups had made the commits larger. The simulator showed that a quiet machine would fail.
+
+## Who must not wait
+
+Gathering costs each write of a busy node about 1.5 ms, and the slowest of three copies more. Guests that wait for each write would lose most of their rate, so:
+
+- The busiest volume does not count towards being busy. A database beside a few idle guests is never held.
+- A node goes on once a third of its active volumes are waiting. If all guests wait, each for one of three copies, some node has that many.
+
+A database on a node that is busy with others does wait. That is the price of the limit.
+
+## Not built
+
+| Option | Why not |
+|---|---|
+| The next frame as the receipt | It saves a page for each commit, but [damage in one place could then hide a loss](one-durable-step.md), and a write would wait for two commits |
+| Long writes past the journal | The scenario's longest is 64 KiB, which would wait for two seeks, and the limit on latency is 20 ms. Streams of 1 MiB still cost 3.4 |
+| Separate segments for moved slots | A change of format. A journal of true size is so large that slots leave it by age, before any compaction |
