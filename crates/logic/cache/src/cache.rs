@@ -295,6 +295,10 @@ impl Cache {
             let Some(victim) = victim.filter(|victim| rules.may_evict(candidate, victim)) else {
                 return false;
             };
+            // Runs that are filling are no victims. If they are much of a small cache, the coldest other may be hot.
+            if !is_read && victim.origin == Origin::Read && self.filling_slots > self.slots / 8 {
+                return false;
+            }
             self.index.remove(victim.piece, victim.indices());
             evicted += victim.slots;
         }

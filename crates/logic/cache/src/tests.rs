@@ -148,6 +148,15 @@ fn without_reads_writes_fill_the_cache_only_once() {
 }
 
 #[test]
+fn a_burst_of_writes_that_is_larger_than_the_cache_leaves_what_is_hot() {
+    let mut cache = cache(8);
+    assert!(offer(&mut cache, PIECE, 0, Heat::of_reads(16)));
+    let reserved = cache.offer(PieceId(9), 0, &[Heat::UNREAD; 16 * GRANULE as usize]);
+    assert!(fill(&mut cache, reserved));
+    assert_eq!(cache.find(PIECE, 0..GRANULE).len(), 1);
+}
+
+#[test]
 fn a_large_write_takes_free_room_but_evicts_nothing() {
     let mut cache = cache(100);
     assert_eq!((0..200).filter(|&granule| offer(&mut cache, PIECE, granule, Heat::BULK)).count(), 96);
