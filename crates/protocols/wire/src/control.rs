@@ -387,9 +387,15 @@ pub struct Space {
     pub is_overfilled: Added<9, bool>,
     /// The stripes of these policies are not written, so cleaning one turns what is live in it into copies.
     pub useless_stripes: Added<9, StripedPolicies>,
+    /// This rises from 0, where room begins to be tight, to 1, where all writes wait for the cleaners.
+    pub crowding: Added<10, f32>,
 }
 
 impl Space {
+    pub fn crowding(&self) -> f32 {
+        self.crowding.get().copied().unwrap_or(0.0)
+    }
+
     /// Returns what gateways must hear of as soon as it changes.
     pub fn urgent_part(&self) -> ([WriteAdmission; 2], bool, bool) {
         (self.write_admission, self.under_pressure, self.refuses_shared_trims.get() == Some(&true))

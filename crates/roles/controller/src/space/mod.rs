@@ -107,6 +107,7 @@ impl SpaceAccounts {
                 refuses_shared_trims: Default::default(),
                 is_overfilled: Default::default(),
                 useless_stripes: Default::default(),
+                crowding: Default::default(),
             },
             settings: Settings {
                 cluster_version: ClusterVersion::default(),

@@ -68,6 +68,7 @@ impl CellClient {
             refuses_shared_trims: Default::default(),
             is_overfilled: Default::default(),
             useless_stripes: Default::default(),
+            crowding: Default::default(),
         };
         Self {
             latency: LatencyRecorder::new(host),

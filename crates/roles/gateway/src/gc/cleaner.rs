@@ -1,7 +1,7 @@
-//! One round of cleaning: copy the victims' live blocks into one new extent, and point the map at it.
+//! One round of cleaning: copy the live blocks of each group of victims into a new extent, and point the map at it.
 //!
 //! The moves are in no log. Until a checkpoint commits them, a crash leaves the victims as they were, and the
-//! new extent as garbage.
+//! new extents as garbage.
 
 use std::cell::{Cell, RefCell};
 use std::collections::{BTreeMap, BTreeSet};
@@ -11,8 +11,8 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, select};
-use futures::{StreamExt, stream};
+use futures::future::{Either, join_all, select};
+use futures::{Stream, StreamExt, stream};
 use weir_core::slot::{BLOCK_BYTES, MAX_EXTENT_SLOTS};
 use weir_core::{ExtentNumber, Heat};
 use weir_host::Instant;
@@ -20,21 +20,18 @@ use weir_wire::control::Purpose;
 use weir_wire::node::Class;
 
 use super::Checkpointer;
-use super::output::Output;
-use super::victims::{Candidate, by_output};
+use super::output::{Output, RUN_SLOTS};
+use super::victims::{Candidate, Group, by_output};
 use crate::error::IoError;
 use crate::extents::{Extents, Location, OpenError};
-use crate::fetch::{ExtentReader, ReadOptions, SLICE_SLOTS};
+use crate::fetch::{ExtentReader, Failure, ReadOptions, SLICE_SLOTS};
 use crate::log::Record;
 use crate::map::{Move, OutOfReach, PagedMap, page};
 use crate::ownership::Ownership;
 use crate::read::Reader;
 use crate::scheduler::{self, Permit, Scheduler, Urgency};
 
-const READS_AT_ONCE: usize = 4;
-/// Survivors, which are the live blocks of the victims, are gathered to about this many, and sorted by address,
-/// before they are written.
-const BATCH_SLOTS: usize = 1024;
+const SLICES_AT_ONCE: usize = (RUN_SLOTS / SLICE_SLOTS) as usize;
 const ADOPTIONS_AT_ONCE: usize = 512;
 /// Clients' requests go first after this many slots have been looked at or copied, which takes about 50 µs.
 pub(super) const SLOTS_PER_STEP: u32 = 64;
@@ -58,6 +55,9 @@ pub struct Cleaner {
     /// Whether a round has met a slot that a lost page may refer to. From then on, victims are read before they are copied.
     has_met_lost_page: Cell<bool>,
 }
+
+/// A victim, and what was read of one of its slices.
+type Slice = (ExtentNumber, Result<Vec<(Location, Bytes)>, Failure>);
 
 struct Survivor {
     block: u64,
@@ -97,6 +97,7 @@ struct Round<'a> {
     age: Duration,
     /// The victims are kept by snapshots, so the round frees nothing.
     is_copying_out: bool,
+    /// Survivors are the live blocks of the victims. A run of them is gathered, and sorted by address.
     batch: Vec<Survivor>,
     output: Option<Output>,
     /// The blocks that have been copied, each with whether it may be on flash.
@@ -158,12 +159,18 @@ impl Cleaner {
     /// anything was done before it: the room that the rest lacks may be what the checkpoint gives back.
     pub(super) async fn clean(
         &self,
-        victims: &[Candidate],
+        groups: &[Group],
         most_slots: u32,
         is_behind: bool,
     ) -> Result<bool, IoError> {
         self.is_behind.set(is_behind);
         self.too_many_slots.take();
+        let has_begun = all_at_once(groups.iter().map(|group| self.clean_group(group, most_slots))).await?;
+        self.too_many_slots.update(|slots| slots.filter(|_| !has_begun));
+        Ok(has_begun)
+    }
+
+    async fn clean_group(&self, victims: &[Candidate], most_slots: u32) -> Result<bool, IoError> {
         let (mut runs, mut has_begun) = (by_output(victims, most_slots).into_iter().peekable(), false);
         while let Some(run) = runs.peek() {
             match self.fill_extent(run, most_slots).await? {
@@ -173,13 +180,12 @@ impl Cleaner {
             }
             has_begun = true;
         }
-        self.too_many_slots.update(|slots| slots.filter(|_| !has_begun));
         Ok(has_begun)
     }
 
     async fn fill_extent(&self, victims: &[Candidate], most_slots: u32) -> Result<Filled, IoError> {
-        let Some(_permit) = self.wait_for_permit().await? else { return Ok(Filled::Nothing) };
         let slots_to_come: u32 = victims.iter().map(Candidate::live_slots).sum();
+        let Some(_permit) = self.wait_for_permit(slots_to_come).await? else { return Ok(Filled::Nothing) };
         let age = victims
             .iter()
             .map(|victim| victim.age.mul_f64(f64::from(victim.live_slots()) / f64::from(slots_to_come)))
@@ -200,18 +206,7 @@ impl Cleaner {
         };
         let copied = round.copy(victims).await;
         if let Some(output) = &round.output {
-            let slots = if copied.is_ok() { output.slots() } else { 0 };
-            self.extents.seal(&[(output.number, slots)]).await?;
-            if slots > 0 {
-                let adopted = round.adopt().await;
-                let written_at = Instant(self.ownership.host.now().0.saturating_sub(age.as_nanos() as u64));
-                self.extents.set_written_at(output.number, written_at);
-                // Only now may a checkpoint take its lack of usage to mean that it is dead.
-                self.extents.mark_sealed(output.number);
-                if let Err(Stop::Closed) = adopted {
-                    return Err(IoError::Closed);
-                }
-            }
+            self.conclude(output, if copied.is_ok() { &round.moves } else { &[] }, age).await?;
         }
         if !round.in_doubt.is_empty() {
             self.has_met_lost_page.update(|has_met| has_met || !round.lost_pages.borrow().is_empty());
@@ -236,15 +231,93 @@ impl Cleaner {
         }
     }
 
+    /// Seals an output that has a slot for each of the `moves`, and points the map at them. Without any, it is deleted.
+    pub(super) async fn conclude(
+        &self,
+        output: &Output,
+        moves: &[(Move, bool)],
+        age: Duration,
+    ) -> Result<(), IoError> {
+        self.extents.seal(&[(output.number, moves.len() as u32)]).await?;
+        if moves.is_empty() {
+            return Ok(());
+        }
+        assert_eq!(output.slots() as usize, moves.len(), "each slot of an output is a moved block");
+        let adopted = self.adopt(moves).await;
+        let written_at = Instant(self.ownership.host.now().0.saturating_sub(age.as_nanos() as u64));
+        self.extents.set_written_at(output.number, written_at);
+        // Only now may a checkpoint take its lack of usage to mean that it is dead.
+        self.extents.mark_sealed(output.number);
+        if let Err(Stop::Closed) = adopted { Err(IoError::Closed) } else { Ok(()) }
+    }
+
+    async fn adopt(&self, moves: &[(Move, bool)]) -> Result<(), Stop> {
+        let at_once = if self.ownership.host.buggify() { moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
+        for (nth, moves) in moves.chunks(at_once).enumerate() {
+            if nth > 0 {
+                self.checkpointer.checkpoint_if_due().await?;
+            }
+            // The summary says where a deferred block is, even if it has been written again since it was copied.
+            let blocks = moves.iter().map(|(moved, _)| moved.block..moved.block + 1);
+            let blocks = Vec::from_iter(blocks.filter(|it| !self.map.borrow().is_deferred(it.start)));
+            let _pins = self.unless_cut(self.map.pin_each(blocks.into_iter())).await??;
+            for &(moved, may_be_on_flash) in moves {
+                let adopted = self.map.borrow_mut().adopt(moved);
+                if adopted && self.map.borrow().is_deferred(moved.block) {
+                    // No page has changed, and yet the last checkpoint is out of date.
+                    self.checkpointer.note_records(1);
+                }
+                if may_be_on_flash {
+                    self.extent_reader.invalidate(if adopted { moved.from } else { moved.to }, None);
+                }
+            }
+        }
+        self.ownership.cell.counters.borrow_mut().cleaned_bytes += (moves.len() * BLOCK_BYTES) as u64;
+        Ok(())
+    }
+
+    /// Reads the slices, and yields them in order. Those of one run are asked for together, so that each spindle serves
+    /// its part with one seek.
+    fn read<'a>(&'a self, slices: &'a [(Location, u32)]) -> impl Stream<Item = Slice> + Unpin + 'a {
+        let of_victims = slices.chunk_by(|one, next| one.0.extent() == next.0.extent());
+        let mut runs = Vec::<Vec<(Location, u32)>>::new();
+        for together in of_victims.flat_map(|slices| slices.chunks(SLICES_AT_ONCE)) {
+            match runs.last_mut().filter(|run| run.len() + together.len() <= SLICES_AT_ONCE) {
+                Some(run) => run.extend(together),
+                None => runs.push(together.to_vec()),
+            }
+        }
+        Box::pin(stream::iter(runs).then(|run| self.read_run(run)).flat_map(stream::iter))
+    }
+
+    async fn read_run(&self, mut slices: Vec<(Location, u32)>) -> Vec<Slice> {
+        slices.retain(|(first, _)| self.live_slots(first.extent()) > 0);
+        let cost = slices.iter().map(|&(_, count)| count.min(SLICE_SLOTS)).sum();
+        let _permit = self.scheduler.admit(scheduler::Class::CleaningRead, cost, self.urgency()).await;
+        let read = async |(first, count): (Location, u32)| {
+            let options = ReadOptions::plain(Class::Background);
+            (first.extent(), self.extent_reader.fetch_remaining(first, count, options).await)
+        };
+        let mut fetched = join_all(slices.into_iter().map(read)).await;
+        // Another group's checkpoint may have deleted a victim whose last block has been overwritten.
+        fetched.retain(|&(victim, _)| self.live_slots(victim) > 0);
+        fetched
+    }
+
+    fn live_slots(&self, extent: ExtentNumber) -> u32 {
+        self.map.borrow().summary().usage.live_bytes(extent).div_ceil(BLOCK_BYTES as u64) as u32
+    }
+
     /// Every long wait of a round goes through this, except for a checkpoint and for calls to the controller.
     async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Result<T, Stop> {
         self.checkpointer.cut_priority.unless_cut(work).await.ok_or(Stop::Failed)
     }
 
-    /// Waits for the scheduler's permit. Returns `None` if a cut is waiting.
-    async fn wait_for_permit(&self) -> Result<Option<Permit<'_>>, IoError> {
+    /// Waits for the scheduler's permit to move so many slots. Returns `None` if a cut is waiting.
+    pub(super) async fn wait_for_permit(&self, slots: u32) -> Result<Option<Permit<'_>>, IoError> {
         let checkpointer = &self.checkpointer;
-        let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, 1, self.urgency()));
+        let cost = if slots > RUN_SLOTS / 2 { 2 } else { 1 };
+        let mut permit = pin!(self.scheduler.admit(scheduler::Class::Cleaning, cost, self.urgency()));
         loop {
             let is_due = pin!(checkpointer.wakeup.until(|| checkpointer.is_due()));
             match self.unless_cut(select(&mut permit, is_due)).await {
@@ -290,10 +363,7 @@ impl Cleaner {
 impl Round<'_> {
     async fn copy(&mut self, victims: &[Candidate]) -> Result<(), Stop> {
         let cleaner = self.cleaner;
-        let live_slots = |extent| {
-            cleaner.map.borrow().summary().usage.live_bytes(extent).div_ceil(BLOCK_BYTES as u64) as u32
-        };
-        let holds_anything = |(first, _): &(Location, u32)| live_slots(first.extent()) > 0;
+        let live_slots = |extent| cleaner.live_slots(extent);
         let mut slices = Vec::new();
         for victim in victims {
             match cleaner.unless_cut(cleaner.extent_reader.slices_of(victim.number)).await? {
@@ -301,12 +371,6 @@ impl Round<'_> {
                 Err(_) => return Err(cleaner.give_up_reading(victim.number).await),
             }
         }
-        let read = async |(first, count): (Location, u32)| {
-            let (cost, options) = (count.min(SLICE_SLOTS), ReadOptions::plain(Class::Background));
-            let _permit =
-                cleaner.scheduler.admit(scheduler::Class::CleaningRead, cost, cleaner.urgency()).await;
-            (first.extent(), cleaner.extent_reader.fetch_remaining(first, count, options).await)
-        };
         let mut victims = Vec::from_iter(victims.iter().map(|victim| victim.number));
         let is_overcounted = cleaner.map.borrow().summary().is_overcounted();
         let has_lost_slot = |victim| cleaner.extents.has_lost(Location::new(victim, 0), MAX_EXTENT_SLOTS);
@@ -314,29 +378,29 @@ impl Round<'_> {
         if cleaner.has_met_lost_page.get() || !self.in_doubt.is_empty() {
             // Copies out of a victim that a lost page keeps alive would take room and free none.
             let mut survivors = BTreeMap::<ExtentNumber, u32>::new();
-            for slice in slices.iter().copied().filter(holds_anything) {
-                let (victim, fetched) = cleaner.unless_cut(read(slice)).await?;
+            let mut read = cleaner.read(&slices);
+            while let Some((victim, fetched)) = cleaner.unless_cut(read.next()).await? {
                 let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
                 cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
                 *survivors.entry(victim).or_default() += std::mem::take(&mut self.batch).len() as u32;
                 cleaner.map.check_sound()?;
                 cleaner.checkpointer.checkpoint_if_due().await?;
             }
+            drop(read);
             victims.retain(|it| !self.in_doubt.contains(it) || survivors.get(it) >= Some(&live_slots(*it)));
             slices.retain(|(first, _)| victims.contains(&first.extent()));
         }
         let with_live_slots = victims.into_iter().map(|victim| (victim, live_slots(victim)));
         self.victims = with_live_slots.filter(|&(_, slots)| slots > 0).collect();
         self.slots_to_come = self.victims.iter().map(|&(_, slots)| slots).sum();
-        let slices = slices.into_iter().filter(holds_anything);
-        let mut slices = stream::iter(slices).map(read).buffered(READS_AT_ONCE);
+        let mut slices = cleaner.read(&slices);
         while let Some((victim, fetched)) = cleaner.unless_cut(slices.next()).await? {
             if !self.takes(victim) {
                 break;
             }
             let Ok(slots) = fetched else { return Err(cleaner.give_up_reading(victim).await) };
             cleaner.unless_cut(self.find_survivors(victim, slots)).await??;
-            if self.batch.len() >= BATCH_SLOTS {
+            if self.batch.len() >= RUN_SLOTS as usize || cleaner.ownership.host.buggify() {
                 self.write_batch().await?;
             }
             cleaner.map.check_sound()?;
@@ -484,31 +548,12 @@ impl Round<'_> {
         }
         Ok(())
     }
+}
 
-    async fn adopt(&self) -> Result<(), Stop> {
-        let cleaner = self.cleaner;
-        let at_once =
-            if cleaner.ownership.host.buggify() { self.moves.len() / 2 + 1 } else { ADOPTIONS_AT_ONCE };
-        for (nth, moves) in self.moves.chunks(at_once).enumerate() {
-            if nth > 0 {
-                cleaner.checkpointer.checkpoint_if_due().await?;
-            }
-            // The summary says where a deferred block is, even if it has been written again since it was copied.
-            let blocks = moves.iter().map(|(moved, _)| moved.block..moved.block + 1);
-            let blocks = Vec::from_iter(blocks.filter(|it| !cleaner.map.borrow().is_deferred(it.start)));
-            let _pins = cleaner.unless_cut(cleaner.map.pin_each(blocks.into_iter())).await??;
-            for &(moved, may_be_on_flash) in moves {
-                let adopted = cleaner.map.borrow_mut().adopt(moved);
-                if adopted && cleaner.map.borrow().is_deferred(moved.block) {
-                    // No page has changed, and yet the last checkpoint is out of date.
-                    cleaner.checkpointer.note_records(1);
-                }
-                if may_be_on_flash {
-                    cleaner.extent_reader.invalidate(if adopted { moved.from } else { moved.to }, None);
-                }
-            }
-        }
-        cleaner.ownership.cell.counters.borrow_mut().cleaned_bytes += (self.moves.len() * BLOCK_BYTES) as u64;
-        Ok(())
-    }
+/// Returns whether any part of the work has done something. No part is dropped when another fails, since it may be in
+/// the middle of a checkpoint.
+async fn all_at_once(
+    parts: impl Iterator<Item = impl Future<Output = Result<bool, IoError>>>,
+) -> Result<bool, IoError> {
+    join_all(parts).await.into_iter().try_fold(false, |any, done| Ok(done? || any))
 }

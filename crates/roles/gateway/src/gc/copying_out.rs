@@ -52,7 +52,7 @@ impl Collector {
             false => Some(self.scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),
         };
         let victims = first_round(shared, OUTPUTS_PER_ROUND * most_slots);
-        if !self.cleaner.clean(&victims, most_slots, false).await? {
+        if !self.cleaner.clean(&[victims], most_slots, false).await? {
             return Ok(Step::Failed);
         }
         self.checkpointer.checkpoint().await?;

@@ -4,7 +4,7 @@
 //! [`victims`], has the [`cleaner`] move what is live in them, and deletes them with a [`checkpoint`]. It does so
 //! only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and [goes before
 //! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
-//! keep by [`copying_out`].
+//! keep by [`copying_out`]. A volume that makes garbage faster than it is cleaned is held to a [`pace`].
 
 mod accounting;
 mod barrier;
@@ -15,6 +15,7 @@ mod cut_priority;
 mod cutter;
 mod merging;
 mod output;
+mod pace;
 mod signing;
 mod squeeze_plan;
 mod squeezer;
@@ -28,9 +29,10 @@ pub use accounting::Accounting;
 pub use checkpoint::Checkpointer;
 pub use cleaner::Cleaner;
 pub use cutter::Cutter;
+pub use pace::WritePace;
 pub use signing::sign;
 pub use squeezer::Squeezer;
-use victims::GcParams;
+use victims::{Candidate, GcParams};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Instant;
 
@@ -70,6 +72,7 @@ pub struct Collector {
     checkpointer: Rc<Checkpointer>,
     cleaner: Cleaner,
     scheduler: Rc<Scheduler>,
+    pub write_pace: WritePace,
     has_nothing_due: Cell<bool>,
     is_review_wanted: Cell<bool>,
     was_at_rest: Cell<bool>,
@@ -98,6 +101,7 @@ impl Collector {
             checkpointer: cleaner.checkpointer.clone(),
             scheduler: cleaner.scheduler.clone(),
             cleaner,
+            write_pace: WritePace::default(),
             has_nothing_due: Cell::new(false),
             is_review_wanted: Cell::new(false),
             was_at_rest: Cell::new(false),
@@ -134,6 +138,7 @@ impl Collector {
                 Step::Failed => AFTER_A_FAILURE,
                 Step::NothingDue => {
                     self.has_nothing_due.set(true);
+                    self.write_pace.set_overrun(0.0);
                     wakeup.woken().await;
                     BETWEEN_LOOKS
                 }
@@ -196,6 +201,7 @@ impl Collector {
             cold_after: self.rest_after(),
             small_slots: space.small_extent_slots,
             most_slots: cell.settings().max_extent_slots,
+            is_room_short: space.under_pressure,
         }
     }
 
@@ -208,7 +214,8 @@ impl Collector {
         let (host, space) = (&self.ownership.host, self.ownership.cell.space());
         let (mut candidates, stats) = self.accounting.measure();
         self.next_look_at.set(host.now() + BETWEEN_LOOKS_PER_EXTENT * candidates.len() as u32);
-        let params = self.params(stats.live);
+        let (params, overrun) = (self.params(stats.live), stats.overrun(self.share_of_allowance()));
+        self.write_pace.set_overrun(overrun);
 
         candidates.retain(|extent| !self.cleaner.is_put_off(extent));
         if space.is_overfilled.get() == Some(&true) {
@@ -247,10 +254,12 @@ impl Collector {
                 true => Some(self.scheduler.admit(Class::Compaction, 1, Urgency::CanWait).await),
                 false => None,
             };
-            let is_behind = stats.has_overrun(self.share_of_allowance());
-            if !self.cleaner.clean(&victims, params.most_slots, is_behind).await? {
+            let began = host.now();
+            if !self.cleaner.clean(&victims, params.most_slots, overrun >= 1.0).await? {
                 return Ok(Step::Failed);
             }
+            let freed_slots = victims.iter().flatten().map(Candidate::dead_slots).sum();
+            self.write_pace.note_round(host.now() - began, freed_slots);
         }
         self.checkpointer.checkpoint().await?;
         if !self.is_at_rest() {

@@ -1,16 +1,20 @@
-//! Writes the cleaner's extent, a row at a time and straight to the slow tier, as copies or as a stripe.
+//! Writes the cleaner's extent, a few rows at a time and straight to the slow tier, as copies or as a stripe.
 
 use std::rc::Rc;
 
-use bytes::BytesMut;
+use bytes::{Bytes, BytesMut};
 use futures::future::try_join_all;
-use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme};
+use weir_core::{ExtentNumber, Geometry, Heat, Layout, PieceId, Scheme, Stripe};
 use weir_wire::control::{Extent, ExtentState};
-use weir_wire::node::{Class, Put};
+use weir_wire::node::{Class, MAX_CALL_SLOTS, Put};
 
 use crate::cell::Lane;
 use crate::cell::{Node, Nodes};
 use crate::extents::{Location, Signer};
+
+/// The cleaner reads and writes about this many slots at a time. That is 4 MiB of each piece of a 4+2 stripe, so a
+/// spindle spends a quarter of its time seeking.
+pub const RUN_SLOTS: u32 = 4 * MAX_CALL_SLOTS;
 
 /// A node refused its piece, or stopped answering.
 pub struct Unwritten;
@@ -22,6 +26,8 @@ pub struct Output {
     pieces: Vec<(PieceId, Rc<Node>)>,
     capacity_slots: u32,
     written_slots: u32,
+    /// The slots that have not been sent are in these, and in the `row` after them.
+    full_rows: Vec<Bytes>,
     row: BytesMut,
     heat: Vec<Heat>,
 }
@@ -47,6 +53,7 @@ impl Output {
             pieces: layout.pieces().iter().map(|piece| (piece.id, nodes.get(piece.node))).collect(),
             capacity_slots,
             written_slots: 0,
+            full_rows: Vec::new(),
             row: BytesMut::new(),
             heat: Vec::new(),
         }
@@ -62,9 +69,17 @@ impl Output {
 
     pub async fn push(&mut self, slot: &[u8], heat: Heat) -> Result<Location, Unwritten> {
         // A full row waits for the next slot, because the last row must be sent as the last.
-        let row_slots = self.scheme.data_pieces() * Geometry::UNIT_SLOTS as usize;
-        if self.heat.len() == row_slots {
-            self.write_row(false).await?;
+        let row_slots = match self.scheme {
+            Scheme::Copies(_) => MAX_CALL_SLOTS as usize,
+            Scheme::Stripe(stripe) => stripe.data() * Geometry::UNIT_SLOTS as usize,
+        };
+        if self.row.len() == row_slots * slot.len() {
+            let unsent_slots = self.heat.len() as u32;
+            if unsent_slots >= RUN_SLOTS || self.scheme.piece_slots(unsent_slots) == MAX_CALL_SLOTS {
+                self.write_rows(false).await?;
+            } else {
+                self.full_rows.push(std::mem::take(&mut self.row).freeze());
+            }
         }
         if self.row.is_empty() {
             // Growing the row step by step would copy it again and again.
@@ -80,34 +95,36 @@ impl Output {
         Ok(at)
     }
 
-    /// Writes the last row, and returns once every piece is durable.
+    /// Writes the last rows, and returns once every piece is durable.
     pub async fn finish(&mut self) -> Result<(), Unwritten> {
-        self.write_row(true).await
+        self.write_rows(true).await
     }
 
-    async fn write_row(&mut self, last: bool) -> Result<(), Unwritten> {
-        let (row, heat) = (self.row.split().freeze(), std::mem::take(&mut self.heat));
-        let unit_slots = heat.len().div_ceil(self.scheme.data_pieces());
-        let (units, first_reader) = match self.scheme {
+    async fn write_rows(&mut self, last: bool) -> Result<(), Unwritten> {
+        let (row, heat) = (std::mem::take(&mut self.row).freeze(), std::mem::take(&mut self.heat));
+        let mut heats = vec![Vec::new(); self.pieces.len()];
+        let parts = match self.scheme {
             Scheme::Copies(copies) => {
                 let nearest = (0..self.pieces.len()).min_by_key(|&index| self.pieces[index].1.rank());
-                (vec![row; copies.into()], nearest.unwrap_or(0))
+                heats[nearest.unwrap_or(0)].clone_from(&heat);
+                vec![row; copies.into()]
             }
             Scheme::Stripe(stripe) => {
-                let host = self.pieces[0].1.host();
-                (host.offload_if_large(row.len(), move || weir_erasure::cut_row(stripe, row)).await, 0)
+                let geometry = Geometry::new(stripe, heat.len() as u32);
+                for (piece, own) in heats.iter_mut().enumerate().take(stripe.data()) {
+                    let slots = (0..geometry.piece_slots()).map(|at| geometry.extent_slot(piece, at));
+                    own.extend(slots.map(|slot| slot.map_or(Heat::COLD, |slot| heat[slot as usize])));
+                }
+                let mut rows = std::mem::take(&mut self.full_rows);
+                rows.push(row);
+                let (host, bytes) = (self.pieces[0].1.host(), rows.iter().map(Bytes::len).sum());
+                host.offload_if_large(bytes, move || cut_rows(stripe, rows)).await
             }
         };
         let (capacity_slots, at) =
             (self.scheme.piece_slots(self.capacity_slots), self.scheme.piece_slots(self.written_slots));
-        let put = async |(index, ((piece, node), unit)): (usize, (&(PieceId, Rc<Node>), _))| {
-            let own = index.checked_sub(first_reader).and_then(|nth| heat.chunks(unit_slots.max(1)).nth(nth));
-            let mut heat = own
-                .filter(|own| own.iter().any(|&heat| heat > Heat::COLD))
-                .map_or(Vec::new(), <[Heat]>::to_vec);
-            if !heat.is_empty() {
-                heat.resize(unit_slots, Heat::COLD);
-            }
+        let put = async |((piece, node), (unit, heat)): (&(PieceId, Rc<Node>), (Bytes, Vec<Heat>))| {
+            let heat = if heat.iter().any(|&heat| heat > Heat::COLD) { heat } else { Vec::new() };
             let put = Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat };
             match node.while_responsive(node.call_in(Lane::Bulk, &put, unit)).await {
                 Some(Ok((Ok(()), _))) => Ok(()),
@@ -118,8 +135,18 @@ impl Output {
                 _ => Err(Unwritten),
             }
         };
-        try_join_all(self.pieces.iter().zip(units).enumerate().map(put)).await?;
+        try_join_all(self.pieces.iter().zip(parts.into_iter().zip(heats)).map(put)).await?;
         self.written_slots += heat.len() as u32;
         Ok(())
     }
+}
+
+/// Returns each piece's part of the rows.
+fn cut_rows(stripe: Stripe, rows: Vec<Bytes>) -> Vec<Bytes> {
+    let mut rows = Vec::from_iter(rows.into_iter().map(|row| weir_erasure::cut_row(stripe, row)));
+    if rows.len() == 1 {
+        return rows.remove(0);
+    }
+    let part = |piece: usize| Vec::from_iter(rows.iter().map(|units| &units[piece][..])).concat().into();
+    (0..stripe.width()).map(part).collect()
 }

@@ -14,6 +14,12 @@ const BLOCK: f64 = BLOCK_BYTES as f64;
 const FLOOR_SLOTS: f64 = 16.0;
 /// A round goes on beyond need until it has this much to write, since each piece of its output costs two seeks.
 const WORTHWHILE_SLOTS: u32 = 768;
+/// Where room is not short, it goes on to this much, but only with victims that are nearly as good as its first.
+const LONG_RUN_SLOTS: u32 = super::output::RUN_SLOTS;
+/// Data that has lasted long is likely to last longer. Survivors whose ages differ by more than this factor are kept apart.
+const AGE_RATIO: u32 = 4;
+/// A volume fills up to this many extents at once.
+pub const MAX_GROUPS: usize = 6;
 pub const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
 /// A volume that has this many small extents to merge does not wait for the scheduler's pacing.
@@ -45,7 +51,7 @@ impl Candidate {
         self.live_bytes.div_ceil(BLOCK_BYTES as u64) as u32
     }
 
-    fn dead_slots(&self) -> f64 {
+    pub fn dead_slots(&self) -> f64 {
         (self.slots - self.live_slots()).into()
     }
 
@@ -65,6 +71,10 @@ impl Candidate {
 
     pub fn is_dying(&self) -> bool {
         self.awaits_encoding && self.dead_share() >= DYING_SHARE
+    }
+
+    fn is_about_as_old_as(&self, other: &Self) -> bool {
+        self.age.max(other.age) <= self.age.min(other.age).max(Duration::from_secs(1)) * AGE_RATIO
     }
 
     /// Returns the space gained for each byte moved, weighted by how long it is likely to stay gained.
@@ -104,9 +114,10 @@ impl GcStats {
         self.scattered - allowance * self.live - self.floor
     }
 
-    /// Whether the cleaner has fallen so far behind that garbage takes room which the cell keeps for a loss.
-    pub fn has_overrun(&self, allowance: f64) -> bool {
-        self.excess(allowance * OVERRUN) > 0.0
+    /// Returns how far the cleaner has fallen behind. That is 0 within the `allowance`, and 1 once the garbage takes
+    /// room which the cell keeps for a loss.
+    pub fn overrun(&self, allowance: f64) -> f64 {
+        (self.excess(allowance) / ((OVERRUN - 1.0) * allowance * self.live).max(1.0)).clamp(0.0, 1.0)
     }
 
     pub fn reclaimable(&self) -> u64 {
@@ -124,54 +135,89 @@ pub struct GcParams {
     /// Extents of up to this size are merged.
     pub small_slots: u32,
     pub most_slots: u32,
+    /// Every output takes room until the round's checkpoint, so there is then only one, and no larger than it must be.
+    pub is_room_short: bool,
 }
 
-/// Returns the victims of one round, best first. There are none if no cleaning is due.
-pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec<Candidate> {
+/// Victims whose survivors are written together, best first. The groups of one round are cleaned at the same time.
+pub type Group = Vec<Candidate>;
+
+/// Returns the victims of one round. There are none if no cleaning is due.
+pub fn choose(candidates: &[Candidate], stats: GcStats, params: GcParams) -> Vec<Group> {
     let holding =
         || candidates.iter().copied().filter(|extent| extent.live_bytes > 0 && extent.gain() >= 0.0);
     let excess = stats.excess(params.allowance);
     if excess > 0.0 {
         // Some extent has at least the average share, so this always leaves one.
         let least = (params.allowance / (1.0 + params.allowance) / 2.0).max(LEAST_SHARE);
-        let victims = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, params);
-        return if_worth_a_round(victims);
+        let mut groups = best_first(holding().filter(|extent| extent.dead_share() >= least), excess, params);
+        groups.retain(|group| is_worth_a_round(group));
+        return groups;
     }
     let dying = best_first(holding().filter(|extent| params.at_rest && extent.is_dying()), f64::MAX, params);
     // The last summary looks dead, and cleaning its extent would only write it again into the next.
-    let dead_slots: f64 = dying.iter().map(Candidate::dead_slots).sum();
-    let frees_enough = dead_slots >= f64::from(stats.summary_slots) + FLOOR_SLOTS / 2.0;
-    if frees_enough { dying } else { merging::choose(holding(), params) }
+    let dead_slots: f64 = dying.iter().flatten().map(Candidate::dead_slots).sum();
+    if dead_slots >= f64::from(stats.summary_slots) + FLOOR_SLOTS / 2.0 {
+        return dying;
+    }
+    Vec::from_iter(Some(merging::choose(holding(), params)).filter(|small| !small.is_empty()))
 }
 
 /// Whether the `chosen` are only a few extents of a volume whose garbage is within its allowance.
-pub fn is_optional(chosen: &[Candidate], stats: GcStats, params: GcParams) -> bool {
-    stats.excess(params.allowance) <= 0.0 && (1..MANY_SMALL_EXTENTS).contains(&chosen.len())
+pub fn is_optional(chosen: &[Group], stats: GcStats, params: GcParams) -> bool {
+    stats.excess(params.allowance) <= 0.0
+        && chosen.first().is_some_and(|group| group.len() < MANY_SMALL_EXTENTS)
 }
 
-fn best_first(
-    eligible: impl Iterator<Item = Candidate>,
-    mut excess: f64,
-    params: GcParams,
-) -> Vec<Candidate> {
+/// The further the cleaner is behind, the more groups there are.
+fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, params: GcParams) -> Vec<Group> {
     let mut ranked: Vec<Candidate> = eligible.collect();
     ranked.sort_by(|a, b| b.cost_benefit().total_cmp(&a.cost_benefit()));
-    let (mut victims, mut slots) = (Vec::new(), 0);
-    for extent in ranked.into_iter().take(MAX_VICTIMS) {
-        let has_enough = excess <= 0.0 && slots >= WORTHWHILE_SLOTS;
-        // Garbage that is spread thinly takes several extents of output to pay for one checkpoint.
-        let outputs = if is_worth_a_round(&victims) { 1 } else { MAX_OUTPUTS };
-        if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * params.most_slots) {
-            break;
+    ranked.truncate(MAX_VICTIMS);
+    let (mut groups, most_groups) = (Vec::new(), if params.is_room_short { 1 } else { MAX_GROUPS });
+    while excess > 0.0 && groups.len() < most_groups && !ranked.is_empty() {
+        let mut group = Vec::from_iter(ranked.drain(..needed_victims(&ranked, excess, params)));
+        if !params.is_room_short {
+            top_up(&mut group, &mut ranked, excess, params);
         }
-        (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());
-        victims.push(extent);
+        excess -= group.iter().map(Candidate::raw_garbage).sum::<f64>();
+        groups.push(group);
     }
-    victims
+    groups
 }
 
-fn if_worth_a_round(victims: Vec<Candidate>) -> Vec<Candidate> {
-    if is_worth_a_round(&victims) { victims } else { Vec::new() }
+/// Returns how many of the best victims make the next group, whatever their ages.
+fn needed_victims(ranked: &[Candidate], mut excess: f64, params: GcParams) -> usize {
+    let mut slots = 0;
+    for (taken, extent) in ranked.iter().enumerate() {
+        // Garbage that is spread thinly takes several extents of output to pay for one checkpoint.
+        let is_worth_it = is_worth_a_round(&ranked[..taken]);
+        let outputs = if is_worth_it { 1 } else { MAX_OUTPUTS };
+        let has_enough =
+            slots >= WORTHWHILE_SLOTS && (excess <= 0.0 || (is_worth_it && !params.is_room_short));
+        if has_enough || (slots > 0 && slots + extent.live_slots() > outputs * params.most_slots) {
+            return taken;
+        }
+        (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());
+    }
+    ranked.len()
+}
+
+/// Moves those of the `ranked` into the group that are like its first victim, and that fit into its output.
+fn top_up(group: &mut Group, ranked: &mut Vec<Candidate>, mut excess: f64, params: GcParams) {
+    let (first, mut slots) = (group[0], group.iter().map(Candidate::live_slots).sum::<u32>());
+    // The other groups take their parts of the excess.
+    excess = excess / MAX_GROUPS as f64 - group.iter().map(Candidate::raw_garbage).sum::<f64>();
+    group.extend(ranked.extract_if(.., |extent| {
+        let is_taken = (slots < LONG_RUN_SLOTS || excess > 0.0)
+            && slots + extent.live_slots() <= params.most_slots
+            && extent.is_about_as_old_as(&first)
+            && extent.cost_benefit() >= first.cost_benefit() / 2.0;
+        if is_taken {
+            (slots, excess) = (slots + extent.live_slots(), excess - extent.raw_garbage());
+        }
+        is_taken
+    }));
 }
 
 fn is_worth_a_round(victims: &[Candidate]) -> bool {
@@ -198,10 +244,11 @@ pub fn by_output(victims: &[Candidate], most_slots: u32) -> Vec<&[Candidate]> {
 mod tests {
     use super::*;
 
-    fn chosen(extents: &[(u64, u64)], allowance: f64) -> Vec<u64> {
+    /// Takes the live slots and the age of each extent.
+    fn chosen(slots: u32, extents: &[(u64, u64)], allowance: f64, is_room_short: bool) -> Vec<Vec<u64>> {
         let extent = |(number, &(live_slots, age))| Candidate {
             number: ExtentNumber(number),
-            slots: 256,
+            slots,
             live_bytes: live_slots * BLOCK_BYTES as u64,
             expansion: 3.0,
             moved_expansion: 3.0,
@@ -214,27 +261,40 @@ mod tests {
             at_rest: false,
             cold_after: Duration::ZERO,
             small_slots: 64,
-            most_slots: 256,
+            most_slots: slots,
+            is_room_short,
         };
-        choose(&candidates, GcStats::of(&candidates, 3, 0), params)
-            .iter()
-            .map(|victim| victim.number.0)
-            .collect()
+        let groups = choose(&candidates, GcStats::of(&candidates, 3, 0), params);
+        groups.iter().map(|group| group.iter().map(|victim| victim.number.0).collect()).collect()
     }
 
     #[test]
     fn garbage_within_the_allowance_is_left_to_grow() {
-        assert_eq!(chosen(&[(128, 1), (256, 1), (0, 1)], 0.5), []);
+        assert!(chosen(256, &[(128, 1), (256, 1), (0, 1)], 0.5, false).is_empty());
     }
 
     #[test]
     fn an_old_extent_goes_before_a_young_one_that_is_a_little_emptier() {
-        assert_eq!(chosen(&[(100, 1), (250, 100), (130, 100)], 0.1), [2, 0]);
+        assert_eq!(chosen(256, &[(100, 1), (250, 100), (130, 100)], 0.1, false), [[2, 0]]);
     }
 
     #[test]
-    fn a_cleaner_is_behind_only_once_the_garbage_is_well_over_its_allowance() {
-        let with = |scattered| GcStats { live: 1000.0, scattered, ..GcStats::default() }.has_overrun(0.4);
-        assert_eq!([with(450.0), with(550.0)], [false, true]);
+    fn old_and_young_survivors_go_into_different_extents() {
+        let extents = [(1800, 100), (800, 10), (1900, 100), (850, 10)];
+        assert_eq!(chosen(4096, &extents, 0.1, false), [[1, 3], [0, 2]]);
+    }
+
+    #[test]
+    fn a_cleaner_fills_more_extents_at_once_the_further_it_is_behind_unless_room_is_short() {
+        let groups =
+            |allowance, is_room_short| chosen(4096, &[(3072, 1); 30], allowance, is_room_short).len();
+        assert_eq!([groups(0.33, false), groups(0.305, false), groups(0.1, false)], [1, 3, MAX_GROUPS]);
+        assert_eq!(groups(0.1, true), 1);
+    }
+
+    #[test]
+    fn the_overrun_rises_from_the_allowance_to_a_quarter_above_it() {
+        let with = |scattered| GcStats { live: 800.0, scattered, ..GcStats::default() }.overrun(0.5);
+        assert_eq!([300.0, 400.0, 450.0, 550.0].map(with), [0.0, 0.0, 0.5, 1.0]);
     }
 }

@@ -17,7 +17,7 @@ pub enum Class {
     MapMerge,
     /// Reading the rest of a block that has been written in part, and logging it whole.
     FillOut,
-    /// Filling one extent with the live blocks of others. It holds a few rows of a stripe in memory.
+    /// Filling one extent with the live blocks of others. Each unit of cost holds about 16 MiB of memory.
     Cleaning,
     /// Reading from an extent that is being cleaned. The cost is the number of slots.
     ///

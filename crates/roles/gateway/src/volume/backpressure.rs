@@ -8,6 +8,8 @@
 //! so nothing else would bound their memory. A volume waits only for its own checkpoint to begin, so one that is
 //! stuck stops no other.
 //!
+//! While a volume makes garbage faster than a crowded cell can clean it, its writes keep to a [pace](crate::gc::WritePace).
+//!
 //! While a volume [floods](crate::floods) the gateway at the expense of quiet ones, its requests are spaced out.
 //!
 //! Requests that go through many leaves of the map take turns, so that the thread's other volumes come in between.
@@ -18,8 +20,10 @@ use std::time::Duration;
 
 use futures::future::{Either, select};
 use tokio::sync::{Semaphore, SemaphorePermit};
+use weir_host::Instant;
 
 use super::Volume;
+use crate::blocks::BLOCK;
 use crate::scheduler::Class;
 use crate::wait_queue::WaitQueue;
 
@@ -28,7 +32,7 @@ const CATCHING_UP_FOR: Duration = Duration::from_secs(5);
 const REQUESTS_AT_ONCE: usize = 8;
 /// The requests ahead may be stuck, and the wait for recoveries must not make a client give up.
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
-/// A large request puts off the next for seconds, and by then the floods may be over.
+/// A large request puts off the next for seconds, and by then the limit may have been lifted.
 const LOOK_FOR_LIFTED_LIMIT_EVERY: Duration = Duration::from_millis(250);
 /// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
 const FREE_CHANGED_PAGES: usize = 128;
@@ -40,6 +44,7 @@ pub(super) struct Backpressure {
     behind_recoveries: WaitQueue,
     running_beside_recoveries: Semaphore,
     behind_checkpoint: WaitQueue,
+    behind_cleaner: WaitQueue,
     behind_flood_limit: WaitQueue,
     behind_long_steps: WaitQueue,
     /// The volume has been taken over after a failure, and no write has been carried out since.
@@ -53,6 +58,7 @@ impl Default for Backpressure {
             behind_recoveries: WaitQueue::default(),
             running_beside_recoveries: Semaphore::new(REQUESTS_AT_ONCE),
             behind_checkpoint: WaitQueue::default(),
+            behind_cleaner: WaitQueue::default(),
             behind_flood_limit: WaitQueue::default(),
             behind_long_steps: WaitQueue::default(),
             awaits_first_write: Cell::new(false),
@@ -93,18 +99,39 @@ impl Volume {
     }
 
     pub(super) async fn keep_to_flood_limit(&self, network_bytes: u64) {
-        let host = &self.ownership.host;
         let turn = async {
-            let start = self.meter.take_turn(network_bytes, host.now());
-            while start - host.now() > LOOK_FOR_LIFTED_LIMIT_EVERY {
-                host.sleep(LOOK_FOR_LIFTED_LIMIT_EVERY).await;
-                if !self.meter.is_limited() {
-                    return;
-                }
-            }
-            host.sleep_until(start).await;
+            let start = self.meter.take_turn(network_bytes, self.ownership.host.now());
+            self.sleep_while_limited(start, || self.meter.is_limited()).await;
         };
         self.backpressure.behind_flood_limit.go_through(turn).await;
+    }
+
+    async fn sleep_while_limited(&self, until: Instant, is_limited: impl Fn() -> bool) {
+        let host = &self.ownership.host;
+        while host.now() < until && is_limited() {
+            host.sleep_until(until.min(host.now() + LOOK_FOR_LIFTED_LIMIT_EVERY)).await;
+        }
+    }
+
+    /// Whether a write must [wait](Self::keep_to_cleaners_pace), if only not to overtake those that do.
+    pub(super) fn is_paced_by_cleaner(&self) -> bool {
+        self.outruns_cleaner() || !self.backpressure.behind_cleaner.is_empty()
+    }
+
+    fn outruns_cleaner(&self) -> bool {
+        self.collector.write_pace.is_over_its_share()
+            && self.ownership.cell.space().crowding() > 0.0
+            && self.ownership.takes_requests()
+    }
+
+    /// Trims cost nothing, since they are what makes room.
+    pub(super) async fn keep_to_cleaners_pace(&self, written_bytes: u64) {
+        let turn = async {
+            let (crowding, now) = (self.ownership.cell.space().crowding(), self.ownership.host.now());
+            let start = self.collector.write_pace.take_turn(written_bytes.div_ceil(BLOCK), crowding, now);
+            self.sleep_while_limited(start, || self.outruns_cleaner()).await;
+        };
+        self.backpressure.behind_cleaner.go_through(turn).await;
     }
 
     /// Lets one request of this volume through for each turn of the thread's loop.

@@ -52,6 +52,16 @@ impl SpaceAccounts {
         self.garbage.shares.weight_of(volumes[volume].write_history())
     }
 
+    /// Returns how far the free room has fallen from where it is tight, which is 0, to where writes wait, which is 1.
+    pub(super) fn crowding(&self, volumes: &Volumes) -> f32 {
+        let of_level = |copies| {
+            let level = self.level(copies);
+            let taken_bytes = level.tight_bytes().saturating_sub(level.free_bytes.max(level.gc_bytes));
+            taken_bytes as f32 / (level.tight_bytes() - level.gc_bytes).max(1) as f32
+        };
+        volumes.copies_in_use().map(of_level).fold(0.0, f32::max)
+    }
+
     pub(super) fn decide_garbage_allowance(
         &mut self,
         backlog: Backlog,
