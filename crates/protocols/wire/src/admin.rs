@@ -199,6 +199,8 @@ pub struct VolumeReport {
     pub usage: Option<Usage>,
     /// The identifier that it had at first, if it has been rolled back since.
     pub first_id: Added<9, VolumeId>,
+    /// About how many runs of consecutive slots its blocks lay in at its last checkpoint.
+    pub runs: Added<10, u64>,
 }
 
 impl VolumeReport {

@@ -31,6 +31,8 @@ pub struct Holding {
     pub parent_bytes: u64,
     /// This is set if the map itself says of some blocks that they are lost.
     pub has_lost_blocks: Added<10, ()>,
+    /// About how many runs of consecutive slots the blocks lie in, going by the size of the map's pages.
+    pub runs: Added<10, u64>,
 }
 
 impl Holding {
@@ -56,6 +58,7 @@ impl Holding {
             inherited_bytes: self.inherited_bytes.saturating_add(self.kept_bytes),
             parent_bytes: self.kept_bytes,
             has_lost_blocks: self.has_lost_blocks,
+            runs: self.runs,
         }
     }
 }

@@ -47,6 +47,8 @@ pub struct Volume {
     pub garbage_bytes: u64,
     pub extents: u64,
     pub striped_extents: u64,
+    /// About how many separate runs each stored mebibyte lies in, from 1 to 256. It is unknown until a checkpoint.
+    pub runs_per_mib: Option<u64>,
     /// The snapshot that it was cloned from, until it is flattened.
     pub origin: Option<String>,
     pub inherited_bytes: u64,
@@ -98,6 +100,11 @@ impl Volume {
             garbage_bytes: report.garbage_bytes,
             extents: report.extents,
             striped_extents: report.striped_extents,
+            runs_per_mib: report
+                .runs
+                .get()
+                .and_then(|runs| runs.checked_div(report.stored_bytes.div_ceil(1 << 20)))
+                .map(|runs| runs.min(256)),
             origin: report.origin,
             inherited_bytes: report.inherited_bytes,
             flattening: report.info.is_flattening,

@@ -4,18 +4,24 @@ use std::cell::{Cell, RefCell};
 use std::collections::BTreeSet;
 use std::rc::Rc;
 
+use weir_core::compat::Added;
+use weir_core::size::MIB;
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{ExtentNumber, Scheme};
 use weir_host::Instant;
 use weir_wire::control::{Garbage, Renew};
-use weir_wire::versions::Review;
+use weir_wire::versions::{Holding, Keeping, Review};
 
 use super::squeeze_plan::SnapshotExtent;
 use super::victims::{Candidate, GcStats};
 use crate::error::IoError;
 use crate::extents::{Entry, ExtentLayout, Extents, Stage};
-use crate::map::PagedMap;
+use crate::map::{PagedMap, Summary};
 use crate::ownership::Ownership;
+
+/// A stored leaf takes about this much if it is one run, and this much more for each further run.
+const ORDERLY_LEAF_BYTES: u64 = 12;
+const RUN_BYTES: u64 = 6;
 
 pub struct Accounting {
     ownership: Rc<Ownership>,
@@ -132,12 +138,19 @@ impl Accounting {
         is_long_enough
     }
 
+    pub fn holding(&self, summary: &Summary, keeping: Keeping) -> Holding {
+        let (version, leaves) =
+            (self.ownership.cell.settings().cluster_version, summary.stored_bytes().div_ceil(MIB));
+        let runs = leaves + summary.page_bytes().saturating_sub(leaves * ORDERLY_LEAF_BYTES) / RUN_BYTES;
+        Holding { runs: Added::if_switched_on(version, runs), ..summary.holding(keeping) }
+    }
+
     /// Tells the controller what the volume holds and could give back, going by the extents that it keeps now.
     pub async fn review(&self) -> Result<(), IoError> {
         self.measure();
         let Ownership { info, epoch, limits, .. } = &*self.ownership;
         let (garbage, holding) =
-            (self.extents.garbage(), self.map.borrow().summary().holding(limits.keeping()));
+            (self.extents.garbage(), self.holding(self.map.borrow().summary(), limits.keeping()));
         self.ownership
             .change(&Review { volume: info.id, epoch: *epoch, delete: Vec::new(), garbage, holding })
             .await

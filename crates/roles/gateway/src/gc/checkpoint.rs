@@ -17,11 +17,12 @@ use weir_wire::versions::{Holding, Keeping};
 
 use super::Accounting;
 use super::cut_priority::CutPriority;
+use super::scatter::{Scatter, Spread};
 use crate::error::IoError;
 use crate::extents::{Extents, Location, Stage};
 use crate::log::{Log, Need, Record, Remainder};
 use crate::map::page::{self, Packed, PackedPage};
-use crate::map::{Change, Image, PagedMap, Root};
+use crate::map::{Change, Image, PageKey, PagedMap, Root};
 use crate::ownership::Ownership;
 use crate::scheduler::Scheduler;
 use crate::wakeup::Wakeup;
@@ -62,6 +63,7 @@ pub struct Checkpointer {
     /// The task that takes the checkpoints sleeps on this. It is woken when one becomes due.
     pub(super) wakeup: Wakeup,
     pub(super) cut_priority: CutPriority,
+    pub(super) scatter: RefCell<Scatter>,
     running: Mutex<()>,
     /// The slots of the last checkpoint's summary.
     last_summary: RefCell<Vec<Location>>,
@@ -92,6 +94,7 @@ impl Checkpointer {
             scheduler,
             wakeup: Wakeup::default(),
             cut_priority: CutPriority::default(),
+            scatter: RefCell::default(),
             running: Mutex::default(),
             last_summary: RefCell::default(),
             serial: Cell::new(0),
@@ -104,6 +107,9 @@ impl Checkpointer {
     /// Says which summary the map was recovered from.
     pub fn note_recovered(&self, summary: Vec<Location>) {
         self.last_summary.replace(summary);
+        self.scatter
+            .borrow_mut()
+            .note_checkpoint(0, self.map.borrow().summary().stored_bytes() / BLOCK_BYTES as u64);
     }
 
     pub fn last_summary(&self) -> Vec<Location> {
@@ -183,7 +189,10 @@ impl Checkpointer {
     pub(super) fn begin(&self, replay_from: Location) -> Begun {
         self.unfinished.update(|count| count + 1);
         let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
-        self.unsaved_records.set(0);
+        self.scatter.borrow_mut().note_checkpoint(
+            self.unsaved_records.take().into(),
+            image.summary.stored_bytes() / BLOCK_BYTES as u64,
+        );
         self.is_requested.set(false);
         self.scheduler.eased.raise();
         Begun { image, replay_from, keeping, deletable: self.deletable_before(replay_from) }
@@ -199,7 +208,8 @@ impl Checkpointer {
             slots_of(Record::Summary, self.ownership.info.id, image.summary.encode().chunks(BLOCK_BYTES));
         let delete = self.map.borrow_mut().unused_extents(&image, deletable);
         let delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
-        let (stored_bytes, holding) = (image.summary.stored_bytes(), image.summary.holding(keeping));
+        let (stored_bytes, holding) =
+            (image.summary.stored_bytes(), self.accounting.holding(&image.summary, keeping));
         let partial_bytes = image.partial_bytes();
         drop(image);
         let summary = self.append(slots, Heat::COLD, &mut to).await?;
@@ -222,7 +232,7 @@ impl Checkpointer {
     pub(super) fn reuse_last(&self, replay_from: Location) -> Commit {
         self.unfinished.update(|count| count + 1);
         let map = self.map.borrow();
-        let holding = map.summary().holding(self.ownership.limits.keeping());
+        let holding = self.accounting.holding(map.summary(), self.ownership.limits.keeping());
         self.commit_of(replay_from, Vec::new(), map.summary().stored_bytes(), holding)
     }
 
@@ -282,11 +292,19 @@ impl Checkpointer {
             host.offload_if_large(batch.len() * COST_OF_A_PAGE, move || {
                 let Packed { blocks, pages } =
                     page::pack(batch.iter().map(|page| (page.key, &*page.entries)));
-                (slots_of(Record::Pages, volume, blocks.into_iter()), pages)
+                let spreads = Vec::from_iter(batch.iter().filter_map(|page| match page.key {
+                    PageKey::Leaf(leaf) => Some((leaf, Spread::of(page.entries.iter().flatten().copied()))),
+                    PageKey::Index(_) => None,
+                }));
+                (slots_of(Record::Pages, volume, blocks.into_iter()), pages, spreads)
             })
         };
         let mut batches = stream::iter(std::iter::from_fn(next_batch)).map(encode).buffered(2);
-        while let Some((slots, pages)) = batches.next().await {
+        while let Some((slots, pages, spreads)) = batches.next().await {
+            let now = host.now();
+            spreads
+                .into_iter()
+                .for_each(|(leaf, spread)| self.scatter.borrow_mut().note_changed(leaf, spread, now));
             let locations = self.append(slots, self.map.page_heat(), to).await?;
             for PackedPage { key, stored_bytes, block_index } in pages {
                 self.map.borrow_mut().stored(

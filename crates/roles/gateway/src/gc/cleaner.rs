@@ -40,9 +40,9 @@ pub(super) const SLOTS_PER_STEP: u32 = 64;
 pub struct Cleaner {
     pub(super) ownership: Rc<Ownership>,
     pub(super) extents: Rc<Extents>,
-    extent_reader: Rc<ExtentReader>,
+    pub(super) extent_reader: Rc<ExtentReader>,
     pub(super) map: Rc<PagedMap>,
-    reader: Rc<Reader>,
+    pub(super) reader: Rc<Reader>,
     /// A round may take minutes, and the log's tail and the changed pages must stay bounded meanwhile.
     pub(super) checkpointer: Rc<Checkpointer>,
     pub(super) scheduler: Rc<Scheduler>,
@@ -67,7 +67,7 @@ struct Survivor {
 }
 
 /// Why a round ended early.
-enum Stop {
+pub(super) enum Stop {
     /// There was no room, or a node did not do its part, or a cut is waiting. It is worth trying again later.
     Failed,
     Closed,
@@ -309,7 +309,7 @@ impl Cleaner {
     }
 
     /// Every long wait of a round goes through this, except for a checkpoint and for calls to the controller.
-    async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Result<T, Stop> {
+    pub(super) async fn unless_cut<T>(&self, work: impl Future<Output = T>) -> Result<T, Stop> {
         self.checkpointer.cut_priority.unless_cut(work).await.ok_or(Stop::Failed)
     }
 
@@ -341,7 +341,7 @@ impl Cleaner {
         blocks.filter(|&(block, at)| !is_deferred_to(block, at)).map(|(block, _)| block..block + 1).collect()
     }
 
-    async fn make_way_after(&self, nth_slot: u32) {
+    pub(super) async fn make_way_after(&self, nth_slot: u32) {
         if (nth_slot + 1).is_multiple_of(SLOTS_PER_STEP) {
             self.ownership.host.yield_now().await;
         }
@@ -552,7 +552,7 @@ impl Round<'_> {
 
 /// Returns whether any part of the work has done something. No part is dropped when another fails, since it may be in
 /// the middle of a checkpoint.
-async fn all_at_once(
+pub(super) async fn all_at_once(
     parts: impl Iterator<Item = impl Future<Output = Result<bool, IoError>>>,
 ) -> Result<bool, IoError> {
     join_all(parts).await.into_iter().try_fold(false, |any, done| Ok(done? || any))

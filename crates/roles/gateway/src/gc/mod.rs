@@ -5,8 +5,10 @@
 //! only with the extents that the volume keeps. The [`cutter`] passes those to a snapshot, and [goes before
 //! cleaning](cut_priority). A snapshot has a [`squeezer`] instead, and a head gives up its share in what snapshots
 //! keep by [`copying_out`]. A volume that makes garbage faster than it is cleaned is held to a [`pace`].
+//! The same task puts blocks that overwrites have [scattered](scatter) back in order, which is [`arranging`].
 
 mod accounting;
+mod arranging;
 mod barrier;
 mod checkpoint;
 mod cleaner;
@@ -16,6 +18,7 @@ mod cutter;
 mod merging;
 mod output;
 mod pace;
+mod scatter;
 mod signing;
 mod squeeze_plan;
 mod squeezer;
@@ -79,6 +82,7 @@ pub struct Collector {
     /// Whether some garbage or some small extents are waiting only for time to pass.
     is_putting_off: Cell<bool>,
     next_look_at: Cell<Instant>,
+    next_arranging_at: Cell<Instant>,
 }
 
 enum Step {
@@ -107,6 +111,7 @@ impl Collector {
             was_at_rest: Cell::new(false),
             is_putting_off: Cell::new(false),
             next_look_at: Cell::default(),
+            next_arranging_at: Cell::default(),
         }
     }
 
@@ -246,7 +251,12 @@ impl Collector {
             has_dead && (space.under_pressure || (victims.is_empty() && (room_is_needed || has_waited)));
         let was_requested =
             (self.checkpointer.take_request() || host.buggify()) && self.map.borrow().changed_pages() > 0;
-        if !(dead_goes_first || was_requested || self.checkpointer.replay_would_be_long()) {
+        // At rest arranging goes first, since it would move most of the cleaner's survivors again.
+        let is_checkpoint_due = dead_goes_first
+            || was_requested
+            || self.checkpointer.replay_would_be_long()
+            || ((params.at_rest || victims.is_empty()) && self.arrange(stats, params.at_rest).await?);
+        if !is_checkpoint_due {
             if victims.is_empty() {
                 return self.copy_out(params.most_slots).await;
             }

@@ -22,7 +22,10 @@ pub struct Create {
     #[arg(long, default_value_t = 3, value_name = "2|3")]
     copies: u8,
     /// What write-cold data becomes [default: 4+2 after 3 copies, 4+1 after 2]
-    #[arg(long, value_name = "4+2|4+1|none")]
+    ///
+    /// 10+2 holds a quarter more than 4+2, and needs 13 failure domains. It rebuilds half as fast, and a read of a lost
+    /// piece takes ten seeks instead of four, so it pays for data that is seldom read.
+    #[arg(long, value_name = "4+2|4+1|10+2|none")]
     stripe: Option<String>,
     // It lets several clients write at once, a gain that has not been measured. It is off because two VMs on one
     // ordinary file system destroy it. Turn it on for a cluster file system, or for a tool that writes over several

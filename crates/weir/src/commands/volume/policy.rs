@@ -15,7 +15,10 @@ pub struct Change {
     #[arg(long, value_name = "2|3", required_unless_present = "stripe")]
     copies: Option<u8>,
     /// What write-cold data becomes [default: as now, but 4+1 and 4+2 follow the number of copies]
-    #[arg(long, value_name = "4+2|4+1|none")]
+    ///
+    /// 10+2 holds a quarter more than 4+2, and needs 13 failure domains. It rebuilds half as fast, and a read of a lost
+    /// piece takes ten seeks instead of four, so it pays for data that is seldom read.
+    #[arg(long, value_name = "4+2|4+1|10+2|none")]
     stripe: Option<String>,
     /// Return only when all data has the new policy. The conversion goes on if this command is interrupted
     #[arg(long)]

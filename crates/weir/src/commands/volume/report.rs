@@ -76,6 +76,14 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
         ("stored", format!("{}, as of the last checkpoint", Size(volume.stored_bytes))),
         ("raw space", raw),
         ("extents", format!("{}, of which {} in stripes", volume.extents, volume.striped_extents)),
+        (
+            "layout",
+            match volume.runs_per_mib {
+                None => "not measured yet".into(),
+                Some(0 | 1) => "in order".into(),
+                Some(runs) => format!("scattered, in about {runs} runs for each MiB"),
+            },
+        ),
     ];
     let migrations = volume.migrations.iter().map(|attachment| ("migration", place(attachment)));
     let sharers = volume.sharers.iter().map(|attachment| ("attachment", place(attachment)));

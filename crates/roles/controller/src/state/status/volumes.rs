@@ -31,6 +31,7 @@ impl ControllerState {
             extents: volume.kept.extents,
             striped_extents: volume.kept.striped_extents,
             inherited_bytes: volume.record.holding.inherited_bytes,
+            runs: volume.record.holding.runs,
             origin: self.versions.tree()[id].parent().and(volume.record.origin.clone()),
             snapshots: snapshots().count() as u64,
             snapshot_raw_bytes: snapshots().map(|id| self.volumes[id].kept.raw_bytes).sum(),

@@ -1,10 +1,14 @@
 //! Cleaning and checkpoints race with writes, trims, reads and crashes.
 
+use std::time::Duration;
+
+use futures::future::join;
+use rand::Rng;
 use weir_core::slot::BLOCK_BYTES;
 use weir_sim::Machine::Gateway;
 use weir_sim::{Cluster, Guest, Outcome, Shape};
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND, copies, replicated};
 
 const BLOCKS: u32 = 256;
 
@@ -145,4 +149,44 @@ fn garbage_leaves_room_to_lose_two_nodes_and_write_on() {
     let raw_bytes = cluster.report_on(&volume).raw_bytes;
     assert!(raw_bytes < room_bytes, "{raw_bytes}");
     guest.verify(0..BLOCKS);
+}
+
+#[test]
+fn a_volume_that_outruns_its_cleaner_in_a_full_cell_does_not_stall_its_neighbour() {
+    const BLOCKS: u32 = 9216;
+    let shape = Shape { max_extent_slots: 256, flash_bytes: 64 << 20, ..Shape::of_mebibytes(&[48; 5]) };
+    let cluster = Cluster::new(1, shape);
+    let [hog, neighbour] = [("hog", BLOCKS, 0), ("neighbour", 1024, 1)].map(|(name, blocks, gateway)| {
+        let guest = cluster.attach(&cluster.create_volume(name, blocks, copies(3), false), gateway);
+        assert_eq!(guest.fill(blocks), blocks);
+        guest
+    });
+    let host = cluster.world.host();
+    let end = host.now() + 20 * SECOND;
+    let waits_of = async |guest: &Guest<'_>, blocks: u32, rest| {
+        let (mut rng, mut waits) = (host.rng(), Vec::new());
+        while host.now() < end {
+            let (first, began) = (rng.random_range(0..blocks - 16), host.now());
+            assert_eq!(guest.begin_write(first..first + 16).await, Outcome::Done);
+            waits.push(host.now() - began);
+            host.sleep(rest).await;
+        }
+        waits
+    };
+    let both = join(waits_of(&hog, BLOCKS, MILLISECOND), waits_of(&neighbour, 1024, 100 * MILLISECOND));
+    let (of_hog, of_neighbour) = cluster.world.block_on(both);
+    let stalls =
+        |waits: &[Duration]| waits[waits.len() / 4..].iter().filter(|&&it| it > 100 * MILLISECOND).count();
+    eprintln!(
+        "XX {} {} {:?} {:?} {} {}",
+        of_hog.len(),
+        of_neighbour.len(),
+        of_hog.iter().max(),
+        of_neighbour.iter().max(),
+        stalls(&of_hog),
+        stalls(&of_neighbour)
+    );
+    assert_eq!([stalls(&of_hog), stalls(&of_neighbour)], [0, 0]);
+    assert!(of_hog.len() as u32 * 16 > BLOCKS, "the hog was starved");
+    hog.verify(0..BLOCKS);
 }

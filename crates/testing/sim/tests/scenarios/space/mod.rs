@@ -3,5 +3,6 @@
 mod capacity;
 mod cleaning;
 mod full_cells;
+mod layout;
 mod narrowing;
 mod unusable_room;

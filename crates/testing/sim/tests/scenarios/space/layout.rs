@@ -1,0 +1,108 @@
+//! Blocks that overwrites have scattered are put back in order, whatever happens meanwhile.
+
+use std::rc::Rc;
+
+use weir_core::Policy;
+use weir_core::slot::BLOCK_BYTES;
+use weir_sim::Machine::Gateway;
+use weir_sim::{Cluster, Guest, Shape, Volume};
+
+use crate::{MILLISECOND, SECOND};
+
+const BLOCKS: u32 = 20 * 256;
+const VOLUME_BYTES: u64 = BLOCKS as u64 * BLOCK_BYTES as u64;
+
+/// The volume takes more than one call for each piece of a stripe.
+fn cluster_with_a_filled_volume(seed: u64, max_extent_slots: u32) -> (Cluster, Rc<Volume>) {
+    let shape = Shape { max_extent_slots, flash_bytes: 32 << 20, ..Shape::of_mebibytes(&[256; 7]) };
+    let cluster = Cluster::new(seed, shape);
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::with_usual_stripe(3).unwrap(), false);
+    assert_eq!(cluster.attach(&volume, 0).fill(BLOCKS), BLOCKS);
+    (cluster, volume)
+}
+
+/// Overwrites one block in every so many, in runs of four and in no order.
+fn scatter(guest: &Guest, one_in: u32) {
+    let firsts = (0..BLOCKS / 4 / one_in).map(|turn| turn * 499 % (BLOCKS / 4) * 4);
+    firsts.for_each(|first| guest.write(first..first + 4));
+}
+
+fn runs_per_mib(cluster: &Cluster, volume: &Volume) -> u64 {
+    cluster.report_on(volume).runs.get().expect("there has been a checkpoint") / (VOLUME_BYTES >> 20)
+}
+
+#[test]
+fn a_scattered_volume_is_put_in_order_though_a_snapshot_keeps_it_and_so_is_the_next_snapshot() {
+    let (cluster, volume) = cluster_with_a_filled_volume(1, 8192);
+    let guest = cluster.attach(&volume, 0);
+    scatter(&guest, 1);
+    let monday = cluster.snapshot(&volume, "monday");
+    assert!((48..80).contains(&runs_per_mib(&cluster, &volume)), "{}", runs_per_mib(&cluster, &volume));
+
+    cluster.world.run_for(30 * SECOND);
+    let tuesday = cluster.snapshot(&volume, "tuesday");
+    assert_eq!(runs_per_mib(&cluster, &volume), 1);
+    assert_eq!(cluster.status().counters.cleaned_bytes, VOLUME_BYTES);
+    guest.verify(0..BLOCKS);
+    [monday, tuesday].iter().for_each(|snapshot| cluster.verify_snapshot(snapshot, 1));
+}
+
+#[test]
+fn a_few_overwrites_copy_no_more_than_their_own_size_out_of_a_snapshot() {
+    let (cluster, volume) = cluster_with_a_filled_volume(1, 8192);
+    cluster.snapshot(&volume, "monday");
+    scatter(&cluster.attach(&volume, 0), 8);
+    cluster.snapshot(&volume, "tuesday");
+    cluster.world.run_for(120 * SECOND);
+    let copied_bytes = cluster.status().counters.cleaned_bytes;
+    assert!((1..=VOLUME_BYTES / 8).contains(&copied_bytes), "{copied_bytes}");
+}
+
+#[test]
+fn a_new_owner_puts_in_order_what_a_scan_finds_scattered() {
+    let (cluster, volume) = cluster_with_a_filled_volume(1, 8192);
+    scatter(&cluster.attach(&volume, 0), 16);
+    cluster.delete_snapshot(&cluster.snapshot(&volume, "for-its-checkpoint"));
+    cluster.process(Gateway(0)).crash();
+    let guest = cluster.attach(&volume, 1);
+    cluster.world.run_for(60 * SECOND);
+    assert!(runs_per_mib(&cluster, &volume) > 4);
+
+    guest.verify(0..BLOCKS);
+    cluster.world.run_for(30 * SECOND);
+    assert!(runs_per_mib(&cluster, &volume) <= 2);
+    guest.verify(0..BLOCKS);
+}
+
+#[test]
+fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_nothing() {
+    let mut interrupted = 0;
+    for step in 0..9 {
+        let (cluster, volume) = cluster_with_a_filled_volume(step.into(), 1024);
+        let guest = cluster.attach(&volume, 0);
+        scatter(&guest, 1);
+        let monday = cluster.snapshot(&volume, "monday");
+        cluster.world.run_for(9 * SECOND);
+        let opened = cluster.status().counters.extents_opened;
+        let has_begun = |_| {
+            cluster.world.run_for(10 * MILLISECOND);
+            cluster.status().counters.extents_opened > opened
+        };
+        assert!((0..1000).any(has_begun));
+        cluster.world.run_for(step * 40 * MILLISECOND);
+        interrupted += u32::from(runs_per_mib(&cluster, &volume) > 1);
+        for first in (0..BLOCKS).step_by(500) {
+            guest.write(first..first + 3);
+            guest.trim(first + 10..first + 20);
+        }
+        match step % 3 {
+            0 => cluster.process(Gateway(0)).crash(),
+            1 => cluster.verify_snapshot(&cluster.snapshot(&volume, "tuesday"), 1),
+            _ => cluster.delete_snapshot(&monday),
+        }
+        cluster.world.run_for(30 * SECOND);
+        drop(guest);
+        cluster.attach(&volume, 1).verify(0..BLOCKS);
+    }
+    assert!(interrupted >= 3, "only {interrupted} steps fell within the round");
+}
