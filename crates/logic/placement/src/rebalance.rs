@@ -1,4 +1,5 @@
-//! Plans moves of placed pieces, where that lets more be written. `journal/rebalancing.md` has the reasons.
+//! Plans moves of placed pieces, where that lets more be written or gives new nodes their share.
+//! `journal/rebalancing.md` has the reasons.
 //!
 //! Free space is set by the set Z of domains with the least slack for its size. A move changes slack(Z) like this:
 //!
@@ -62,16 +63,7 @@ impl SpaceMap {
         movable: &[Movable],
         most: usize,
     ) -> Vec<PieceMove> {
-        let free = |space_map: &Self| {
-            protected.iter().map(|kept| space_map.free_bytes(kept.scheme)).collect::<Vec<_>>()
-        };
-        let (free_before, aimed_before) = (free(self), self.free_bytes(scheme));
-        let floors: Vec<u64> =
-            protected.iter().zip(&free_before).map(|(kept, &before)| kept.floor_bytes.min(before)).collect();
-        let is_at_least = |space_map: &Self, least: &[u64]| {
-            free(space_map).iter().zip(least).all(|(is, least)| is >= least)
-        };
-
+        let (free_before, aimed_before) = (self.free_of_each(protected), self.free_bytes(scheme));
         let (mut moves, mut worth_making) = (Vec::new(), 0);
         let (mut failures, mut moved_bytes, mut aimed) = (0, 0, aimed_before);
         let mut tightest = Headroom::now(self).bytes().tightest(scheme.width());
@@ -83,12 +75,7 @@ impl SpaceMap {
             self.apply_move(piece_move, extent);
             moves.push(piece_move);
             let aimed_now = self.free_bytes(scheme);
-            let is_harmless = aimed_now >= aimed
-                && is_at_least(self, &free_before)
-                && self.while_moving(&moves, movable, |space_map| {
-                    space_map.deficit_bytes() == 0 && is_at_least(space_map, &floors)
-                });
-            if !is_harmless {
+            if aimed_now < aimed || !self.are_harmless(&moves, movable, protected, &free_before) {
                 moves.pop();
                 self.undo(piece_move, extent);
                 failures += 1;
@@ -108,6 +95,84 @@ impl SpaceMap {
         moves.iter().for_each(|&piece_move| self.undo(piece_move, &movable[piece_move.extent]));
         moves.truncate(worth_making);
         moves
+    }
+
+    /// Returns the nodes that hold under three quarters of their share of the data, and at least `least_bytes` too little.
+    pub fn underused_nodes(&self, least_bytes: u64) -> Vec<NodeId> {
+        let mean = self.mean_fill();
+        let underused = self.members().filter(|&(node, account)| {
+            let lacking = mean - self.fill_of(node);
+            lacking > mean / 4.0 && lacking * account.capacity_bytes as f64 >= least_bytes as f64
+        });
+        underused.map(|(node, _)| node).collect()
+    }
+
+    /// Works like [`Self::plan_rebalancing`], but the moves go to [underused](Self::underused_nodes) nodes, so that those
+    /// share the load. They need not gain any room, and lose none.
+    pub fn plan_evening(
+        &mut self,
+        least_bytes: u64,
+        protected: &[ProtectedScheme],
+        movable: &[Movable],
+        most: usize,
+    ) -> Vec<PieceMove> {
+        let (underused, mean, free_before) =
+            (self.underused_nodes(least_bytes), self.mean_fill(), self.free_of_each(protected));
+        let (mut moves, mut failures) = (Vec::new(), 0);
+        for (index, extent) in movable.iter().enumerate() {
+            if moves.len() == most || failures == MAX_FAILED_TRIALS {
+                break;
+            }
+            let by_fill = |one: &NodeId, other: &NodeId| self.fill_of(*one).total_cmp(&self.fill_of(*other));
+            let from = extent.nodes.iter().copied().filter(|&node| self.fill_of(node) > mean).max_by(by_fill);
+            let able = underused
+                .iter()
+                .copied()
+                .filter(|&node| self.can_take(node, extent.piece_bytes, &extent.nodes));
+            let Some((from, to)) = from.zip(able.min_by(by_fill)) else { continue };
+            let piece_move = PieceMove { extent: index, from, to };
+            self.apply_move(piece_move, extent);
+            moves.push(piece_move);
+            if !self.are_harmless(&moves, movable, protected, &free_before) {
+                moves.pop();
+                self.undo(piece_move, extent);
+                failures += 1;
+            }
+        }
+        moves.iter().for_each(|&piece_move| self.undo(piece_move, &movable[piece_move.extent]));
+        moves
+    }
+
+    fn fill_of(&self, node: NodeId) -> f64 {
+        self.account(node)
+            .map_or(0.0, |account| account.piece_bytes as f64 / account.capacity_bytes.max(1) as f64)
+    }
+
+    fn mean_fill(&self) -> f64 {
+        let used: f64 = self.members().map(|(_, account)| account.piece_bytes as f64).sum();
+        used / self.members().map(|(_, account)| account.capacity_bytes as f64).sum::<f64>().max(1.0)
+    }
+
+    fn free_of_each(&self, protected: &[ProtectedScheme]) -> Vec<u64> {
+        protected.iter().map(|kept| self.free_bytes(kept.scheme)).collect()
+    }
+
+    /// Whether the `moves`, which have been applied, cost no scheme any room, and keep its floor while they are under way.
+    fn are_harmless(
+        &mut self,
+        moves: &[PieceMove],
+        movable: &[Movable],
+        protected: &[ProtectedScheme],
+        free_before: &[u64],
+    ) -> bool {
+        let each = || protected.iter().zip(free_before);
+        each().all(|(kept, &before)| self.free_bytes(kept.scheme) >= before)
+            && self.while_moving(moves, movable, |space_map| {
+                space_map.deficit_bytes() == 0
+                    && each().all(|(kept, &before)| {
+                        space_map.free_bytes(kept.scheme) >= kept.floor_bytes.min(before)
+                    })
+            })
     }
 
     /// How many pieces of an extent could each raise the slack of `set`, by moving into it.

@@ -82,7 +82,7 @@ impl RepairModel {
     }
 
     /// Making the piece durable costs a seek, and so does recording it.
-    fn write_seconds(&self, piece_bytes: u64) -> f64 {
+    pub fn write_seconds(&self, piece_bytes: u64) -> f64 {
         self.read_seconds(piece_bytes) + 2.0 * self.seek.as_secs_f64()
     }
 }

@@ -1,15 +1,17 @@
-//! Moves good pieces in the background when that frees stranded space, as after nodes have been added.
+//! Moves good pieces in the background when that frees stranded space, as after nodes have been added. With nothing
+//! to gain, it slowly gives nodes that hold far too little their share, so that their disks serve old data too.
 //!
 //! It goes in rounds, and only while nothing needs repair. Each round is planned once the pieces that the last one
 //! replaced are gone. Nothing of it is durable: a new term sees the same stranded space, and carries on.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
 use rand::Rng;
 use rand::seq::SliceRandom;
 use weir_core::{ExtentId, Scheme, slot};
 use weir_host::Instant;
-use weir_placement::{Movable, ProtectedScheme, bound_bytes};
+use weir_placement::{Movable, PieceMove, ProtectedScheme, RepairModel, bound_bytes};
 use weir_wire::control::Extent;
 use weir_wire::status::RebalanceReport;
 
@@ -23,6 +25,12 @@ use crate::versions::Versions;
 /// the gain is a quarter of that. Random placement alone strands less.
 const WORTHWHILE_ONE_IN: u64 = 100;
 const MOVES_PER_ROUND: usize = 64;
+/// A node is given old data only if it lacks this many of the largest extents. Random placement alone makes less of a
+/// difference.
+const UNDERUSED_BY_EXTENTS: u64 = 64;
+const EVENING_MOVES_PER_ROUND: usize = 16;
+/// Those moves write for about this share of the time of the spindles that they go to.
+const EVENING_SHARE: f64 = 0.1;
 /// If there are more extents than this, only a sample is looked at.
 const MAX_EXTENTS_WEIGHED: usize = 8192;
 /// This is longer than replaced pieces are kept.
@@ -36,6 +44,7 @@ pub struct Rebalancing {
     /// Whether the last tick found a move to make for a cell that is stuck.
     pub(super) is_in_emergency: bool,
     not_before: Instant,
+    no_evening_before: Instant,
 }
 
 impl Rebalancing {
@@ -76,7 +85,26 @@ impl Rebalancing {
         }
         let pauses = if gain_bytes.is_some() { 1 } else { 1 + env.extents.len() / EXTENTS_PER_PAUSE };
         self.not_before = env.cx.now + BETWEEN_ROUNDS * pauses as u32;
-        moves.unwrap_or_default()
+        moves.unwrap_or_else(|| self.plan_evening(env, &protected))
+    }
+
+    fn plan_evening(&mut self, env: &mut Resources, protected: &[ProtectedScheme]) -> Vec<(ExtentId, Move)> {
+        let least_bytes = UNDERUSED_BY_EXTENTS * slot::bytes_of(env.space.settings().max_extent_slots);
+        if env.cx.now < self.no_evening_before
+            || env.space.is_tight()
+            || env.space.map().underused_nodes(least_bytes).is_empty()
+        {
+            return Vec::new();
+        }
+        let Sample { ids, movable, .. } = Sample::draw(env);
+        let planned = env.space.plan_evening(least_bytes, protected, &movable, EVENING_MOVES_PER_ROUND);
+        let write =
+            |shift: &PieceMove| RepairModel::default().write_seconds(movable[shift.extent].piece_bytes);
+        let targets = BTreeSet::from_iter(planned.iter().map(|shift| shift.to));
+        let spindles: usize = targets.into_iter().map(|node| env.nodes[node].spindles()).sum();
+        let seconds = planned.iter().map(write).fold(0.0, |sum, one| sum + one) / spindles.max(1) as f64;
+        self.no_evening_before = env.cx.now + Duration::from_secs_f64(seconds / EVENING_SHARE);
+        moves_of(env, &ids, &planned)
     }
 
     /// Returns what there is to gain for `scheme`, and the first moves towards it, if that is worthwhile.
@@ -90,6 +118,33 @@ impl Rebalancing {
         if env.space.map().rebalancing_ceiling_bytes(scheme) < least_bytes {
             return None;
         }
+        let Sample { ids, movable, step } = Sample::draw(env);
+        let gain_bytes = env.space.map().rebalancing_gain_bytes(scheme, &movable, step as u64);
+        if gain_bytes < least_bytes {
+            return None;
+        }
+
+        let piece_moves = env.space.plan_rebalancing(scheme, protected, &movable, MOVES_PER_ROUND);
+        (!piece_moves.is_empty()).then(|| (gain_bytes, moves_of(env, &ids, &piece_moves)))
+    }
+
+    fn worthwhile_bytes(&self, space: &SpaceAccounts, scheme: Scheme) -> u64 {
+        let extent_bytes = slot::bytes_of(space.settings().max_extent_slots);
+        let share_bytes = bound_bytes(&space.map().domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
+        let is_under_way = self.report.gain_bytes > 0;
+        share_bytes.max(4 * extent_bytes) / if is_under_way { 4 } else { 1 }
+    }
+}
+
+/// Some of the extents whose pieces may be moved, in random order. Each stands for `step` extents.
+struct Sample {
+    ids: Vec<ExtentId>,
+    movable: Vec<Movable>,
+    step: usize,
+}
+
+impl Sample {
+    fn draw(env: &mut Resources) -> Self {
         let step = env.extents.len().div_ceil(MAX_EXTENTS_WEIGHED).max(1);
         let sample = env.extents.iter().skip(env.cx.rng.random_range(0..step)).step_by(step);
         let mut ids: Vec<ExtentId> = sample
@@ -103,26 +158,17 @@ impl Rebalancing {
             Movable { nodes: extent.layout.nodes().collect(), piece_bytes: piece_bytes(extent) }
         };
         let movable: Vec<Movable> = ids.iter().map(describe).collect();
-        let gain_bytes = env.space.map().rebalancing_gain_bytes(scheme, &movable, step as u64);
-        if gain_bytes < least_bytes {
-            return None;
-        }
-
-        let piece_moves = env.space.plan_rebalancing(scheme, protected, &movable, MOVES_PER_ROUND);
-        let moves = piece_moves.iter().map(|shift| {
-            let id = ids[shift.extent];
-            let piece = env.extents[&id].layout.pieces().iter().find(|piece| piece.node == shift.from);
-            (id, Move { piece: *piece.expect("a plan moves what is there"), to: shift.to })
-        });
-        (!piece_moves.is_empty()).then(|| (gain_bytes, moves.collect()))
+        Self { ids, movable, step }
     }
+}
 
-    fn worthwhile_bytes(&self, space: &SpaceAccounts, scheme: Scheme) -> u64 {
-        let extent_bytes = slot::bytes_of(space.settings().max_extent_slots);
-        let share_bytes = bound_bytes(&space.map().domain_capacities(), scheme) / WORTHWHILE_ONE_IN;
-        let is_under_way = self.report.gain_bytes > 0;
-        share_bytes.max(4 * extent_bytes) / if is_under_way { 4 } else { 1 }
-    }
+fn moves_of(env: &Resources, ids: &[ExtentId], piece_moves: &[PieceMove]) -> Vec<(ExtentId, Move)> {
+    let moves = piece_moves.iter().map(|shift| {
+        let id = ids[shift.extent];
+        let piece = env.extents[&id].layout.pieces().iter().find(|piece| piece.node == shift.from);
+        (id, Move { piece: *piece.expect("a plan moves what is there"), to: shift.to })
+    });
+    moves.collect()
 }
 
 /// Copies that are yet to become a stripe will be placed afresh anyway, or be cleaned away before that.

@@ -235,6 +235,17 @@ impl SpaceAccounts {
         self.map.plan_rebalancing(scheme, protected, movable, most)
     }
 
+    /// This too leaves the space map as it was.
+    pub fn plan_evening(
+        &mut self,
+        least_bytes: u64,
+        protected: &[ProtectedScheme],
+        movable: &[Movable],
+        most: usize,
+    ) -> Vec<PieceMove> {
+        self.map.plan_evening(least_bytes, protected, movable, most)
+    }
+
     pub fn issue_piece(&mut self, node: NodeId) -> Piece {
         Piece { id: self.piece_ids.issue(), node }
     }

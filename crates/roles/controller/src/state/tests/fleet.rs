@@ -126,6 +126,30 @@ fn a_full_cell_that_gains_two_nodes_is_rebalanced_with_nothing_degraded_and_then
 }
 
 #[test]
+fn a_new_node_takes_over_most_of_its_share_of_old_data_though_that_gains_no_room() {
+    let mut rig = Rig::new(&[128, 512, 512, 512, 512, 512]);
+    let (_, owned) = rig.attach(copies(3));
+    rig.fill(owned);
+    rig.run(10.0);
+    assert_eq!(rig.cell.status().rebalance.moved_bytes, 0);
+
+    rig.add_node(512);
+    rig.run(0.5);
+    let free_bytes = rig.cell.space.map().free_bytes(Scheme::Copies(3));
+    for _ in 0..120 {
+        rig.run(1.0);
+        assert_eq!((rig.cell.status().degraded_bytes, rig.cell.space.map().deficit_bytes()), (0, 0));
+    }
+    rig.assert_at_rest();
+    let (moved_bytes, share_bytes) =
+        (rig.cell.status().rebalance.moved_bytes, rig.cell.extents.raw_bytes() * 512 / 3200);
+    assert!((share_bytes * 2 / 3..share_bytes).contains(&moved_bytes), "{moved_bytes} of {share_bytes}");
+    assert!(rig.cell.space.map().free_bytes(Scheme::Copies(3)) >= free_bytes);
+    rig.run(30.0);
+    assert_eq!(rig.cell.status().rebalance.moved_bytes, moved_bytes);
+}
+
+#[test]
 fn rebalancing_gives_way_to_failures_and_maintenance_and_leaks_nothing() {
     for seed in 0..20 {
         let mut rng = SmallRng::seed_from_u64(seed);
