@@ -76,6 +76,10 @@ impl SpaceAccounts {
             losses: Default::default(),
         };
         self.note_opening(&volumes[open.volume]);
+        // A quiet writer is served even while the others wait.
+        if grade >= Grade::Overwrites && open.purpose == Purpose::Writes && open.slots > SMALL_WISH_SLOTS {
+            self.note_room_for_writer(cx.now);
+        }
         self.note_placed(cx.now, policy, open.purpose, grade);
         Some((extent, grade.max(least_grade(open.purpose))))
     }

@@ -54,6 +54,7 @@ mod tests {
             cold_after: Duration::ZERO,
             small_slots,
             most_slots: 1024,
+            is_room_short: false,
         };
         choose((0..).zip(sizes).map(extent), params).len()
     }

@@ -123,7 +123,7 @@ impl Output {
         };
         let (capacity_slots, at) =
             (self.scheme.piece_slots(self.capacity_slots), self.scheme.piece_slots(self.written_slots));
-        let put = async |((piece, node), (unit, heat)): (&(PieceId, Rc<Node>), (Bytes, Vec<Heat>))| {
+        let put = async |((piece, node), (unit, heat)): (&(_, Rc<Node>), (_, Vec<_>))| {
             let heat = if heat.iter().any(|&heat| heat > Heat::COLD) { heat } else { Vec::new() };
             let put = Put { piece: *piece, capacity_slots, at, last, class: Class::Background, heat };
             match node.while_responsive(node.call_in(Lane::Bulk, &put, unit)).await {

@@ -13,6 +13,8 @@ const MAX_ALLOWANCE: f64 = 4.0;
 /// While there is room, the allowance falls by no more than a factor of e in this long, so that volumes do not all
 /// begin to clean at the same moment.
 const DECAY_TIME: Duration = Duration::from_secs(20);
+/// Writers count as being served for this long after one of them has got an extent.
+const SERVED_FOR: Duration = Duration::from_secs(1);
 
 /// The room that garbage could have, for one number of copies. All sizes are raw bytes.
 #[derive(Clone, Copy, Debug)]
@@ -38,19 +40,32 @@ pub enum CellCondition {
 pub struct GarbageAllowance {
     ratio: f64,
     decided_at: Instant,
-    /// A factor that falls quickly while writers wait for room, and recovers slowly.
+    /// A factor that falls quickly while writers wait for room in vain, and recovers slowly.
     backoff: f64,
+    writers_served_until: Instant,
 }
 
 impl Default for GarbageAllowance {
     fn default() -> Self {
-        Self { ratio: 0.0, decided_at: Instant::default(), backoff: 1.0 }
+        Self {
+            ratio: 0.0,
+            decided_at: Instant::default(),
+            backoff: 1.0,
+            writers_served_until: Instant::default(),
+        }
     }
 }
 
 impl GarbageAllowance {
-    pub fn tick(&mut self, writers_are_waiting: bool) {
-        self.backoff = if writers_are_waiting { self.backoff * 0.8 } else { (self.backoff + 0.01).min(1.0) };
+    pub fn note_room_for_writer(&mut self, now: Instant) {
+        self.writers_served_until = now + SERVED_FOR;
+    }
+
+    /// Writers that get no room at all may be waiting for garbage that cannot be freed, so every volume must then give up
+    /// its own. In a mere overload that would have cleaners move thin garbage, and take the spindles from those that free more.
+    pub fn tick(&mut self, now: Instant, writers_are_waiting: bool) {
+        let is_in_vain = writers_are_waiting && now >= self.writers_served_until;
+        self.backoff = if is_in_vain { self.backoff * 0.8 } else { (self.backoff + 0.01).min(1.0) };
     }
 
     /// Returns the new allowance, which suits every one of `rooms`.
@@ -104,6 +119,21 @@ mod tests {
     #[test]
     fn garbage_leaves_the_room_that_a_loss_would_take() {
         assert_eq!([first_decision((2000, Some(500))), first_decision((2000, None))], [0.5, 2.0]);
+    }
+
+    #[test]
+    fn waiting_writers_lower_the_allowance_only_if_none_of_them_gets_room() {
+        let after_waiting = |gets_room: bool| {
+            let allowance = &mut GarbageAllowance::default();
+            for now in (0..50).map(|tick| Instant::default() + Duration::from_millis(100) * tick) {
+                if gets_room {
+                    allowance.note_room_for_writer(now);
+                }
+                allowance.tick(now, true);
+            }
+            decide(allowance, 5, (125, None), CellCondition::ShortOfRoom)
+        };
+        assert!(after_waiting(true) == 0.125 && after_waiting(false) < 0.001);
     }
 
     #[test]

@@ -38,13 +38,17 @@ pub struct GarbagePlan {
 impl SpaceAccounts {
     pub(super) fn watch_garbage(&mut self, now: Instant, volumes: &mut Volumes, writers_are_waiting: bool) {
         let plan = &mut self.garbage;
-        plan.allowance.tick(writers_are_waiting);
+        plan.allowance.tick(now, writers_are_waiting);
         if now >= plan.divide_at {
             plan.divide_at = now + DIVIDE_EVERY;
             volumes.age_write_histories();
             let histories: Vec<_> = volumes.iter().map(|(_, volume)| volume.write_history()).collect();
             plan.shares = GarbageShares::among(&histories, self.summary.garbage_allowance.into());
         }
+    }
+
+    pub(super) fn note_room_for_writer(&mut self, now: Instant) {
+        self.garbage.allowance.note_room_for_writer(now);
     }
 
     /// Returns the factor by which the volume's owner multiplies the cell's allowance.

@@ -177,15 +177,6 @@ fn a_volume_that_outruns_its_cleaner_in_a_full_cell_does_not_stall_its_neighbour
     let (of_hog, of_neighbour) = cluster.world.block_on(both);
     let stalls =
         |waits: &[Duration]| waits[waits.len() / 4..].iter().filter(|&&it| it > 100 * MILLISECOND).count();
-    eprintln!(
-        "XX {} {} {:?} {:?} {} {}",
-        of_hog.len(),
-        of_neighbour.len(),
-        of_hog.iter().max(),
-        of_neighbour.iter().max(),
-        stalls(&of_hog),
-        stalls(&of_neighbour)
-    );
     assert_eq!([stalls(&of_hog), stalls(&of_neighbour)], [0, 0]);
     assert!(of_hog.len() as u32 * 16 > BLOCKS, "the hog was starved");
     hog.verify(0..BLOCKS);

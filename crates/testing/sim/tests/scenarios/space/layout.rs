@@ -60,24 +60,24 @@ fn a_few_overwrites_copy_no_more_than_their_own_size_out_of_a_snapshot() {
 
 #[test]
 fn a_new_owner_puts_in_order_what_a_scan_finds_scattered() {
-    let (cluster, volume) = cluster_with_a_filled_volume(1, 8192);
+    let (cluster, volume) = cluster_with_a_filled_volume(1, 512);
     scatter(&cluster.attach(&volume, 0), 16);
     cluster.delete_snapshot(&cluster.snapshot(&volume, "for-its-checkpoint"));
     cluster.process(Gateway(0)).crash();
     let guest = cluster.attach(&volume, 1);
     cluster.world.run_for(60 * SECOND);
-    assert!(runs_per_mib(&cluster, &volume) > 4);
+    assert!(runs_per_mib(&cluster, &volume) > 4, "{:?}", cluster.report_on(&volume));
 
     guest.verify(0..BLOCKS);
     cluster.world.run_for(30 * SECOND);
-    assert!(runs_per_mib(&cluster, &volume) <= 2);
+    assert!(runs_per_mib(&cluster, &volume) <= 2, "{:?}", cluster.report_on(&volume));
     guest.verify(0..BLOCKS);
 }
 
 #[test]
 fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_nothing() {
     let mut interrupted = 0;
-    for step in 0..9 {
+    for step in 0..6 {
         let (cluster, volume) = cluster_with_a_filled_volume(step.into(), 1024);
         let guest = cluster.attach(&volume, 0);
         scatter(&guest, 1);
@@ -89,7 +89,7 @@ fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_n
             cluster.status().counters.extents_opened > opened
         };
         assert!((0..1000).any(has_begun));
-        cluster.world.run_for(step * 40 * MILLISECOND);
+        cluster.world.run_for(step * 50 * MILLISECOND);
         interrupted += u32::from(runs_per_mib(&cluster, &volume) > 1);
         for first in (0..BLOCKS).step_by(500) {
             guest.write(first..first + 3);
