@@ -24,6 +24,8 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [changed-blocks](changed-blocks.md): comparing two snapshots, for incremental backups
 - [snapshot-runs](snapshot-runs.md): what snapshots and clones cost on real processes
 - [cleaning](cleaning.md): getting back the space of overwritten blocks
+- [cleaning-when-full](cleaning-when-full.md): many extents at once, long runs, and pacing the writers
+- [layout](layout.md): putting a scattered volume back in order
 - [garbage-allowance](garbage-allowance.md): how much garbage a cell can afford, and which volumes get it
 - [gateway-threads](gateway-threads.md): shards under one session, and moving a volume with its clients
 - [overload](overload.md): why lateness everywhere is not taken for failure

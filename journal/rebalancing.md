@@ -48,3 +48,12 @@ stripes. Status therefore reports the gain by itself.
 
 **Left open.** Rounds are 1.5 s apart, which set the pace above; at true size the moves will. Moves used repair's share of
 the spindles then, as a drain's did. They [no longer do](repair.md#nothing-else-may-hold-up-a-repair), and this run was not repeated.
+
+## New nodes share the load too
+
+Option 2 was judged by room alone. A study then added six nodes to a cell, and they served no old data, so their spindles and flash were idle.
+Now a node that holds under three quarters of its share is given pieces of the fullest nodes, 16 at a time, whenever no move would gain room. The same rehearsal keeps these moves from costing any.
+
+- The node must lack 64 of the largest extents, so that the noise of random placement moves nothing.
+- Rounds are spaced so that they write for a tenth of the time of the targets' spindles. By computation, a node of 48 TB then takes about two days in a cell that is 80% full.
+- It evens out bytes, and knows nothing of heat. It has been tested on the controller's state alone, and not measured on real processes.

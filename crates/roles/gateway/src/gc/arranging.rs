@@ -98,6 +98,7 @@ impl Collector {
         if leaves.is_empty() {
             return Ok(false);
         }
+        tracing::debug!(volume = self.ownership.info.name, leaves = leaves.len(), "arranging");
         let _compacting = match is_unpaced {
             true => None,
             false => Some(self.scheduler.admit(scheduler::Class::Compaction, 1, Urgency::CanWait).await),

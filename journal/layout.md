@@ -1,0 +1,66 @@
+# Putting a scattered volume back in order
+
+After random overwrites, a scan paid a seek for every few blocks, and nothing ever mended that.
+The owner now rewrites scattered leaves in order of address, and finds their blocks through the map. We call that arranging.
+An aged volume that has rested reads as fast as a fresh one: 643 MiB/s, where it got 56.
+
+## Options
+
+| Option | Verdict |
+|---|---|
+| Sort an extent when it is encoded | Not built. Encoding keeps every slot's number, which is why it needs no owner and works for snapshots |
+| Sort a whole output of the cleaner | Not enough, by arithmetic. An output of 1 GiB from a volume of 250 GB holds one block of each MiB, so a scan seeks as often as before unless it reads gigabytes ahead. The cleaner sorts 16 MiB at a time |
+| Zones of a few GiB that no output mixes | Not built. A victim from the log has blocks of every zone, so the cleaner would keep a hundred outputs open, or make several passes |
+| Write back the very bytes that a scan has read | Not built. It saves one read, but holds the scan's data until the volume's background task is free, which may take a round of cleaning |
+| **Rewrite whole leaves, found through the map** | Chosen. One pass gives one run for each MiB at any size. It costs the seeks of one scan, in the background class |
+
+A leaf is judged when a checkpoint stores it, on the thread that encodes it, and when a long read passes over it. It counts as scattered from four seeks on.
+Slots within 128 KiB of each other count as one seek, so a leaf that was written in shuffled order into one place is left alone.
+
+## What bounds the cost
+
+Under uniform overwrites of 5% a day, every leaf is scattered again within a day. Keeping them all in order would move twenty bytes for each that clients write.
+So arranging runs on credit. Each block that is written, or scanned in a scattered leaf, earns two. A moved block costs one, plus what the cleaner will move to free its old slot,
+which is about half the inverse of the garbage allowance. The worst leaves go first. Below an allowance of a quarter, nothing is arranged.
+
+At rest, arranging goes before cleaning. The old extents then die whole, and the cleaner has nothing left to move.
+
+## Snapshots
+
+A snapshot's map never changes, so it stays as it was taken. With a snapshot every night the volume never keeps its old blocks again, so it must copy shared blocks if the next snapshot is to be in order.
+That takes room until the older snapshots have gone, and a comparison of snapshots lists moved blocks as changed. So there is a second credit, of one shared block for each overwritten one.
+Snapshots and incremental backups then at most double. Without that credit, only the leaf's own blocks are brought together, which leaves one seek for each day instead of one for each write.
+
+A first fill must not earn that credit, or a few overwrites after the first snapshot would copy the whole volume. A clone never copies its template's blocks.
+
+## Measured
+
+`aged-scan.py`, on tmpfs and eight cores of a busy machine, one run. The old figures are those of a study of 21f389c9.
+
+| | Before | Now | Limit |
+|---|---|---|---|
+| First scan, MiB/s | 56 | 643 | 125 |
+| First scan, spindle ms for each MiB | 271 | 9.9 | 55 |
+| Second scan, spindle ms for each MiB | 264 | 9.7 | 28 |
+| Bytes to spindles for each byte overwritten | | 6.3 | 9 |
+
+That is the best case: the volume rests for a minute before the scan, in an empty cell.
+
+## Left open
+
+- A volume that never rests is arranged by one output at a time, for a fifth of the time, and only in leaves that have gone cold. That has not been measured.
+- The list of scattered leaves and the credit are not stored. A new owner learns of a leaf only when it is written or scanned, and a scan of a snapshot tells its volume nothing.
+- An arranged block gets its heat from the gateway's read counts, and not from the nodes, since that would take a call for every source extent. One that only a node knew to be hot misses flash once.
+- The runs that status shows are estimated from the size of the map's pages. An exact count would have to be kept in the summary.
+
+## One stream's writes: not built
+
+`one-stream.py` asks for 500 MiB/s. A log appends to one extent at a time, so every byte passes through the same three flash devices, and the stand-in for one moves 477 MiB/s.
+The goal is therefore beyond this log, however well it is tuned.
+
+It gets half of that, because an extent also lies on one spindle of each node, which drains at under 172 MiB/s. The node's write buffer of 16 MiB overflows, and destaging reads the rest back
+from the same flash. In one run on a very busy machine, clients wrote 1.4 GB, and flash took 5.3 GB of writes and 2.9 GB of reads, with about 7 of 84 spindles busy.
+
+- **Up to about 400 MiB/s, computed:** a node puts off the destages that need reading back while a fast append is under way and its journal is under half full. They then run after the log has moved to other nodes.
+- **Beyond one device:** the log writes two extents on different nodes at once. A takeover must then find the end of both, and know the order between them. That changes the rule for the log's end, and needs a model first.
+  Long writes could instead bypass the log as the cleaner's outputs do, with a short record that names their slots. That also saves flash wear, but each write then waits for spindles.
