@@ -55,6 +55,7 @@ mod tests {
             small_slots,
             most_slots: 1024,
             is_room_short: false,
+            startable_groups: 1,
         };
         choose((0..).zip(sizes).map(extent), params).len()
     }

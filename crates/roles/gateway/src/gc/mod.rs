@@ -207,6 +207,8 @@ impl Collector {
             small_slots: space.small_extent_slots,
             most_slots: cell.settings().max_extent_slots,
             is_room_short: space.under_pressure,
+            // A large group takes two units.
+            startable_groups: self.scheduler.free_capacity(Class::Cleaning) / 2,
         }
     }
 

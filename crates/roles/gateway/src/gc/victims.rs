@@ -19,7 +19,7 @@ const LONG_RUN_SLOTS: u32 = super::output::RUN_SLOTS;
 /// Data that has lasted long is likely to last longer. Survivors whose ages differ by more than this factor are kept apart.
 const AGE_RATIO: u32 = 4;
 /// A volume fills up to this many extents at once.
-pub const MAX_GROUPS: usize = 6;
+const MAX_GROUPS: usize = 6;
 pub const MAX_VICTIMS: usize = 256;
 const MAX_OUTPUTS: u32 = 8;
 /// A volume that has this many small extents to merge does not wait for the scheduler's pacing.
@@ -137,6 +137,14 @@ pub struct GcParams {
     pub most_slots: u32,
     /// Every output takes room until the round's checkpoint, so there is then only one, and no larger than it must be.
     pub is_room_short: bool,
+    /// How many groups could start now. While one waited for its turn, the victims of the others would keep their room.
+    pub startable_groups: usize,
+}
+
+impl GcParams {
+    fn most_groups(&self) -> usize {
+        if self.is_room_short { 1 } else { self.startable_groups.clamp(1, MAX_GROUPS) }
+    }
 }
 
 /// Victims whose survivors are written together, best first. The groups of one round are cleaned at the same time.
@@ -174,8 +182,8 @@ fn best_first(eligible: impl Iterator<Item = Candidate>, mut excess: f64, params
     let mut ranked: Vec<Candidate> = eligible.collect();
     ranked.sort_by(|a, b| b.cost_benefit().total_cmp(&a.cost_benefit()));
     ranked.truncate(MAX_VICTIMS);
-    let (mut groups, most_groups) = (Vec::new(), if params.is_room_short { 1 } else { MAX_GROUPS });
-    while excess > 0.0 && groups.len() < most_groups && !ranked.is_empty() {
+    let mut groups = Vec::new();
+    while excess > 0.0 && groups.len() < params.most_groups() && !ranked.is_empty() {
         let mut group = Vec::from_iter(ranked.drain(..needed_victims(&ranked, excess, params)));
         if !params.is_room_short {
             top_up(&mut group, &mut ranked, excess, params);
@@ -207,7 +215,7 @@ fn needed_victims(ranked: &[Candidate], mut excess: f64, params: GcParams) -> us
 fn top_up(group: &mut Group, ranked: &mut Vec<Candidate>, mut excess: f64, params: GcParams) {
     let (first, mut slots) = (group[0], group.iter().map(Candidate::live_slots).sum::<u32>());
     // The other groups take their parts of the excess.
-    excess = excess / MAX_GROUPS as f64 - group.iter().map(Candidate::raw_garbage).sum::<f64>();
+    excess = excess / params.most_groups() as f64 - group.iter().map(Candidate::raw_garbage).sum::<f64>();
     group.extend(ranked.extract_if(.., |extent| {
         let is_taken = (slots < LONG_RUN_SLOTS || excess > 0.0)
             && slots + extent.live_slots() <= params.most_slots
@@ -263,6 +271,7 @@ mod tests {
             small_slots: 64,
             most_slots: slots,
             is_room_short,
+            startable_groups: 16,
         };
         let groups = choose(&candidates, GcStats::of(&candidates, 3, 0), params);
         groups.iter().map(|group| group.iter().map(|victim| victim.number.0).collect()).collect()

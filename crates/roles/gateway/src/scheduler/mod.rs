@@ -150,6 +150,10 @@ impl Scheduler {
         self.admit(Class::Metadata, (volume_bytes >> 40) as u32, Urgency::CanWait).await
     }
 
+    pub fn free_capacity(&self, class: Class) -> usize {
+        self.capacities[class as usize].available_permits()
+    }
+
     /// Whether the class's pacing would let work start now.
     pub fn is_ready(&self, class: Class) -> bool {
         self.queue(class).pacer.borrow().is_ready(self.host.now())
