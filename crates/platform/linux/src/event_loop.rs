@@ -49,7 +49,7 @@ pub struct EventLoop {
 }
 
 /// Lets the calling thread's loop give up [preemption](crate::preemption) while it serves many streams, and
-/// [poll](crate::polling) while it serves few. A gateway does neither, since it shares its machine with guests.
+/// [poll](crate::polling) for a lone client. A gateway does neither, since it shares its machine with guests.
 pub fn tune_for_a_node() -> io::Result<()> {
     EventLoop::current().map(|events| events.is_a_node.set(true))
 }
@@ -157,7 +157,7 @@ impl EventLoop {
         // Alarms come last, so that after a pause an answer that has arrived is seen before its timeout.
         let now = self.clock.ring_due();
         if messages > 0 {
-            self.polling.borrow_mut().note_message(now);
+            self.polling.borrow_mut().note_message(now, self.poller.has_heard_the_same_peer_again());
         }
         now
     }

@@ -1,16 +1,17 @@
-//! Adaptive polling, for a node that a few clients keep waiting on. `journal/fast-path.md` has the figures.
+//! Adaptive polling, for a node that one client keeps waiting on. `journal/fast-path.md` has the figures.
 //!
 //! Waking a core costs the sender and the receiver more than a small request does. So a loop whose messages have been coming
-//! close together looks for the next one for a moment, before it sleeps. It does so only while its core is wanted by nobody else.
+//! close together from one peer looks for the next one for a moment, before it sleeps. It does so only while its core is wanted
+//! by nobody else.
 
 use std::time::Duration;
 
 use weir_host::Instant;
 
 /// The loop polls for this long after a message, if most messages have been coming that soon.
-const SOON: Duration = Duration::from_micros(300);
-/// A message that comes soon adds one to the score, and any other takes this much off it.
-const COST_OF_A_MISS: u32 = 4;
+const SOON: Duration = Duration::from_micros(500);
+/// A message that comes soon, from the same peer, adds one to the score, and any other takes this much off it.
+const COST_OF_A_MISS: u32 = 2;
 const LEAST_SCORE: u32 = 16;
 const MAX_SCORE: u32 = 32;
 /// Cores are short if the thread runs for less than this many times as long as it waits for one.
@@ -28,8 +29,8 @@ pub struct Polling {
 }
 
 impl Polling {
-    pub fn note_message(&mut self, now: Instant) {
-        self.score = match now - std::mem::replace(&mut self.heard_at, now) < SOON {
+    pub fn note_message(&mut self, now: Instant, is_from_same_peer: bool) {
+        self.score = match now - std::mem::replace(&mut self.heard_at, now) < SOON && is_from_same_peer {
             true => MAX_SCORE.min(self.score + 1),
             false => self.score.saturating_sub(COST_OF_A_MISS),
         };
@@ -64,7 +65,7 @@ mod tests {
         let polls = |waited_millis: u64, gap: Duration, idle: Duration| {
             let mut polling = Polling::default();
             polling.review(Some([500_000_000, waited_millis * 1_000_000]));
-            (0..=100).for_each(|nth| polling.note_message(Instant(0) + gap * nth));
+            (0..=100).for_each(|nth| polling.note_message(Instant(0) + gap * nth, true));
             polling.should_poll(Instant(0) + gap * 100 + idle)
         };
         assert!(polls(5, SOON / 2, SOON / 2));
