@@ -1,7 +1,8 @@
 //! The extents that the log has asked the controller for, and has not been given yet.
 //!
 //! Normally it asks for one at a time. While the controller's store is slow, a write would then wait for one commit
-//! after another, so the log asks for all that it will need at once.
+//! after another, so the log asks for all that it will need at once. So does a busy log, whose small extents may fill
+//! faster than even a prompt controller opens them.
 
 use std::collections::VecDeque;
 use std::pin::Pin;
@@ -18,6 +19,7 @@ use crate::extents::{Extents, OpenError, Placed};
 
 /// An opening is slow after this long, in which a store on flash commits many times.
 const SLOW_AFTER: Duration = Duration::from_millis(150);
+const BUSY_LEAD: Duration = Duration::from_millis(250);
 const MAX_AT_ONCE: usize = 64;
 
 type Answer = LocalBoxFuture<'static, Result<Placed, OpenError>>;
@@ -73,10 +75,13 @@ impl Openings {
         self.pending.iter().any(|opening| opening.is_set_aside)
     }
 
-    /// Returns how long an opening takes, if that is long and another may be asked for now.
-    pub fn slowness(&self, now: Instant) -> Option<Duration> {
+    /// Returns for how long ahead the log should ask for room, if that may take more openings than one and another may be
+    /// asked for now. A log that `is_busy` cannot wait until it has found the controller to be slow.
+    pub fn lead(&self, now: Instant, is_busy: bool) -> Option<Duration> {
         let waited = self.pending.front().map_or(Duration::ZERO, |oldest| now - oldest.asked_at);
-        Some(waited.max(self.last_took)).filter(|&time| time >= SLOW_AFTER && self.may_add())
+        let time = waited.max(self.last_took);
+        let lead = if is_busy { time + BUSY_LEAD } else { time };
+        (lead >= SLOW_AFTER && self.may_add()).then_some(lead)
     }
 
     /// Adds an opening. The controller is asked after the request's delay.

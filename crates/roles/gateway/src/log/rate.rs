@@ -8,7 +8,6 @@ use weir_host::Instant;
 const MEMORY: Duration = Duration::from_secs(2);
 /// An extent should last at least about this long.
 const LIFETIME: Duration = Duration::from_secs(10);
-const SHORTEST_BUSY_LIFETIME: Duration = Duration::from_millis(500);
 /// Room for this long is opened ahead of need, which also outlasts a controller's failover.
 const LEAD: Duration = Duration::from_secs(3);
 const MIN_SLOTS: u32 = 64;
@@ -56,15 +55,6 @@ impl WriteRate {
     /// Whether so many small writes had lately come, as of the last, that they would soon fill a client's window.
     pub fn is_busy(&self) -> bool {
         self.recent_small_writes >= BUSY_WRITES_PER_SECOND * MEMORY.as_secs_f32()
-    }
-
-    /// Returns the size below which a busy log's extents would keep the controller busy, however small its volume is.
-    pub fn busy_slots(&self) -> u32 {
-        if self.is_busy() {
-            (self.recent_slots * SHORTEST_BUSY_LIFETIME.div_duration_f32(MEMORY)) as u32
-        } else {
-            0
-        }
     }
 
     /// The simulator's random loads are seldom busy, so it uses this.

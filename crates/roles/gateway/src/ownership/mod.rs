@@ -259,12 +259,8 @@ impl Ownership {
         self.cell.space().refuses_shared_trims.get() == Some(&true)
     }
 
-    /// Returns the size of the largest extent that the log may ask for. While room is ample, it is no less than `busy_slots`.
-    pub fn max_extent_slots(&self, busy_slots: u32) -> u32 {
-        let least = if self.has_ample_room() { busy_slots.into() } else { 0 };
-        let own = (self.blocks() / EXTENTS_PER_VOLUME)
-            .max(least)
-            .clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
+    pub fn max_extent_slots(&self) -> u32 {
+        let own = (self.blocks() / EXTENTS_PER_VOLUME).clamp(SMALLEST_EXTENT_LIMIT, MAX_EXTENT_SLOTS.into());
         self.cell.settings().max_extent_slots.min(own as u32)
     }
 

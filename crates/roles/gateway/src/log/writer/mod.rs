@@ -281,7 +281,9 @@ impl Writer {
     /// Asks for another extent if one is needed, and returns whether it did.
     fn open_if_needed(&mut self, queue: &mut Queue, now: Instant) -> bool {
         let expected_slots = || self.openings.expected_slots();
-        let more = self.openings.slowness(now).and_then(|opening_time| {
+        // A cut waits for a moment at which no opening is under way.
+        let is_busy = self.log.rate.borrow().is_busy() && !self.log.cut.is_under_way();
+        let more = self.openings.lead(now, is_busy).and_then(|opening_time| {
             self.with_demand(queue, now, |demand| demand.more_while_slow(opening_time, expected_slots()))
         });
         let request = more.or_else(|| {
@@ -304,7 +306,7 @@ impl Writer {
             rate: &self.log.rate.borrow(),
             write_admission: self.ownership.write_admission(),
             is_under_pressure: self.ownership.cell.space().under_pressure,
-            most_slots: self.ownership.max_extent_slots(self.log.rate.borrow().busy_slots()),
+            most_slots: self.ownership.max_extent_slots(),
             now,
         })
     }

@@ -5,7 +5,7 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::admin::ThrottleNode;
 
-use crate::{MILLISECOND, SECOND, replicated};
+use crate::{MILLISECOND, SECOND, longest_wait_in_streams, replicated};
 
 fn with_read_cache() -> Cluster {
     Cluster::new(1, Shape { read_cache_bytes: 1 << 20, ..Shape::roomy(4) })
@@ -65,4 +65,17 @@ fn a_read_does_not_wait_behind_a_thousand_late_writes() {
     );
     assert_eq!(cluster.wait("the writes", join_all(writes)), [Outcome::Done; 1000]);
     guest.verify(0..1024);
+}
+
+#[test]
+fn a_busy_log_does_not_wait_for_extents_that_fill_faster_than_one_is_opened() {
+    let shape = Shape { throttle: false, max_extent_slots: 64, ..Shape::of_mebibytes(&[512; 8]) };
+    let cluster = Cluster::new(1, shape);
+    let guest = cluster.attach(&replicated(&cluster, 2, 256), 0);
+    cluster.stores[0].set_faults(|faults| faults.delay = 30 * MILLISECOND);
+    let load = || longest_wait_in_streams(&cluster, [&guest; 12], 0..256, 2 * SECOND, 4);
+    load();
+    load();
+    let longest = load();
+    assert!(longest < 20 * MILLISECOND, "{longest:?}");
 }
