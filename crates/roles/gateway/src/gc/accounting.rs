@@ -22,6 +22,8 @@ use crate::ownership::Ownership;
 /// A stored leaf takes about this much if it is one run, and this much more for each further run.
 const ORDERLY_LEAF_BYTES: u64 = 12;
 const RUN_BYTES: u64 = 6;
+/// The pages in a slot take more than this part of it, however small or large they are.
+const LEAST_SHARE_OF_PAGES: f64 = 1.0 / 3.0;
 
 pub struct Accounting {
     ownership: Rc<Ownership>,
@@ -34,6 +36,8 @@ pub struct Accounting {
     dying: RefCell<BTreeSet<ExtentNumber>>,
     unreported_dying: RefCell<Vec<ExtentNumber>>,
     has_reported_short_extent: Cell<bool>,
+    /// While the volume is at rest, the last extent that it had before.
+    last_before_rest: Cell<Option<ExtentNumber>>,
 }
 
 impl Accounting {
@@ -47,11 +51,17 @@ impl Accounting {
             dying: RefCell::default(),
             unreported_dying: RefCell::default(),
             has_reported_short_extent: Cell::new(false),
+            last_before_rest: Cell::new(None),
         }
     }
 
     pub fn note_summary(&self, slots: u32, partial_bytes: u64) {
         self.summary.set((slots, partial_bytes));
+    }
+
+    pub fn note_rest(&self, is_at_rest: bool) {
+        let last = || self.extents.all().entries().last().map(|entry| entry.number);
+        self.last_before_rest.update(|known| if is_at_rest { known.or_else(last) } else { None });
     }
 
     /// Returns how much of the last summary another checkpoint would only replace. It looks like garbage, and is not.
@@ -115,6 +125,10 @@ impl Accounting {
         let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
         let becomes_copies =
             !is_replicated && space.useless_stripes.get().is_some_and(|it| it.contains(policy));
+        // The room between a checkpoint's pages looks dead, and cleaning would only write it again.
+        let is_as_written = self.last_before_rest.get().is_some_and(|last| entry.number > last)
+            && live_bytes as f64
+                > LEAST_SHARE_OF_PAGES * f64::from(entry.record_slots()) * BLOCK_BYTES as f64;
         Candidate {
             number: entry.number,
             slots: entry.record_slots(),
@@ -122,7 +136,7 @@ impl Accounting {
             expansion: entry.scheme.expansion(),
             moved_expansion: if becomes_copies { policy.copies().into() } else { entry.scheme.expansion() },
             age: now - entry.written_at,
-            awaits_encoding: policy.stripe().is_some() && is_replicated,
+            awaits_encoding: policy.stripe().is_some() && is_replicated && !is_as_written,
         }
     }
 

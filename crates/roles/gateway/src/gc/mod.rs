@@ -215,6 +215,7 @@ impl Collector {
     async fn take_a_step(&self) -> Result<Step, IoError> {
         let _lock = self.checkpointer.cut_priority.lock_for_cleaning().await;
         self.map.check_sound()?;
+        self.accounting.note_rest(self.is_at_rest());
         if self.is_review_wanted.take() {
             self.accounting.review().await?;
         }

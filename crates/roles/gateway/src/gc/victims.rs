@@ -42,7 +42,7 @@ pub struct Candidate {
     /// What its live slots take once they have been moved. It is more for a stripe that would become copies.
     pub moved_expansion: f64,
     pub age: Duration,
-    /// The extent is replicated, and its volume's cold data should be striped.
+    /// The extent is replicated, and its volume's cold data should be striped. It is false if cleaning it first would gain nothing.
     pub awaits_encoding: bool,
 }
 
