@@ -15,6 +15,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [log-or-in-place](log-or-in-place.md): why a volume is a log of sealed extents
 - [block-map](block-map.md): a map too large for memory, kept in the volume's own log
+- [wide-volumes](wide-volumes.md): memory that follows the hot blocks, and a cleaner that chased its own checkpoints
 - [gateway-floors](gateway-floors.md): a volume as parts that own their state, and counts that are checked before a deletion
 - [unaligned-writes](unaligned-writes.md): logging a part of a block, and filling it out later
 - [large-volumes](large-volumes.md): taking over without reading the map, and what grows in a gateway's memory
@@ -37,6 +38,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [neighbours](neighbours.md): sharing a cluster fairly, and saying where a slow request's time went
 - [floods](floods.md): sharing a gateway's network and threads, by holding floods to a rate
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
+- [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 
 ## Nodes

@@ -82,6 +82,6 @@ and 0.73% from it, where it had been 1.47%, but failed on a stall of 463 ms.
 
 ## At true size
 
-The same happens more slowly. A gateway plans at most a million slots, from its read counts and the map pages that it has in memory. A stretch seldom has more than two or three hot granules, so
+The same happens more slowly. A gateway plans a million slots at a time, from its read counts and [the locations that it has in memory](wide-volumes.md). A stretch seldom has more than two or three hot granules, so
 20,000 spare seeks a second bring back about 400 MB/s. Readers bring back the hottest first, and the plan the next 4 GB for each of a gateway's threads, within minutes. The rest comes back as it is read.
 That is calculation, and has not been measured.

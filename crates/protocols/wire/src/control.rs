@@ -278,6 +278,8 @@ pub struct Renew {
     pub unreached_nodes: Added<9, Vec<NodeId>>,
     /// The nodes that keep answering this gateway later than others do. It has found that itself.
     pub late_nodes: Added<10, Vec<NodeId>>,
+    /// For extents with a piece on a node that has gone away, the recent reads of that piece. Each read is reported once.
+    pub hot_extents: Added<10, Vec<(ExtentId, u32)>>,
 }
 
 impl Renew {
@@ -298,6 +300,7 @@ impl Renew {
             in_use: Added::default(),
             unreached_nodes: Added::default(),
             late_nodes: Added::default(),
+            hot_extents: Added::default(),
         }
     }
 }

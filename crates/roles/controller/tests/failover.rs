@@ -52,6 +52,7 @@ fn renew(session: SessionId) -> Renew {
         in_use: Default::default(),
         unreached_nodes: Default::default(),
         late_nodes: Default::default(),
+        hot_extents: Default::default(),
     }
 }
 

@@ -55,6 +55,7 @@ impl Session {
                     in_use: Default::default(),
                     unreached_nodes: Default::default(),
                     late_nodes: Default::default(),
+                    hot_extents: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);

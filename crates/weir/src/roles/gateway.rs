@@ -32,7 +32,7 @@ pub struct Gateway {
     #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH")]
     nbd: Vec<String>,
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
-    #[arg(long, default_value = "256MiB", value_name = "SIZE")]
+    #[arg(long, default_value = "384MiB", value_name = "SIZE")]
     map_cache: Size,
     /// Memory in which each thread keeps the blocks that are read most
     #[arg(long, default_value = "16MiB", env = "WEIR_READ_CACHE", value_name = "SIZE")]

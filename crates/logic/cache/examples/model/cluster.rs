@@ -214,7 +214,7 @@ impl Cluster {
         let (state, mut window) = (&mut self.volumes[volume as usize], None);
         let end = state.map.len() as u64;
         let open = |ahead: Range<u64>, _| {
-            window = Some(ahead.start..ahead.end.min(end));
+            window.get_or_insert(ahead.clone()).end = ahead.end.min(end);
             Some(())
         };
         let accesses = match state.streams.follow(&blocks, self.now, open) {

@@ -11,34 +11,36 @@ const MAX_STREAMS: usize = 4;
 /// A stream counts as sequential once it is this long, and has had at least [`MIN_STREAM_REQUESTS`] requests.
 const MIN_STREAM_BLOCKS: u64 = 128;
 const MIN_STREAM_REQUESTS: u32 = 4;
-/// A stream's rate is sampled over this many blocks. One that reads them within [`FAST_SAMPLE_TIME`], which
-/// is 320 MiB/s, is not waiting for seeks.
-const SAMPLE_BLOCKS: u64 = 4096;
-const FAST_SAMPLE_TIME: Duration = Duration::from_millis(50);
+/// A stream's pace is what it has read in the current period and the one before. No more than that is read ahead of it.
+const PERIOD: Duration = Duration::from_millis(500);
+/// A short or slow stream gets narrow windows. They have few runs, since each may be a seek that other clients queue behind.
+const NARROW_BLOCKS: u64 = 256;
+const NARROW_RUNS: usize = 16;
+/// Any other gets several wide ones, so that each spindle finds its next read waiting, and need not seek for it.
+const WIDE_BLOCKS: (u64, u64) = (1024, 4096);
+const WIDE_WINDOWS: u64 = 4;
+/// The first of these is enough for a stream from flash. It grows to the second while the reader waits for spindles.
+const MOST_AHEAD_BLOCKS: (u64, u64) = (6144, 24576);
+/// A reader that jumps within this time of being far read ahead of is likely to be as fast where it lands.
+const JUMPS_WITHIN: Duration = Duration::from_millis(50);
+const AHEAD_AFTER_JUMP_BLOCKS: u64 = 2048;
 /// The first window begins this far ahead. It takes as long as the slowest of its seeks, so the reader should not
 /// wait for it at once, least of all for blocks that are on flash.
 const HEAD_START_BLOCKS: u64 = 128;
-const KEPT_FOR: Duration = Duration::from_secs(2);
+const KEPT_FOR: Duration = Duration::from_secs(4);
 
-/// How much is read ahead of a stream.
+/// How a window is to be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Stride {
-    /// The blocks in one window.
-    blocks: u64,
-    /// Another window is opened whenever fewer blocks lie ahead than half of those that the stream has read,
-    /// within these bounds.
-    least_ahead: u64,
-    most_ahead: u64,
-    pub most_runs: usize,
+    /// How far ahead of the reader the window begins.
+    pub blocks_ahead: u64,
+    pub is_wide: bool,
 }
 
 impl Stride {
-    /// A slow stream gets few runs, since each may be a seek that other clients queue behind.
-    const SLOW: Self = Self { blocks: 256, least_ahead: 256, most_ahead: 256, most_runs: 16 };
-    /// A fast stream gets large windows, because waking a dozen nodes for each request is what holds it back.
-    /// It gets several at once, because one node supplies its part of a volume more slowly than a client can
-    /// take it.
-    const FAST: Self = Self { blocks: 1024, least_ahead: 2048, most_ahead: 6144, most_runs: usize::MAX };
+    pub fn most_runs(self) -> usize {
+        if self.is_wide { usize::MAX } else { NARROW_RUNS }
+    }
 }
 
 /// The sequential readers of one volume. `W` is a handle to a window of blocks that is being read ahead.
@@ -51,9 +53,11 @@ struct Stream<W> {
     blocks: Range<u64>,
     requests: u32,
     continued_at: Instant,
-    /// When and at which block the current sample of the rate began.
-    sample_start: (Instant, u64),
-    stride: Stride,
+    period_began: Instant,
+    /// The blocks at which the last period and the current one began.
+    period_starts: [u64; 2],
+    least_ahead: u64,
+    most_ahead: u64,
     /// The windows, in order. Each is dropped once the stream has passed it.
     windows: Vec<(Range<u64>, W)>,
 }
@@ -69,16 +73,15 @@ impl<W> Default for Streams<W> {
 }
 
 impl<W: Clone> Streams<W> {
-    /// Tracks a read, and returns None unless it is part of a sequential stream. Calls `read_ahead` if a
-    /// further window is due.
+    /// Tracks a read, and returns None unless it is part of a sequential stream. Calls `read_ahead` for each
+    /// further window that is due.
     pub fn follow(
         &mut self,
         blocks: &Range<u64>,
         now: Instant,
-        read_ahead: impl FnOnce(Range<u64>, Stride) -> Option<W>,
+        mut read_ahead: impl FnMut(Range<u64>, Stride) -> Option<W>,
     ) -> Option<ReadAheadHits<W>> {
         let Some(found) = self.streams.iter().position(|stream| stream.is_continued_by(blocks)) else {
-            // A reader that has been fast, and now jumps, is likely to be as fast where it lands.
             let has_jumped = self.streams.last().is_some_and(|last| last.has_just_been_fast(now));
             if self.streams.len() == MAX_STREAMS {
                 // Random reads replace each other, so that they do not push out the sequential streams among
@@ -86,8 +89,8 @@ impl<W: Clone> Streams<W> {
                 let victim = self.streams.iter().position(|stream| stream.requests == 1).unwrap_or(0);
                 self.streams.remove(victim);
             }
-            let stride = if has_jumped { Stride::FAST } else { Stride::SLOW };
-            self.streams.push(Stream::starting_with(blocks.clone(), stride, now));
+            let least_ahead = if has_jumped { AHEAD_AFTER_JUMP_BLOCKS } else { 0 };
+            self.streams.push(Stream::starting_with(blocks.clone(), least_ahead, now));
             return None;
         };
         self.streams[found..].rotate_left(1);
@@ -98,10 +101,19 @@ impl<W: Clone> Streams<W> {
             return None;
         }
         let claim = stream.claim(blocks, next_start);
-        if let Some(next) = stream.window_due_after(blocks) {
-            stream.windows.extend(read_ahead(next.clone(), stream.stride).map(|window| (next, window)));
+        while let Some((next, stride)) = stream.window_due_after(blocks)
+            && let Some(window) = read_ahead(next.clone(), stride)
+        {
+            stream.windows.push((next, window));
         }
         Some(claim)
+    }
+
+    /// Notes that a reader has had to wait as long as a seek for a block that was being read ahead.
+    pub fn note_wait_for(&mut self, block: u64) {
+        for stream in self.streams.iter_mut().filter(|stream| stream.blocks.contains(&block)) {
+            stream.most_ahead = (2 * stream.wanted_ahead()).clamp(stream.most_ahead, MOST_AHEAD_BLOCKS.1);
+        }
     }
 
     /// Drops what was read ahead of streams that have stopped.
@@ -112,21 +124,32 @@ impl<W: Clone> Streams<W> {
 }
 
 impl<W: Clone> Stream<W> {
-    fn starting_with(blocks: Range<u64>, stride: Stride, now: Instant) -> Self {
-        let sample_start = (now, blocks.start);
-        Self { blocks, requests: 1, continued_at: now, sample_start, stride, windows: Vec::new() }
+    fn starting_with(blocks: Range<u64>, least_ahead: u64, now: Instant) -> Self {
+        Self {
+            period_starts: [blocks.start; 2],
+            blocks,
+            requests: 1,
+            continued_at: now,
+            period_began: now,
+            least_ahead,
+            most_ahead: MOST_AHEAD_BLOCKS.0,
+            windows: Vec::new(),
+        }
     }
 
     fn length(&self) -> u64 {
         self.blocks.end - self.blocks.start
     }
 
-    /// Whether the stream has just been fast. A stride that it only took over from an earlier stream does not
-    /// count.
+    /// A stream that ends wastes about half as much as it has read, at most.
+    fn wanted_ahead(&self) -> u64 {
+        let pace = self.blocks.end - self.period_starts[0];
+        pace.min(self.length() / 2).clamp(self.least_ahead, self.most_ahead)
+    }
+
+    /// What a stream only took over from an earlier one does not count.
     fn has_just_been_fast(&self, now: Instant) -> bool {
-        self.stride == Stride::FAST
-            && self.length() > SAMPLE_BLOCKS
-            && now - self.continued_at < FAST_SAMPLE_TIME
+        now - self.continued_at < JUMPS_WITHIN && self.wanted_ahead() > AHEAD_AFTER_JUMP_BLOCKS
     }
 
     /// Whether a read continues the stream. On a disk whose partitions are not aligned, each request begins
@@ -137,10 +160,9 @@ impl<W: Clone> Stream<W> {
 
     fn continue_to(&mut self, end: u64, now: Instant) {
         (self.blocks.end, self.requests, self.continued_at) = (end, self.requests.saturating_add(1), now);
-        if end - self.sample_start.1 >= SAMPLE_BLOCKS {
-            let is_fast = now - self.sample_start.0 < FAST_SAMPLE_TIME;
-            self.stride = if is_fast { Stride::FAST } else { Stride::SLOW };
-            self.sample_start = (now, end);
+        if now - self.period_began >= PERIOD {
+            (self.period_began, self.period_starts, self.least_ahead) =
+                (now, [self.period_starts[1], end], 0);
         }
     }
 
@@ -157,11 +179,17 @@ impl<W: Clone> Stream<W> {
         if claimed == blocks.end - blocks.start { claim } else { ReadAheadHits::new() }
     }
 
-    fn window_due_after(&self, blocks: &Range<u64>) -> Option<Range<u64>> {
+    fn window_due_after(&self, blocks: &Range<u64>) -> Option<(Range<u64>, Stride)> {
         let from = self.windows.last().map_or(blocks.end + HEAD_START_BLOCKS, |(held, _)| held.end);
-        let needs_help = blocks.end - blocks.start < self.stride.blocks / 2;
-        let ahead = (self.length() / 2).clamp(self.stride.least_ahead, self.stride.most_ahead);
-        (needs_help && from < blocks.end + ahead).then(|| from..from + self.stride.blocks)
+        let wanted = self.wanted_ahead();
+        let is_wide = wanted > WIDE_BLOCKS.0;
+        let (ahead, size) = match is_wide {
+            true => (wanted, (1u64 << (wanted / WIDE_WINDOWS).ilog2()).clamp(WIDE_BLOCKS.0, WIDE_BLOCKS.1)),
+            false => (NARROW_BLOCKS, NARROW_BLOCKS),
+        };
+        let needs_help = blocks.end - blocks.start < ahead / 2;
+        let stride = Stride { blocks_ahead: from - blocks.end, is_wide };
+        (needs_help && stride.blocks_ahead < ahead).then_some((from..from + size, stride))
     }
 }
 
@@ -209,9 +237,28 @@ mod tests {
     }
 
     #[test]
-    fn large_requests_are_read_ahead_of_only_while_they_come_fast() {
-        assert_eq!(read_sequentially(256, Duration::from_millis(6)), (Vec::new(), 0));
-        assert_eq!(read_sequentially(256, Duration::from_millis(1)).1, 183);
+    fn large_requests_are_read_ahead_of_at_the_pace_of_one_spindle_but_not_if_they_are_rare() {
+        assert_eq!(read_sequentially(256, Duration::from_millis(500)), (Vec::new(), 0));
+        assert_eq!(read_sequentially(256, Duration::from_millis(14)).1, 190);
+    }
+
+    #[test]
+    fn read_ahead_grows_while_the_reader_waits_but_not_beyond_its_pace_or_the_bound() {
+        let most_ahead = |between_millis: u64, waits: bool| {
+            let (mut streams, mut most) = (Streams::default(), 0);
+            for step in 0..1000 {
+                let now = Instant(0) + Duration::from_millis(step * between_millis);
+                streams.follow(&(step * 256..(step + 1) * 256), now, |_, stride| {
+                    most = stride.blocks_ahead.max(most);
+                    Some(())
+                });
+                if waits {
+                    streams.note_wait_for(step * 256);
+                }
+            }
+            most.div_ceil(256)
+        };
+        assert_eq!([most_ahead(2, false), most_ahead(2, true), most_ahead(100, true)], [24, 96, 9]);
     }
 
     #[test]

@@ -242,7 +242,7 @@ impl Repairs {
     fn start_narrowing(&mut self, env: &mut Resources, id: ExtentId, redundancy: i8) -> Visit {
         let (extent, policy) = (&env.extents[&id], env.versions.policy_of(env.volumes, id));
         let rank = Rank { is_whole: false, redundancy };
-        if self.ready.values().filter_map(BTreeSet::first).any(|&(other, _)| other <= rank)
+        if self.ready.values().filter_map(BTreeSet::first).any(|&(other, ..)| other <= rank)
             || !env.jobs.has_workers_for_rewrite(env.nodes)
         {
             return Visit::MustWait;

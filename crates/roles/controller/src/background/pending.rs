@@ -4,6 +4,7 @@
 //! repair. The space map, though, counts the extent at its planned targets from the moment of the loss. New writes then
 //! cannot take the room that repair needs, and headroom is measured against the nodes that are left.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
 use rustc_hash::FxHashMap;
@@ -13,6 +14,7 @@ use weir_core::{ExtentId, Layout, NodeId, Piece, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
+use super::hot_extents::HotExtents;
 use super::narrowing::WideExtents;
 use super::obstacle::Deadline;
 use super::pace::Pace;
@@ -128,8 +130,10 @@ pub struct Repairs {
     pub(super) unplaceable: BTreeSet<ExtentId>,
     pub(super) unplanned: Unplanned,
     pub wide: WideExtents,
-    /// Each target's queue, with the most endangered first. Entries may be out of date, and are checked when they come up.
-    pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, ExtentId)>>,
+    /// Each target's queue, with the most endangered first, and among those the hottest. Entries may be out of date, and
+    /// are checked when they come up.
+    pub(super) ready: BTreeMap<NodeId, BTreeSet<(Rank, Reverse<u8>, ExtentId)>>,
+    pub(super) hot: HotExtents,
     pub(super) backing_off: BTreeSet<(Instant, ExtentId)>,
     /// Until this time, only extents with no redundancy left are repaired.
     pub(super) held_off_until: Option<Instant>,

@@ -84,6 +84,7 @@ impl Repairs {
 
     pub fn watch_repairs(&mut self, env: &mut Resources) {
         self.detect_mass_failure(env.cx, env.nodes);
+        self.forget_old_heat(env.cx);
         while let Some(&(_, id)) = self.backing_off.first().filter(|(at, _)| *at <= env.cx.now) {
             self.backing_off.pop_first();
             self.queue_repair(id);
@@ -127,7 +128,11 @@ impl Repairs {
     pub fn queue_repair(&mut self, id: ExtentId) {
         let Some(repair) = self.pending.get(&id).filter(|_| !self.open.contains_key(&id)) else { return };
         if let Some(first) = repair.moves.first() {
-            self.ready.entry(first.to).or_default().insert((repair.rank(), id));
+            self.ready.entry(first.to).or_default().insert((
+                repair.rank(),
+                Reverse(self.hot.heat_of(id)),
+                id,
+            ));
         }
     }
 
@@ -163,8 +168,8 @@ impl Repairs {
         self.ready.retain(|_, queue| !queue.is_empty());
     }
 
-    /// The most endangered extent for which a worker is free. Among equals, workers get jobs in proportion to what
-    /// they have left to do, so that they finish together.
+    /// The most endangered extent for which a worker is free, and of those the hottest. Among equals, workers get jobs in
+    /// proportion to what they have left to do, so that they finish together.
     fn next_repair(
         &self,
         now: Instant,
@@ -174,13 +179,13 @@ impl Repairs {
     ) -> Option<(NodeId, Rank, ExtentId)> {
         let most_redundancy = if self.held_off_until.is_some() { 0 } else { i8::MAX };
         let candidates = self.ready.iter().filter_map(|(&worker, queue)| {
-            let &(rank, id) = queue.first().filter(|(rank, _)| rank.redundancy <= most_redundancy)?;
+            let &(rank, heat, id) = queue.first().filter(|(rank, ..)| rank.redundancy <= most_redundancy)?;
             let running = jobs.jobs_ahead(worker, rank.kind());
             let is_free =
                 (may_repair || rank.is_whole) && running < self.concurrency(now, nodes, worker, rank.kind());
-            is_free.then_some((rank, Reverse(1024 * queue.len() / (running + 1)), worker, id))
+            is_free.then_some((rank, heat, Reverse(1024 * queue.len() / (running + 1)), worker, id))
         });
-        candidates.min().map(|(rank, _, worker, id)| (worker, rank, id))
+        candidates.min().map(|(rank, .., worker, id)| (worker, rank, id))
     }
 
     pub(super) fn concurrency(&self, now: Instant, nodes: &Membership, worker: NodeId, kind: Kind) -> usize {

@@ -38,6 +38,11 @@ impl ControllerState {
         for &node in renew.late_nodes.get().into_iter().flatten() {
             self.nodes.note_late(self.cx.now, node, id);
         }
+        for &(extent, reads) in renew.hot_extents.get().into_iter().flatten() {
+            if self.extents.contains_key(&extent) {
+                self.repairs.note_hot_extent(self.cx.now, extent, reads);
+            }
+        }
         for (volume, garbage) in renew.garbage {
             if self.volumes.owner_of(&self.sessions, volume) == Some(id) {
                 self.volumes.set_garbage(volume, garbage);

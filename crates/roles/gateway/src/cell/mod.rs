@@ -15,6 +15,7 @@ mod rtt;
 mod shared;
 
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -25,7 +26,7 @@ pub use node::{Appending, HeatListener, Lane, Listening, Node};
 pub use nodes::Nodes;
 pub use shared::SharedCell;
 use weir_core::compat::ClusterVersion;
-use weir_core::{Labels, MetadataVersion, Policy, SessionId};
+use weir_core::{ExtentId, Labels, MetadataVersion, Policy, SessionId};
 use weir_host::{Host, Instant, Signal};
 use weir_wire::control::{HEARTBEAT_INTERVAL, LEASE, Settings, Space, WriteAdmission};
 use weir_wire::status::Counters;
@@ -41,6 +42,8 @@ pub struct CellClient {
     pub nodes: Nodes,
     /// These count the requests to this thread's volumes, since they were last added to the gateway's totals.
     pub counters: RefCell<Counters>,
+    /// The reads of pieces that are away, as far as the controller has yet to hear of them.
+    pub hot_extents: RefCell<BTreeMap<ExtentId, u32>>,
     lease: Cell<Option<Lease>>,
     /// This is raised when the lease is renewed, and when a volume that depends on it closes.
     pub lease_changed: Signal,
@@ -74,6 +77,7 @@ impl CellClient {
             latency: LatencyRecorder::new(host),
             controllers: shared.controllers.clone(),
             nodes: Nodes::new(host, here),
+            hot_extents: RefCell::default(),
             counters: RefCell::default(),
             lease: Cell::new(None),
             lease_changed: Signal::default(),

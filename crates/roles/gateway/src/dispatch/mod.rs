@@ -31,6 +31,7 @@ use weir_wire::control::VolumeInfo;
 
 use crate::config::Config;
 use crate::floods::FloodControl;
+use crate::read::AheadBudget;
 use crate::route::Route;
 use crate::shard::{CellState, MapCache, Shard};
 
@@ -44,6 +45,7 @@ pub struct Dispatcher {
     host: Host,
     config: Arc<Config>,
     map_cache: MapCache,
+    blocks_ahead: AheadBudget,
     flood_control: FloodControl,
     shards: RefCell<BTreeMap<ShardId, ShardHandle>>,
     placements: RefCell<BTreeMap<VolumeId, Placement>>,
@@ -76,6 +78,7 @@ impl Dispatcher {
         let dispatcher = Self {
             host: host.clone(),
             map_cache: MapCache::new(config.map_cache_bytes),
+            blocks_ahead: AheadBudget::default(),
             flood_control: FloodControl::default(),
             config,
             shards: RefCell::default(),
@@ -94,11 +97,16 @@ impl Dispatcher {
     fn start_shard(&self) -> io::Result<ShardId> {
         let mut shards = self.shards.borrow_mut();
         let id = (0..).map(ShardId).find(|id| !shards.contains_key(id)).expect("shards are few");
-        let (config, map_cache, floods) =
-            (self.config.clone(), self.map_cache.clone(), self.flood_control.clone());
+        let (config, map_cache, floods, ahead) = (
+            self.config.clone(),
+            self.map_cache.clone(),
+            self.flood_control.clone(),
+            self.blocks_ahead.clone(),
+        );
         let name = format!("shard-{}", id.0);
-        let thread =
-            self.host.start_thread(&name, move |host| Shard::start(host, &config, &map_cache, &floods))?;
+        let thread = self
+            .host
+            .start_thread(&name, move |host| Shard::start(host, &config, &map_cache, &floods, ahead))?;
         for state in self.cells.borrow().values().cloned() {
             thread.send(move |shard| shard.update_cell(state));
         }

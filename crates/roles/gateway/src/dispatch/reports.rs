@@ -27,9 +27,12 @@ impl Dispatcher {
         let mut blank = renew.clone();
         let parts = self.call_all(async move |shard| {
             shard.report(cell, &mut blank, everything, metered);
-            (blank, shard.in_use(cell), shard.unreached_nodes(cell), shard.late_nodes(cell))
+            let hot = shard.take_hot_extents(cell);
+            (blank, shard.in_use(cell), shard.unreached_nodes(cell), shard.late_nodes(cell), hot)
         });
-        for (part, used, unreached, late) in parts.await {
+        let mut hot_extents = Vec::new();
+        for (part, used, unreached, late, hot) in parts.await {
+            hot_extents.extend(hot);
             late_nodes.extend(late);
             unreached_nodes.extend(unreached);
             in_use.extend(used);
@@ -48,6 +51,7 @@ impl Dispatcher {
                 in_use: _,
                 unreached_nodes: _,
                 late_nodes: _,
+                hot_extents: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);
@@ -63,6 +67,7 @@ impl Dispatcher {
         if let Some((settings, _)) = self.cells.borrow()[&cell].settings_and_space {
             renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
             renew.late_nodes = Added::if_switched_on(settings.cluster_version, Vec::from_iter(late_nodes));
+            renew.hot_extents = Added::if_switched_on(settings.cluster_version, hot_extents);
         }
         renew.in_use = Added::always(in_use);
         renew.unreached_nodes = Added::always(Vec::from_iter(unreached_nodes));

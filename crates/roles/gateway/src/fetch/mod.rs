@@ -34,7 +34,7 @@ use futures::future::{Either, try_join_all};
 use preferred::{PreferredPiece, preferred_piece};
 pub use retry::Retry;
 use rewarming::HotStretches;
-pub use rewarming::Stretch;
+pub use rewarming::{AbsentPieces, Stretch, Wanted};
 use squeezed::Numbering;
 use weir_core::slot::{self, are_intact};
 use weir_core::{Geometry, Heat, Promotion, VolumeId};

@@ -4,13 +4,13 @@
 //! is read. Its **substitute** is the node that will be asked for them: the next copy, or one of a stripe's other
 //! pieces.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::rc::Rc;
 
 use bytes::Bytes;
 use weir_core::compat::Added;
 use weir_core::slot::are_intact;
-use weir_core::{ExtentNumber, Heat, NodeId, PieceId, Scheme};
+use weir_core::{ExtentNumber, Heat, Layout, NodeId, Piece, PieceId, Scheme};
 use weir_wire::node::{Class, Flow, HotRun, Read, Rewarm, Source};
 
 use super::preferred::usual_piece;
@@ -39,26 +39,82 @@ struct HotStretch {
     runs: Vec<HotRun>,
     /// How many spindles must be read to get them.
     seeks: u32,
+    is_rebuilt: bool,
+}
+
+/// Which slots are to be rewarmed, by the piece that they are usually read from.
+#[derive(Clone, Copy)]
+pub enum Wanted<'a> {
+    /// The slots of these nodes go to substitutes.
+    Away(&'a [NodeId]),
+    /// The slots of these pieces go to the flash of their own nodes.
+    Rebuilt(&'a BTreeSet<PieceId>),
+}
+
+/// The layouts of one volume that name a node which is away.
+pub struct AbsentPieces(Vec<(ExtentNumber, Layout)>);
+
+impl AbsentPieces {
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
 }
 
 /// The stretches of one volume that nobody has begun to rewarm.
 #[derive(Default)]
 pub struct HotStretches(BTreeMap<Stretch, HotStretch>);
 
+fn names_any(layout: &Layout, nodes: &[NodeId]) -> bool {
+    layout.nodes().any(|node| nodes.contains(&node))
+}
+
 impl ExtentReader {
-    /// Notes a hot slot for rewarming, if it is usually read from one of `nodes`. Returns whether it is.
-    pub fn note_hot_slot(&self, at: Location, heat: Heat, nodes: &[NodeId]) -> bool {
+    pub fn pieces_on(&self, nodes: &[NodeId]) -> AbsentPieces {
+        let extents = self.extents.all();
+        let layouts =
+            extents.entries().filter_map(|entry| Some((entry.number, extents.get(entry.number)?.layout)));
+        AbsentPieces(layouts.filter(|(_, layout)| names_any(layout, nodes)).collect())
+    }
+
+    /// Takes out the extents that are no longer on the `nodes`, and returns their new pieces.
+    pub fn take_rebuilt(&self, absent: &mut AbsentPieces, nodes: &[NodeId]) -> Vec<PieceId> {
+        let mut rebuilt = Vec::new();
+        absent.0.retain(|(number, old)| {
+            let Some(ExtentLayout { layout, .. }) = self.extents.get(*number) else { return false };
+            let is_absent = names_any(&layout, nodes);
+            let new = layout.pieces().iter().filter(|piece| !is_absent && !old.pieces().contains(piece));
+            rebuilt.extend(new.map(|piece| piece.id));
+            is_absent
+        });
+        rebuilt
+    }
+
+    /// Notes a hot slot for rewarming, if it is `wanted`. Returns whether it is.
+    pub fn note_hot_slot(&self, at: Location, heat: Heat, wanted: Wanted) -> bool {
         let Some((extent, place)) = self.find_place(at) else { return false };
-        if !extent.layout.nodes().any(|node| nodes.contains(&node)) {
+        let is_wanted = |piece: &Piece| match wanted {
+            Wanted::Away(nodes) => nodes.contains(&piece.node),
+            Wanted::Rebuilt(pieces) => pieces.contains(&piece.id),
+        };
+        if !extent.layout.pieces().iter().any(is_wanted) {
             return false;
         }
         let usual = usual_piece(&extent, place, self.nodes());
-        let Some(usual) = usual.filter(|usual| nodes.contains(&usual.node.id)) else { return false };
-        let seeks = extent.layout.scheme().data_pieces() as u32;
+        let Some(usual) = usual.filter(|usual| is_wanted(&extent.layout.pieces()[usual.index])) else {
+            return false;
+        };
+        let is_rebuilt = matches!(wanted, Wanted::Rebuilt(_));
+        if !is_rebuilt {
+            let mut hot_extents = self.ownership.cell.hot_extents.borrow_mut();
+            let reads = hot_extents.entry(self.extents.id_of(at.extent())).or_default();
+            *reads = reads.saturating_add(heat.reads().into());
+        }
+        let seeks = if is_rebuilt { 1 } else { extent.layout.scheme().data_pieces() as u32 };
         let mut stretches = self.hot_stretches.borrow_mut();
         let stretch = stretches.0.entry(Stretch::around(usual.piece, usual.at));
-        let runs =
-            &mut stretch.or_insert_with(|| HotStretch { extent: at.extent(), runs: Vec::new(), seeks }).runs;
+        let runs = &mut stretch
+            .or_insert_with(|| HotStretch { extent: at.extent(), runs: Vec::new(), seeks, is_rebuilt })
+            .runs;
         let has_room = runs.len() < STRETCH_SLOTS as usize;
         match runs.last_mut() {
             Some(last) if (last.slots.end, last.heat) == (usual.at, heat) => last.slots.end += 1,
@@ -79,18 +135,20 @@ impl ExtentReader {
         self.hot_stretches.borrow_mut().0.remove(&stretch).map_or(Vec::new(), |hot| hot.runs)
     }
 
-    /// Brings a stretch's hot slots to its substitute's flash. It does nothing if a reader has done so already, if
-    /// its piece has been replaced, or if its node is back.
+    /// Brings a stretch's hot slots to its substitute's flash, or to that of its own node if its piece has been rebuilt. It does
+    /// nothing if a reader has done so already, if its piece has been replaced, or if its node is back.
     pub async fn rewarm(&self, stretch: Stretch, is_urgent: bool) -> Option<()> {
-        let HotStretch { extent, runs, .. } = self.hot_stretches.borrow_mut().0.remove(&stretch)?;
+        let HotStretch { extent, runs, is_rebuilt, .. } =
+            self.hot_stretches.borrow_mut().0.remove(&stretch)?;
         let is_signed = self.is_signed(extent);
         let extent = self.extents.get(extent).filter(|_| !self.ownership.is_closed())?;
         let (pieces, scheme) = (extent.layout.pieces(), extent.layout.scheme());
         let place = pieces.iter().position(|piece| piece.id == stretch.piece)?;
         let (usual, at) = (self.nodes().get(pieces[place].node), stretch.number * STRETCH_SLOTS);
-        let kept = pieces[*self.peer_places(&extent.layout, place, at).first()?];
+        let kept =
+            pieces[if is_rebuilt { place } else { *self.peer_places(&extent.layout, place, at).first()? }];
         let substitute = self.nodes().get(kept.node);
-        if !usual.is_away() || substitute.is_ejected() || self.nodes().are_overloaded() {
+        if !(is_rebuilt || usual.is_away()) || substitute.is_ejected() || self.nodes().are_overloaded() {
             return None;
         }
         // A node that is still there has the slots on its flash, so no spindle is needed.

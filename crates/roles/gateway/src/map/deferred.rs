@@ -45,6 +45,7 @@ impl BlockMap {
             }
             self.change_deferred_trims(|trims| _ = trims.insert((part.start, part.end)));
             self.summary.partial.forget(&part);
+            self.excerpts.forget(&part);
             for (_, location) in Vec::from_iter(self.summary.deferred.extract_if(part, |_, _| true)) {
                 self.count_move(Some(location), None);
             }

@@ -10,8 +10,9 @@ use super::{BlockMap, Image, Location, PageKey};
 
 /// Before a deletion, up to this many pages in memory are searched for a reference to what is being deleted.
 const PAGES_SEARCHED: usize = 512;
+const EXCERPTED_SEARCHED: usize = 4096;
 
-/// A way in which the map's counts are wrong. Only a bug or faulty memory can cause one.
+/// A way in which the map is wrong. Only a bug or faulty memory can cause one.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum BrokenInvariant {
     #[error("the block map refers to more of extent {0} than it counts")]
@@ -22,6 +23,8 @@ pub enum BrokenInvariant {
     BlocksUndercounted,
     #[error("the block map counts more live bytes than any extent or volume can have")]
     Overflow,
+    #[error("leaf {0} of the block map differs from what was remembered of it")]
+    StaleExcerpt(u64),
 }
 
 impl BlockMap {
@@ -57,6 +60,7 @@ impl BlockMap {
         let pinned = self.pins.leaves().into_iter().filter_map(|leaf| self.pages.get(&PageKey::Leaf(leaf)));
         let pages = pinned.chain(self.pages.values()).take(PAGES_SEARCHED);
         let entries = pages.flat_map(|page| page.entries.iter().flatten());
+        let entries = entries.chain(self.excerpts.locations().take(EXCERPTED_SEARCHED));
         let mut referenced = entries.chain(self.summary.deferred.values()).map(|at| at.extent());
         match referenced.find(|extent| extents.binary_search(extent).is_ok()) {
             Some(extent) => Err(BrokenInvariant::ExtentUndercounted(extent)),

@@ -55,6 +55,7 @@ impl BlockMap {
             return false;
         }
         self.begin_losses(gate);
+        self.excerpts.forget(&under);
         self.lost_pages_over(&under).into_iter().for_each(|(earlier, _)| self.give_up_page(earlier));
         self.change_losses(|losses| {
             losses.pages.insert(key, Some(missing.location));
@@ -65,10 +66,10 @@ impl BlockMap {
         if let PageKey::Index(_) = key {
             let mut index = Page::empty();
             index.entries[..=within(last / FANOUT)].fill(Some(Location::lost(0)));
-            self.pages.insert(key, index);
+            self.insert_page(key, index);
         }
         // An index page is changed only through a leaf, so that it cannot get into a checkpoint that has begun.
-        self.pages.insert(PageKey::Leaf(last / FANOUT), lost_leaf(within(last) as u8));
+        self.insert_page(PageKey::Leaf(last / FANOUT), lost_leaf(within(last) as u8));
         self.change(PageKey::Leaf(last / FANOUT));
         self.merge_deferred(under);
         true
@@ -77,7 +78,7 @@ impl BlockMap {
     /// Takes in a leaf of which its index page says that it is lost.
     pub(super) fn install_lost_leaf(&mut self, missing: Missing) {
         if self.page(missing.key).err() == Some(missing) {
-            self.pages.insert(missing.key, lost_leaf(u8::MAX));
+            self.insert_page(missing.key, lost_leaf(u8::MAX));
             self.merge_deferred(missing.key.blocks());
         }
     }

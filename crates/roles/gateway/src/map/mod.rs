@@ -7,12 +7,15 @@
 //! - A page that is not in memory is as its parent's entry has it. Changed pages stay until they are stored.
 //! - A leaf in memory has its index page in memory.
 //! - The leaf of a [deferred] block or trim is missing.
+//! - A leaf that has an [excerpt](excerpts) is not in memory, and agrees with it.
 //! - A block's bytes are those at its location, with any [`partial`] writes since laid over them.
 //! - Usage counts exactly what the tree and the deferred blocks refer to, so an extent with none is not needed by it.
 //!   That is [checked](invariants) at every change, and again before every deletion.
 //!   Only what a [lost page](lost_pages) referred to is counted besides, until a [`recount`].
 
 mod deferred;
+mod eviction;
+mod excerpts;
 mod invariants;
 mod live_slots;
 mod lost_pages;
@@ -36,6 +39,9 @@ use std::cell::Cell;
 use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 
+pub use eviction::{Memory, Part, STEPS_PER_ROUND};
+pub use excerpts::KnownGranule;
+use excerpts::{Excerpts, Marks};
 pub use invariants::BrokenInvariant;
 pub use live_slots::SnapshotMap;
 pub use neighbours::SparePages;
@@ -45,7 +51,7 @@ pub use paged::{OutOfReach, PagedMap};
 pub use partial::{FRAGMENT_OVERHEAD_BYTES, Overlay, PartialBlocks};
 pub use pins::LeafPin;
 use pins::LeafPins;
-use rustc_hash::{FxHashMap, FxHashSet};
+use rustc_hash::FxHashMap;
 pub use scan::Scan;
 pub use summary::{Root, Summary};
 pub use warm::WarmPages;
@@ -60,7 +66,11 @@ pub const PAGE_MEMORY_BYTES: u64 = size_of::<Entries>() as u64 + 64;
 #[derive(Default)]
 pub struct BlockMap {
     summary: Summary,
+    /// Pages come only through [`Self::insert_page`], and go only through [`Self::remove_page`].
     pages: FxHashMap<PageKey, Page>,
+    index_count: usize,
+    excerpts: Excerpts,
+    rounds: [eviction::Round; Part::ALL.len()],
     changed: BTreeSet<PageKey>,
     /// The pages of the latest image that are still to be stored. One that changes before its turn is copied here first.
     unstored: BTreeMap<PageKey, Option<Box<Entries>>>,
@@ -80,6 +90,7 @@ struct Page {
     /// The size of the version that the parent refers to.
     stored_bytes: u32,
     recently_used: Cell<bool>,
+    marks: Marks,
 }
 
 /// A page that must be read and [installed](BlockMap::install) first.
@@ -139,10 +150,6 @@ impl BlockMap {
         &mut self.summary.partial
     }
 
-    pub fn pages_in_memory(&self) -> usize {
-        self.pages.len()
-    }
-
     pub fn changed_pages(&self) -> usize {
         self.changed.len()
     }
@@ -162,11 +169,29 @@ impl BlockMap {
 
     /// Returns a page's entries, or `None` if there is nothing under the page.
     pub fn page(&self, key: PageKey) -> Result<Option<&Entries>, Missing> {
-        if let Some(page) = self.pages.get(&key) {
-            page.recently_used.set(true);
-            return Ok(Some(&page.entries));
+        if let Some(entries) = self.page_in_memory(key) {
+            return Ok(Some(entries));
         }
         if let Some(location) = self.stored_at(key)? { Err(Missing { key, location }) } else { Ok(None) }
+    }
+
+    fn page_in_memory(&self, key: PageKey) -> Option<&Entries> {
+        let page = self.pages.get(&key)?;
+        page.recently_used.set(true);
+        Some(&page.entries)
+    }
+
+    fn insert_page(&mut self, key: PageKey, mut page: Page) {
+        match key.leaf().map(|leaf| self.excerpts.give_way_to(leaf, &page.entries)) {
+            Some(Ok(marks)) => page.marks = marks.unwrap_or(page.marks),
+            Some(Err(broken)) => self.record(Err(broken)),
+            None => self.index_count += 1,
+        }
+        assert!(self.pages.insert(key, page).is_none(), "a page in memory is not replaced");
+    }
+
+    fn remove_page(&mut self, key: PageKey) -> Option<Page> {
+        self.pages.remove(&key).inspect(|_| self.index_count -= usize::from(key.leaf().is_none()))
     }
 
     pub fn stored_at(&self, key: PageKey) -> Result<Option<Location>, Missing> {
@@ -201,18 +226,10 @@ impl BlockMap {
         candidates.filter(|block| blocks.contains(block) && self.locate(*block) != Ok(None)).collect()
     }
 
-    pub fn leaves_in_memory(&self) -> Vec<u64> {
-        self.pages
-            .keys()
-            .filter_map(|key| if let PageKey::Leaf(leaf) = key { Some(*leaf) } else { None })
-            .collect()
-    }
-
     /// Takes in a page that was read from `location`, unless the map has moved on since.
     pub fn install(&mut self, page: &StoredPage, location: Location) -> Result<(), Malformed> {
         if self.page(page.key).err() == Some(Missing { key: page.key, location }) {
-            let (entries, stored_bytes) = (page.entries()?, page.stored_bytes);
-            self.pages.insert(page.key, Page { entries, stored_bytes, recently_used: Cell::new(true) });
+            self.insert_page(page.key, Page::new(page.entries()?, page.stored_bytes));
             self.merge_deferred(page.key.blocks());
         }
         Ok(())
@@ -261,12 +278,14 @@ impl BlockMap {
         if let Some(copy @ None) = self.unstored.get_mut(&key) {
             *copy = Some(self.pages[&key].entries.clone());
         }
-        if self.changed.insert(key)
-            && let PageKey::Leaf(leaf) = key
-        {
-            self.pages.entry(PageKey::Index(leaf / FANOUT)).or_insert_with(Page::empty);
+        if self.changed.insert(key) {
+            for key in key.leaf().map(|leaf| PageKey::Index(leaf / FANOUT)).into_iter().chain([key]) {
+                if !self.pages.contains_key(&key) {
+                    self.insert_page(key, Page::empty());
+                }
+            }
         }
-        self.pages.entry(key).or_insert_with(Page::empty)
+        self.pages.get_mut(&key).expect("a changed page is in memory")
     }
 
     /// Begins a checkpoint with the changed leaves. [Take](Self::take_unstored) and store them all, and report each as
@@ -312,27 +331,15 @@ impl BlockMap {
             self.change(PageKey::Index(leaf / FANOUT)).entries[within(leaf)] = location;
         }
     }
-
-    /// Drops the pages that can be read again and were not used since the last call. Returns how many.
-    pub fn evict_unused(&mut self) -> usize {
-        let before = self.pages.len();
-        let mut needed: FxHashSet<PageKey> = self.pins.leaves().into_iter().map(PageKey::Leaf).collect();
-        needed.extend(self.changed.iter().chain(self.unstored.keys()));
-        needed.extend(self.pages.iter().filter(|(_, page)| page.recently_used.take()).map(|(key, _)| *key));
-        let parent = |key: &PageKey| {
-            if let PageKey::Leaf(leaf) = key { Some(PageKey::Index(leaf / FANOUT)) } else { None }
-        };
-        let parents: Vec<PageKey> = needed.iter().filter_map(parent).collect();
-        needed.extend(parents);
-        self.pages.retain(|key, _| needed.contains(key));
-        self.pages.shrink_to(2 * self.pages.len());
-        before - self.pages.len()
-    }
 }
 
 impl Page {
+    fn new(entries: Box<Entries>, stored_bytes: u32) -> Self {
+        Self { entries, stored_bytes, recently_used: Cell::new(true), marks: Marks::default() }
+    }
+
     fn empty() -> Self {
-        Self { entries: Box::new([None; FANOUT as usize]), stored_bytes: 0, recently_used: Cell::new(true) }
+        Self::new(Box::new([None; FANOUT as usize]), 0)
     }
 }
 

@@ -8,7 +8,7 @@ use std::cell::Cell;
 use weir_core::ExtentNumber;
 
 use super::page::FANOUT;
-use super::{BlockMap, Missing, PageKey};
+use super::{BlockMap, Missing, PAGE_MEMORY_BYTES, PageKey};
 use crate::extents::Location;
 
 /// Leaves are neighbours if they lie in the same aligned stretch of this many slots. A spindle reads it in under 1 ms.
@@ -22,8 +22,8 @@ pub struct SparePages(Cell<usize>);
 
 impl SparePages {
     /// Sets the number again. Only half of the cache is filled in this way, so that it never causes an eviction.
-    pub fn renew(&self, pages_in_memory: u64, most_pages: u64) {
-        self.0.set((most_pages / 2).saturating_sub(pages_in_memory) as usize);
+    pub fn renew(&self, used_bytes: u64, most_bytes: u64) {
+        self.0.set(((most_bytes / 2).saturating_sub(used_bytes) / PAGE_MEMORY_BYTES) as usize);
     }
 
     pub(super) fn are_left(&self) -> bool {

@@ -35,6 +35,11 @@ impl PageKey {
         number.saturating_mul(each)..number.saturating_add(1).saturating_mul(each)
     }
 
+    /// Returns the page's number if it is a leaf.
+    pub fn leaf(self) -> Option<u64> {
+        if let PageKey::Leaf(leaf) = self { Some(leaf) } else { None }
+    }
+
     /// Neighbouring blocks tend to lie in consecutive slots, and neighbouring leaves in the same one.
     fn stride(self) -> u32 {
         matches!(self, PageKey::Leaf(_)).into()

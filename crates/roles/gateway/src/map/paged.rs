@@ -16,7 +16,7 @@ use weir_host::Signal;
 use weir_wire::slow::Stage;
 
 use super::neighbours::stretch_of;
-use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, SparePages, leaves_of, page};
+use super::{BlockMap, LeafPin, Malformed, Missing, PageKey, Part, SparePages, leaves_of, page};
 use crate::error::IoError;
 use crate::extents::Location;
 use crate::fetch::{ExtentReader, Failure, Retry};
@@ -299,10 +299,11 @@ impl PagedMap {
         if self.is_under_pressure.get() { Heat::HOTTEST } else { Heat::COLD }
     }
 
-    /// Drops unused pages because the cache is full, and returns how many.
-    pub fn evict_for_room(&self) -> usize {
-        let evicted = self.borrow_mut().evict_unused();
-        self.is_under_pressure.update(|pressure| pressure || evicted > 0);
-        evicted
+    /// Takes a [step](BlockMap::step_clock) towards making room, because the cache is full.
+    pub fn evict_for_room(&self, part: Part) {
+        let mut map = self.borrow_mut();
+        let before = map.memory()[part];
+        map.step_clock(part);
+        self.is_under_pressure.update(|pressure| pressure || map.memory()[part] < before);
     }
 }

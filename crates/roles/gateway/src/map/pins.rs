@@ -24,6 +24,10 @@ impl LeafPins {
         LeafPin { pins: self.clone(), leaves }
     }
 
+    pub fn contains(&self, leaf: u64) -> bool {
+        self.0.borrow().contains_key(&leaf)
+    }
+
     pub fn leaves(&self) -> Vec<u64> {
         self.0.borrow().keys().copied().collect()
     }

@@ -64,9 +64,19 @@ impl Backed {
         Summary::decode(&image.summary.encode()).unwrap()
     }
 
+    fn read(&mut self, block: u64) -> Option<Location> {
+        let found = self.map.recall(block).unwrap_or_else(|_| self.locate(block));
+        self.map.mark_read(&(block..block + 1));
+        found
+    }
+
+    fn run_clock(&mut self, part: Part, rounds: usize) {
+        (0..rounds * STEPS_PER_ROUND).for_each(|_| self.map.step_clock(part));
+    }
+
     fn forget(&mut self) {
-        self.map.evict_unused();
-        self.map.evict_unused();
+        self.run_clock(Part::Leaves, 2);
+        self.run_clock(Part::Indexes, 2);
     }
 }
 
@@ -261,4 +271,96 @@ fn neighbours_on_either_side_of_an_extents_end_are_not_stored_as_one_run() {
     entries[1] = Some(Location::new(ExtentNumber(2), 0));
     let packed = page::pack([(PageKey::Leaf(0), &entries)]);
     assert_eq!(page::unpack(&packed.blocks[0]).unwrap()[0].entries(), Ok(Box::new(entries)));
+}
+
+proptest! {
+    #[test]
+    fn no_change_leaves_an_excerpt_stale(steps in prop::collection::vec((0..12u8, 0..2u64, 0..2u64, 6..10u64), 1..200)) {
+        let (mut backed, mut model) = (Backed::default(), BTreeMap::new());
+        for (action, index, leaf, nth) in steps {
+            let (block, to) = (index << 16 | leaf << 8 | nth, backed.next_location());
+            let entry: &mut Option<Location> = model.entry(block).or_default();
+            match (action, *entry) {
+                (0, _) => {
+                    backed.map.set_or_defer(block, to);
+                    *entry = Some(to);
+                }
+                (1, _) => *entry = backed.set(block, false),
+                (2, _) => {
+                    backed.map.defer_trim(&(block..block + 1)).iter().for_each(|_| _ = backed.set(block, false));
+                    *entry = None;
+                }
+                (3, Some(from)) => {
+                    if !backed.map.is_deferred(block) {
+                        backed.locate(block);
+                    }
+                    prop_assert!(backed.map.adopt(Move { block, from, to }), "the block has not been rewritten");
+                    *entry = Some(to);
+                }
+                (4 | 5, _) => {
+                    backed.checkpoint_around(Backed::forget);
+                    backed.forget();
+                }
+                (6, _) => backed.run_clock(Part::Excerpts, 1),
+                // Another owner has the volume between two threads of this one.
+                (7, _) => {
+                    let summary = backed.checkpoint_around(|_| {});
+                    let warm = std::mem::replace(&mut backed.map, BlockMap::new(summary)).take_warm_pages();
+                    *entry = backed.set(block, true);
+                    backed.map = BlockMap::new(backed.checkpoint_around(|_| {}));
+                    backed.map.warm_up(warm);
+                }
+                _ => prop_assert_eq!(backed.read(block), *entry),
+            }
+            for (&block, &location) in &model {
+                prop_assert_eq!(backed.map.recall(block).unwrap_or(location), location);
+            }
+            prop_assert_eq!(backed.map.check(), Ok(()));
+        }
+    }
+}
+
+/// Returns a map of so many full leaves, none of which is in memory. Block 9 of each has been read.
+fn with_excerpts(leaves: u64) -> Backed {
+    let mut backed = Backed::default();
+    (0..leaves * FANOUT).rev().for_each(|block| _ = backed.set(block, true));
+    backed.checkpoint_around(|_| {});
+    (0..leaves).for_each(|leaf| _ = backed.read(leaf * FANOUT + 9));
+    backed.forget();
+    backed
+}
+
+#[test]
+fn a_hot_granule_of_a_full_and_fragmented_leaf_stays_in_a_fourteenth_of_its_memory() {
+    let map = with_excerpts(64).map;
+    assert!((0..64 * FANOUT).all(|block| map.recall(block).is_ok() == (8..16).contains(&within(block))));
+    assert!(map.memory().total() <= 64 * PAGE_MEMORY_BYTES / 14);
+}
+
+#[test]
+fn a_granule_that_is_read_again_outlasts_those_that_were_read_once() {
+    let mut backed = with_excerpts(3);
+    backed.read(FANOUT + 9);
+    backed.run_clock(Part::Excerpts, 1);
+    assert_eq!(backed.map.known_leaves(), [1]);
+    backed.run_clock(Part::Excerpts, 1);
+    assert_eq!(backed.map.memory().total(), 0);
+}
+
+#[test]
+fn excerpts_go_with_a_volume_to_another_thread() {
+    let mut old = with_excerpts(2).map;
+    let (mut new, expected) = (BlockMap::new(old.summary().clone()), old.recall(9).unwrap());
+    new.warm_up(old.take_warm_pages());
+    assert_eq!(new.recall(9), Ok(expected));
+}
+
+#[test]
+fn an_excerpt_that_differs_from_its_leaf_is_a_broken_invariant() {
+    let mut backed = with_excerpts(1);
+    backed.locate(9);
+    backed.map.pages.get_mut(&PageKey::Leaf(0)).unwrap().entries[9] = None;
+    backed.forget();
+    backed.locate(9);
+    assert_eq!(backed.map.check(), Err(BrokenInvariant::StaleExcerpt(0)));
 }

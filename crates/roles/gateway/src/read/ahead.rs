@@ -6,9 +6,11 @@
 use std::cell::RefCell;
 use std::ops::Range;
 use std::rc::Rc;
+use std::sync::Arc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use tokio::sync::OwnedSemaphorePermit;
+use tokio::sync::{OwnedSemaphorePermit, Semaphore};
 use weir_cache::volume::{ReadAheadHits, Streams, Stride};
 use weir_core::slot::BLOCK_BYTES;
 use weir_host::Signal;
@@ -18,8 +20,30 @@ use super::{Caching, Reader, Run};
 use crate::blocks::{Parts, ZEROS};
 use crate::extents::Location;
 
-/// This is 256 MiB, for all the volumes that share the budget.
-pub const MAX_BLOCKS_AHEAD: usize = 1 << 16;
+/// This is 256 MiB.
+const MAX_BLOCKS_AHEAD: usize = 1 << 16;
+/// A spindle takes about this long to seek, and to transfer a block.
+const SEEK: Duration = Duration::from_millis(8);
+const TRANSFER: Duration = Duration::from_micros(23);
+const MAX_PATIENCE: Duration = Duration::from_secs(2);
+
+/// Bounds what all of a gateway's threads have read ahead.
+#[derive(Clone)]
+pub struct AheadBudget(Arc<Semaphore>);
+
+impl Default for AheadBudget {
+    fn default() -> Self {
+        Self(Arc::new(Semaphore::new(MAX_BLOCKS_AHEAD)))
+    }
+}
+
+impl AheadBudget {
+    /// A stream gets no more once it `holds` as much as is left. So streams end up with equal parts, and one is kept free.
+    fn take(&self, blocks: u64, holds: u64) -> Option<OwnedSemaphorePermit> {
+        let is_fair = holds < self.0.available_permits() as u64;
+        is_fair.then(|| self.0.clone().try_acquire_many_owned(blocks as u32).ok())?
+    }
+}
 
 pub type ReadAhead = RefCell<Streams<Rc<Window>>>;
 
@@ -48,7 +72,7 @@ impl Reader {
 
     fn open_window(self: &Rc<Self>, blocks: Range<u64>, stride: Stride) -> Option<Rc<Window>> {
         let count = blocks.end.checked_sub(blocks.start).filter(|&count| count > 0)?;
-        let _room = self.blocks_ahead.clone().try_acquire_many_owned(count as u32).ok()?;
+        let _room = self.blocks_ahead.take(count, stride.blocks_ahead)?;
         let window = Rc::new(Window {
             first_block: blocks.start,
             blocks: RefCell::new(None),
@@ -67,16 +91,23 @@ impl Reader {
     /// Reads blocks ahead. Errors are ignored, since the client's own read will meet them again.
     async fn prefetch(&self, blocks: Range<u64>, stride: Stride) -> Option<Vec<Prefetched>> {
         let mut prefetched = Vec::with_capacity((blocks.end - blocks.start) as usize);
+        let leaves = self.map.pin(&blocks).await.ok()?;
         let mut runs = self.runs_of(blocks).await.ok()?;
-        runs.truncate(stride.most_runs);
-        let stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
-        let count = stored.iter().map(|run| u64::from(run.count)).sum();
+        drop(leaves);
+        runs.truncate(stride.most_runs());
+        let mut stored: Vec<Run> = runs.iter().copied().filter(|run| run.location.is_some()).collect();
+        let count: u64 = stored.iter().map(|run| u64::from(run.count)).sum();
         let caching = match stored.first() {
             Some(run) if self.promotes_stream(run.location, count) => self.count_window(&stored),
             _ => Caching::Ignore,
         };
         let mut harvest = RefCell::<Harvest>::default();
-        self.read_runs(&stored, caching, &harvest).await;
+        // Runs that lie close together then go in one call, and each piece is read from front to back.
+        stored.sort_unstable_by_key(|run| run.location);
+        // A wide window queues behind the stream's own reads. To hedge it would only read its bytes again.
+        let own_queue = SEEK * stored.len() as u32 + TRANSFER * (stride.blocks_ahead + count) as u32;
+        let patience = if stride.is_wide { own_queue.min(MAX_PATIENCE) } else { Duration::ZERO };
+        self.read_runs(&stored, caching, patience, &harvest).await;
         if harvest.get_mut().take_setback().is_some() {
             return None;
         }
@@ -98,7 +129,14 @@ impl Reader {
     pub(super) async fn take_prefetched(&self, hits: ReadAheadHits<Rc<Window>>) -> Option<Parts> {
         let mut parts = Parts::new();
         for (share, window) in hits {
-            window.ended.until(|| window.blocks.borrow().is_some()).await;
+            if window.blocks.borrow().is_none() {
+                let began = self.ownership.host.now();
+                window.ended.until(|| window.blocks.borrow().is_some()).await;
+                if self.ownership.host.now() - began >= SEEK {
+                    self.read_ahead.borrow_mut().note_wait_for(share.start);
+                }
+            }
+            let _leaves = self.map.pin(&share).await.ok()?;
             let (map, mut blocks) = (self.map.borrow(), window.blocks.borrow_mut());
             let within =
                 (share.start - window.first_block) as usize..(share.end - window.first_block) as usize;
@@ -117,5 +155,21 @@ impl Reader {
             }
         }
         Some(parts)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn greedy_streams_get_equal_parts_of_the_budget_and_leave_one_for_a_newcomer() {
+        let (budget, mut streams) = (AheadBudget::default(), [const { Vec::new() }; 7]);
+        for turn in 0..700 {
+            let held = &mut streams[turn % 7];
+            held.extend(budget.take(1024, 1024 * held.len() as u64));
+        }
+        assert_eq!(streams.each_ref().map(Vec::len), [8; 7]);
+        assert!(budget.take(8 * 1024, 0).is_some());
     }
 }

@@ -7,9 +7,10 @@ use std::cell::RefCell;
 use std::ops::Range;
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{LocalBoxFuture, Shared, try_join_all};
+use futures::future::{LocalBoxFuture, Shared, select, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
@@ -45,9 +46,17 @@ struct Batch {
 type Answer = Shared<LocalBoxFuture<'static, Option<Bytes>>>;
 
 impl Reader {
-    pub(super) async fn read_together(&self, runs: &[Run], caching: Caching, harvest: &RefCell<Harvest>) {
+    /// A node that still responds has `patience` more than usual before its answer is late.
+    pub(super) async fn read_together(
+        &self,
+        runs: &[Run],
+        caching: Caching,
+        patience: Duration,
+        harvest: &RefCell<Harvest>,
+    ) {
         let (batches, unbatched) = self.sort_by_node(runs, caching);
-        let together = batches.into_iter().map(|batch| self.read_batch(batch, harvest).boxed_local());
+        let together =
+            batches.into_iter().map(|batch| self.read_batch(batch, patience, harvest).boxed_local());
         let alone = unbatched.into_iter().map(|run| {
             self.read_run(run, caching).map(move |read| harvest.borrow_mut().note(run, read)).boxed_local()
         });
@@ -99,6 +108,7 @@ impl Reader {
     async fn read_batch(
         &self,
         Batch { node, slots, run_reads }: Batch,
+        patience: Duration,
         harvest: &RefCell<Harvest>,
     ) -> Result<(), BrokenOff> {
         run_reads.iter().for_each(|_| self.ownership.cell.nodes.note_read());
@@ -119,7 +129,12 @@ impl Reader {
             host.offload_if_large(all.len(), move || is_sound(&all).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
-        if let Ok(Some(all)) = self.ownership.host.timeout(LATE_AFTER, answer.clone()).await
+        let host = &self.ownership.host;
+        if host.timeout(LATE_AFTER, answer.clone()).await.is_err() && !patience.is_zero() {
+            let has_stopped = pin!(node.found_frozen_or_unresponsive());
+            drop(host.timeout(patience, select(answer.clone(), has_stopped)).await);
+        }
+        if let Some(Some(all)) = answer.peek()
             && are_plain
         {
             let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));

@@ -63,7 +63,7 @@ impl Reader {
     /// seek brings in the rest.
     fn prefetch_elsewhere(&self, stretch: Range<u64>, read: u64) {
         let (map, nodes) = (self.map.borrow(), &self.ownership.cell.nodes);
-        let place_of = |block| self.extent_reader.place_of(map.locate(block).ok()??);
+        let place_of = |block| self.extent_reader.place_of(map.recall(block).ok()??);
         let Some((read, _)) = place_of(read).filter(|_| !nodes.are_overloaded()) else { return };
         let stretch = stretch.start..stretch.end.min(self.ownership.blocks());
         for Elsewhere { piece: (piece, node), first, after } in prefetches_for(stretch, read, place_of) {
@@ -85,7 +85,7 @@ impl Reader {
         let slot_of = |block: u64| {
             let location = match leaf.filter(|_| block / page::FANOUT == leaf_number) {
                 Some(leaf) => leaf[(block % page::FANOUT) as usize],
-                None if block < self.ownership.blocks() => map.locate(block).ok().flatten(),
+                None if block < self.ownership.blocks() => map.recall(block).ok().flatten(),
                 None => None,
             };
             location.filter(|other| other.extent() == at.extent()).map(Location::slot)
@@ -107,10 +107,10 @@ impl Reader {
     /// Makes the node that serves these blocks keep them on flash. The read waits behind clients, destaging and
     /// repair.
     async fn warm(&self, blocks: Range<u64>) {
-        let found = self.map.borrow().locate(blocks.start);
+        let found = self.map.borrow().recall(blocks.start);
         if let (Ok(Some(at)), false) = (found, self.ownership.is_closed()) {
             let follows =
-                |&(block, nth): &(u64, u32)| self.map.borrow().locate(block) == Ok(Some(at.plus(nth)));
+                |&(block, nth): &(u64, u32)| self.map.borrow().recall(block) == Ok(Some(at.plus(nth)));
             let count = blocks.clone().zip(0..).take_while(follows).count() as u32;
             let run = Run { block: blocks.start, count, location: Some(at) };
             let options = self.options_for(&run, at, Caching::Repeat).in_class(Class::Warming);

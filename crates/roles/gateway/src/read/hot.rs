@@ -57,12 +57,13 @@ impl Reader {
         for block in blocks.clone() {
             let mut hot = self.hot.cache.blocks.borrow_mut();
             let (from, data) = hot.read(&(self.hot.reader, block))?;
-            if self.map.borrow().locate_for_read(block) != Ok(Some(*from)) {
+            if self.map.borrow().recall(block) != Ok(Some(*from)) {
                 return None;
             }
             first.get_or_insert(*from);
             parts.push(data.clone());
         }
+        self.map.borrow_mut().mark_read(&blocks);
         self.follow_streams(&blocks);
         self.count_read(self.extent_reader.creator_of(first?), &blocks);
         self.ownership.cell.counters.borrow_mut().reads_from_memory += 1;

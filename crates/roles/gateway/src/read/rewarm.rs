@@ -1,32 +1,33 @@
 //! Brings the hot blocks of a node that is away to other nodes' flash, before their readers miss them.
 //!
-//! A dead node cannot say what it had, so the gateway goes by its own read counts and the part of its maps that is
-//! in memory. It does not wait for the node to be declared lost.
+//! A dead node cannot say what it had, so the gateway goes by its own read counts and the locations that its maps
+//! have in memory, which outlast the leaves of hot blocks. It does not wait for the node to be declared lost.
 
+use std::cell::Cell;
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::ops::RangeInclusive;
-use std::rc::Rc;
+use std::rc::{Rc, Weak};
 use std::time::Duration;
 
 use bytes::Bytes;
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
-use weir_cache::volume::GRANULE_BLOCKS;
 use weir_core::{Heat, NodeId};
 use weir_host::{Host, Instant};
 use weir_wire::node::Demote;
 
 use super::Reader;
-use crate::fetch::Stretch;
-use crate::map::{PageKey, page};
+use crate::cell::Nodes;
+use crate::fetch::{AbsentPieces, Stretch, Wanted};
+use crate::map::KnownGranule;
 
 /// These granules are rewarmed first.
 const HOT: RangeInclusive<Heat> = Heat::of_reads(3)..=Heat::HOTTEST;
 /// These follow once the spindles have time, if the substitutes' caches want them. A client that has to wait for a decode
 /// is almost sure to be slow, while a decode in the background seldom delays anyone.
 const WARM: RangeInclusive<Heat> = Heat::of_reads(1)..=Heat::of_reads(2);
-/// This bounds the memory of the plan, to about 15 MiB if each stretch has one hot granule.
+/// This bounds the memory of one plan, to about 15 MiB if each stretch has one hot granule. Further plans follow it.
 const MAX_SLOTS: usize = 1 << 20;
 /// The thread goes through this many leaves of the map, and then serves clients for a moment.
 const LEAVES_BETWEEN_PAUSES: usize = 32;
@@ -43,18 +44,69 @@ const WINDOWS: (usize, usize) = (2, 128);
 /// A node in maintenance has passed on its hottest blocks before it stops. The rest are not rewarmed for this long,
 /// since it may only be restarting.
 const RESTART_TAKES: Duration = Duration::from_secs(2);
+/// Rebuilt pieces are looked for this often. Each pass goes through all the maps, so a long one is followed by a long pause.
+const BETWEEN_LOOKS: Duration = Duration::from_secs(1);
+const PAUSE_PER_LEAF: Duration = Duration::from_micros(10);
 const DEMOTED_PER_CALL: usize = 256;
 
 /// Rewarms what the `readers`' volumes were reading from the nodes that are `away`.
 pub async fn rewarm(host: Host, readers: Vec<Rc<Reader>>, away: Vec<NodeId>) {
     let Some(nodes) = readers.first().map(|reader| &reader.ownership.cell.nodes) else { return };
+    let absent =
+        readers.iter().map(|reader| (Rc::downgrade(reader), reader.extent_reader.pieces_on(&away))).collect();
     if away.iter().map(|&node| nodes.get(node)).all(|node| node.is_in_maintenance() && node.is_ejected()) {
         host.sleep(RESTART_TAKES).await;
     }
     let began = host.now();
     for heats in [HOT, WARM] {
-        rewarm_in_order(&host, plan(&host, &readers, &away, heats).await, began).await;
+        make_pass(&host, &readers, Wanted::Away(&away), heats, began).await;
     }
+    drop(readers);
+    follow_repairs(&host, absent, &away, began).await;
+}
+
+/// Rewarms the pieces that replace those which are `absent`, for as long as their nodes are `away`. A repair carries over
+/// only what a substitute has on flash, and it may well overtake the rewarming.
+async fn follow_repairs(
+    host: &Host,
+    mut absent: Vec<(Weak<Reader>, AbsentPieces)>,
+    away: &[NodeId],
+    began: Instant,
+) {
+    while !absent.is_empty() {
+        let (mut readers, mut rebuilt) = (Vec::new(), BTreeSet::new());
+        absent.retain_mut(|(reader, pieces)| {
+            let Some(reader) = reader.upgrade() else { return false };
+            let nodes = &reader.ownership.cell.nodes;
+            if nodes.are_overloaded() {
+                return true;
+            }
+            let new = reader.extent_reader.take_rebuilt(pieces, away);
+            readers.extend((!new.is_empty()).then(|| reader.clone()));
+            rebuilt.extend(new);
+            !pieces.is_empty() && is_still(Wanted::Away(away), nodes)
+        });
+        let leaves =
+            make_pass(host, &readers, Wanted::Rebuilt(&rebuilt), *WARM.start()..=*HOT.end(), began).await;
+        drop(readers);
+        host.sleep(BETWEEN_LOOKS.max(PAUSE_PER_LEAF * leaves)).await;
+    }
+}
+
+/// Rewarms the `wanted` slots that have one of the `heats`, and returns how many leaves it went through.
+async fn make_pass(
+    host: &Host,
+    readers: &[Rc<Reader>],
+    wanted: Wanted<'_>,
+    heats: RangeInclusive<Heat>,
+    began: Instant,
+) -> u32 {
+    let seen = Cell::new(0);
+    let mut leaves = known_leaves(readers).inspect(|_| seen.update(|seen| seen + 1)).peekable();
+    while leaves.peek().is_some_and(|(reader, _)| is_still(wanted, &reader.ownership.cell.nodes)) {
+        rewarm_in_order(host, plan(host, readers, &mut leaves, wanted, &heats).await, began).await;
+    }
+    seen.get()
 }
 
 async fn rewarm_in_order(host: &Host, stretches: Vec<(&Reader, Stretch)>, began: Instant) {
@@ -79,22 +131,30 @@ async fn rewarm_in_order(host: &Host, stretches: Vec<(&Reader, Stretch)>, began:
     running.count().await;
 }
 
-/// Returns the stretches with the most reads for a seek first.
+fn known_leaves(readers: &[Rc<Reader>]) -> impl Iterator<Item = (&Reader, u64)> {
+    readers
+        .iter()
+        .flat_map(|reader| reader.map.borrow().known_leaves().into_iter().map(move |leaf| (&**reader, leaf)))
+}
+
+fn is_still(wanted: Wanted, nodes: &Nodes) -> bool {
+    let are_back =
+        matches!(wanted, Wanted::Away(away) if !away.iter().any(|&node| nodes.get(node).is_away()));
+    !are_back && !nodes.are_overloaded()
+}
+
+/// Returns the hot stretches under the next of the `leaves`, with the most reads for a seek first.
 async fn plan<'a>(
     host: &Host,
     readers: &'a [Rc<Reader>],
-    away: &[NodeId],
-    heats: RangeInclusive<Heat>,
+    leaves: impl Iterator<Item = (&'a Reader, u64)>,
+    wanted: Wanted<'_>,
+    heats: &RangeInclusive<Heat>,
 ) -> Vec<(&'a Reader, Stretch)> {
-    let leaves = readers.iter().flat_map(|reader| {
-        reader.map.borrow().leaves_in_memory().into_iter().map(move |leaf| (reader, leaf))
-    });
     let mut slots = 0;
     for (seen, (reader, leaf)) in (1usize..).zip(leaves) {
-        slots += reader.note_hot_slots(leaf, away, &heats);
-        let nodes = &reader.ownership.cell.nodes;
-        if slots >= MAX_SLOTS || nodes.are_overloaded() || !away.iter().any(|&node| nodes.get(node).is_away())
-        {
+        slots += reader.note_hot_slots(leaf, wanted, heats);
+        if slots >= MAX_SLOTS || !is_still(wanted, &reader.ownership.cell.nodes) {
             break;
         } else if seen.is_multiple_of(LEAVES_BETWEEN_PAUSES) {
             host.sleep(PAUSE).await;
@@ -129,22 +189,15 @@ pub async fn undo_rewarming(host: Host, readers: Vec<Rc<Reader>>, back: Vec<Node
 }
 
 impl Reader {
-    /// Notes the blocks of a leaf that have one of the `heats` and are usually read from `nodes`, and returns how many there are.
-    fn note_hot_slots(&self, leaf: u64, nodes: &[NodeId], heats: &RangeInclusive<Heat>) -> usize {
-        let map = self.map.borrow();
-        let Ok(Some(entries)) = map.page(PageKey::Leaf(leaf)) else { return 0 };
-        let firsts = (leaf * page::FANOUT..).step_by(GRANULE_BLOCKS as usize);
-        let heat_of = |first, granule: &[Option<_>]| {
-            granule.iter().flatten().next().map_or(Heat::COLD, |&at| self.heat_at(first, at))
+    /// Notes the blocks of a leaf that have one of the `heats` and are `wanted`, and returns how many there are.
+    fn note_hot_slots(&self, leaf: u64, wanted: Wanted, heats: &RangeInclusive<Heat>) -> usize {
+        let note = |KnownGranule { first_block, is_marked, entries }| {
+            let Some(&first) = entries.iter().flatten().next() else { return 0 };
+            // The counts stay behind when a volume moves to another thread.
+            let heat = self.heat_at(first_block, first).max(Heat::of_reads(u8::from(is_marked)));
+            let hot = entries.iter().flatten().filter(|_| heats.contains(&heat));
+            hot.filter(|&&at| self.extent_reader.note_hot_slot(at, heat, wanted)).count()
         };
-        let note = |(first, granule): (u64, &[Option<_>])| match heat_of(first, granule) {
-            heat if !heats.contains(&heat) => 0,
-            heat => granule
-                .iter()
-                .flatten()
-                .filter(|&&at| self.extent_reader.note_hot_slot(at, heat, nodes))
-                .count(),
-        };
-        firsts.zip(entries.chunks(GRANULE_BLOCKS as usize)).map(note).sum()
+        self.map.borrow().known_granules(leaf).map(note).sum()
     }
 }

@@ -43,7 +43,7 @@ impl Reader {
         if !self.extents.has_other_creators() {
             return self.ownership.info.id;
         }
-        let found = self.map.borrow().locate_for_read(block);
+        let found = self.map.borrow().recall(block);
         let location = match found {
             Ok(location) => location,
             // The read itself will meet any failure again.

@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::future::join_all;
-use weir_core::{CellId, NodeId, VolumeId};
+use weir_core::{CellId, ExtentId, NodeId, VolumeId};
 use weir_host::Task;
 use weir_wire::control::{NodeView, Renew, Settings, Space};
 
@@ -17,6 +17,7 @@ use crate::scheduler::Class;
 
 /// For this long after a node has failed, its readers need all the time that the spindles can spare.
 const CLEANING_PUT_OFF_FOR: Duration = Duration::from_millis(1500);
+const HOT_EXTENTS_PER_RENEWAL: usize = 256;
 
 /// The gateway's state in a cell. Every shard is sent each new one, in order.
 #[derive(Clone)]
@@ -95,6 +96,13 @@ impl Shard {
 
     pub fn late_nodes(&self, cell: CellId) -> Vec<NodeId> {
         self.cell(cell).nodes.late()
+    }
+
+    pub fn take_hot_extents(&self, cell: CellId) -> Vec<(ExtentId, u32)> {
+        let cell = self.cell(cell);
+        std::iter::from_fn(|| cell.hot_extents.borrow_mut().pop_first())
+            .take(HOT_EXTENTS_PER_RENEWAL)
+            .collect()
     }
 
     pub fn in_use(&self, cell: CellId) -> Vec<VolumeId> {

@@ -8,7 +8,7 @@ use super::Shard;
 use super::cells::notice_returns;
 use super::map_cache::Usage;
 use super::traffic::Traffic;
-use crate::map::PAGE_MEMORY_BYTES;
+use crate::map::{Memory, PAGE_MEMORY_BYTES, Part, STEPS_PER_ROUND};
 use crate::scheduler::Class;
 use crate::volume::Volume;
 
@@ -20,10 +20,12 @@ const PAGE_BYTES_PER_BITMAP_BYTE: u64 = 2;
 /// A connection is closed when it has not been used between two checks, which are this many ticks apart.
 const TICKS_PER_IDLE_CHECK: u64 = 240;
 const TICKS_PER_EXPIRY: u64 = 4;
+/// This is enough to end a round, forget what was used, evict the leaves, and then evict their index pages.
+const MAX_CLOCK_STEPS: usize = 4 * STEPS_PER_ROUND;
 
 pub async fn run_housekeeping(shard: Rc<Shard>) {
-    let (host, routes, mut hand) = (&shard.host, &shard.routes, 0);
-    routes.resources.spare_pages.renew(0, shard.map_cache.most_pages(Usage::default()));
+    let (host, routes) = (&shard.host, &shard.routes);
+    routes.resources.spare_pages.renew(0, shard.map_cache.most_bytes(Usage::default()));
     let mut working_time = host.working_time();
     for tick in 1.. {
         host.sleep(TICK).await;
@@ -61,36 +63,48 @@ pub async fn run_housekeeping(shard: Rc<Shard>) {
         let bitmaps = &routes.resources.bitmaps;
         let resident_bytes =
             volumes.iter().map(|volume| volume.resident_bytes()).sum::<u64>() + bitmaps.memory_bytes();
-        let most_pages =
-            shard.map_cache.most_pages(Usage { resident_bytes, pages: pages_of(&volumes) as u64 });
-        routes.resources.spare_pages.renew(pages_of(&volumes) as u64, most_pages);
-        bitmaps.shrink_to(most_pages * PAGE_MEMORY_BYTES / PAGE_BYTES_PER_BITMAP_BYTE);
-        shrink_maps(&volumes, most_pages, &mut hand);
+        let evictable_bytes = memory_of(&volumes).total();
+        let most_bytes = shard.map_cache.most_bytes(Usage { resident_bytes, evictable_bytes });
+        routes.resources.spare_pages.renew(evictable_bytes, most_bytes);
+        bitmaps.shrink_to(most_bytes / PAGE_BYTES_PER_BITMAP_BYTE);
+        if evictable_bytes > most_bytes {
+            shrink_maps(&volumes, most_bytes);
+            store_changed_pages(&volumes, most_bytes);
+        }
         // What is left over is changed pages, which only checkpoints can make evictable.
-        let is_backlogged = pages_of(&volumes) as u64 > most_pages + most_pages / 2;
+        let is_backlogged = memory_of(&volumes).total() > most_bytes + most_bytes / 2;
         routes.resources.scheduler.set_backlogged(Class::Metadata, is_backlogged);
     }
 }
 
-fn pages_of(volumes: &[Rc<Volume>]) -> usize {
-    volumes.iter().map(|volume| volume.map.borrow().pages_in_memory()).sum()
+fn memory_of(volumes: &[Rc<Volume>]) -> Memory {
+    volumes.iter().fold(Memory::default(), |sum, volume| sum + volume.map.borrow().memory())
 }
 
-/// Evicts pages with the clock algorithm, over the volumes. The first pass forgets what was used, and the second
-/// evicts.
-fn shrink_maps(volumes: &[Rc<Volume>], most_pages: u64, hand: &mut usize) {
-    let mut pages = pages_of(volumes);
-    for _ in 0..2 * volumes.len() {
-        if pages as u64 <= most_pages {
+/// Evicts until the maps fit. Each part may keep an equal share, so the leaves of scans, writes and cleaning push out
+/// neither the index pages nor the locations of hot blocks.
+fn shrink_maps(volumes: &[Rc<Volume>], most_bytes: u64) {
+    for _ in 0..MAX_CLOCK_STEPS {
+        let memory = memory_of(volumes);
+        if memory.total() <= most_bytes {
             return;
         }
-        *hand = (*hand + 1) % volumes.len();
-        pages -= volumes[*hand].map.evict_for_room();
+        for part in Part::ALL.into_iter().filter(|&part| memory[part] > most_bytes / Part::ALL.len() as u64) {
+            volumes.iter().for_each(|volume| volume.map.evict_for_room(part));
+        }
     }
-    // What is left has changed, and can go only once it is stored.
+}
+
+/// Asks for checkpoints once changed pages, which cannot be evicted, take three quarters of the room for leaves.
+fn store_changed_pages(volumes: &[Rc<Volume>], most_bytes: u64) {
     let changed = |volume: &Volume| volume.map.borrow().changed_pages();
-    let mut wanted =
-        volumes.iter().map(|volume| changed(volume)).sum::<usize>().div_ceil(CHANGED_PAGES_PER_STORED);
+    let (all_changed, memory) = (volumes.iter().map(|it| changed(it)).sum::<usize>(), memory_of(volumes));
+    let for_leaves = most_bytes.saturating_sub(memory.total() - memory[Part::Leaves]);
+    let for_leaves = for_leaves.max(most_bytes / Part::ALL.len() as u64);
+    if memory.total() <= most_bytes && all_changed as u64 * PAGE_MEMORY_BYTES <= for_leaves / 4 * 3 {
+        return;
+    }
+    let mut wanted = all_changed.div_ceil(CHANGED_PAGES_PER_STORED);
     let mut fullest_first: Vec<_> = volumes.iter().collect();
     fullest_first.sort_by_key(|volume| Reverse(changed(volume)));
     for volume in fullest_first {

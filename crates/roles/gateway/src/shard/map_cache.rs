@@ -7,8 +7,6 @@ use std::sync::{Arc, Mutex, MutexGuard};
 
 use slab::Slab;
 
-use crate::map::PAGE_MEMORY_BYTES;
-
 #[derive(Clone)]
 pub struct MapCache {
     capacity_bytes: u64,
@@ -19,7 +17,7 @@ pub struct MapCache {
 pub struct Usage {
     /// What the volumes keep for every extent, and cannot evict.
     pub resident_bytes: u64,
-    pub pages: u64,
+    pub evictable_bytes: u64,
 }
 
 /// One shard's part of the cache, which is given back when this is dropped.
@@ -43,15 +41,16 @@ impl MapCache {
 }
 
 impl MapCacheShare {
-    /// Notes what the shard is using, and returns how many pages it may have.
-    pub fn most_pages(&self, usage: Usage) -> u64 {
+    /// Notes what the shard is using, and returns how many evictable bytes it may have.
+    pub fn most_bytes(&self, usage: Usage) -> u64 {
         let (capacity_bytes, mut shards) = (self.cache.capacity_bytes, self.cache.shards());
         shards[self.key] = usage;
         let resident_bytes: u64 = shards.iter().map(|(_, usage)| usage.resident_bytes).sum();
         // Half is always left for pages. With too few, writes would do little but checkpoint.
-        let all_pages = (capacity_bytes - resident_bytes.min(capacity_bytes / 2)) / PAGE_MEMORY_BYTES;
-        let others_pages = shards.iter().map(|(_, usage)| usage.pages).sum::<u64>() - usage.pages;
-        all_pages.saturating_sub(others_pages).max(all_pages / shards.len() as u64)
+        let for_all = capacity_bytes - resident_bytes.min(capacity_bytes / 2);
+        let of_others =
+            shards.iter().map(|(_, usage)| usage.evictable_bytes).sum::<u64>() - usage.evictable_bytes;
+        for_all.saturating_sub(of_others).max(for_all / shards.len() as u64)
     }
 }
 
@@ -67,13 +66,13 @@ mod tests {
 
     #[test]
     fn a_shard_may_use_what_the_others_leave_but_makes_room_for_their_equal_shares() {
-        let cache = MapCache::new(100 * PAGE_MEMORY_BYTES);
+        let cache = MapCache::new(100);
         let (one, other) = (cache.share(), cache.share());
-        let using = |pages| Usage { resident_bytes: 0, pages };
-        assert_eq!(one.most_pages(using(100)), 100);
-        assert_eq!(other.most_pages(using(70)), 50);
-        assert_eq!(one.most_pages(using(100)), 50);
+        let using = |evictable_bytes| Usage { resident_bytes: 0, evictable_bytes };
+        assert_eq!(one.most_bytes(using(100)), 100);
+        assert_eq!(other.most_bytes(using(70)), 50);
+        assert_eq!(one.most_bytes(using(100)), 50);
         drop(other);
-        assert_eq!(one.most_pages(using(50)), 100);
+        assert_eq!(one.most_bytes(using(50)), 100);
     }
 }

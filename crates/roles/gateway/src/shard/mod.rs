@@ -24,6 +24,7 @@ use weir_host::{Host, Instant};
 
 use crate::config::Config;
 use crate::floods::{FloodControl, FloodControlShare};
+use crate::read::AheadBudget;
 use crate::route::{Routes, Transfer};
 use crate::volume::Resources;
 
@@ -67,13 +68,14 @@ impl Shard {
         config: &Config,
         map_cache: &MapCache,
         flood_control: &FloodControl,
+        blocks_ahead: AheadBudget,
     ) -> Rc<Self> {
         let shard = Rc::new(Self {
             host: host.clone(),
             labels: config.labels.clone(),
             routes: Rc::new(Routes::new(
                 host,
-                Resources::new(host, config.map_cache_bytes, config.read_cache_bytes),
+                Resources::new(host, config.map_cache_bytes, config.read_cache_bytes, blocks_ahead),
             )),
             cells: RefCell::default(),
             map_cache: map_cache.share(),

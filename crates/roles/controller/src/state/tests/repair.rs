@@ -1,6 +1,7 @@
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, NodeId};
 use weir_wire::ErrorCode;
-use weir_wire::control::{Notification, Purpose};
+use weir_wire::control::{Notification, Purpose, Renew};
 use weir_wire::node::{Build, Class};
 
 use super::rig::*;
@@ -75,6 +76,27 @@ fn the_most_endangered_extents_are_repaired_first_on_all_survivors_at_once() {
     rig.run(6.0);
     assert!((2..6).all(|node| rig.builds.iter().any(|(worker, ..)| *worker == NodeId(node))));
     assert!(rig.builds.len() <= 16 && rig.builds.iter().all(|(.., build)| sources(build) == 1));
+}
+
+#[test]
+fn hot_extents_are_repaired_before_others_that_are_as_endangered_but_not_before_those_that_are_more() {
+    for dead in [1, 2] {
+        let mut rig = Rig::new(&[256; 6]);
+        let (session, owned) = rig.attach(copies(3));
+        let mut hot = rig.write(owned, 300);
+        hot.retain(|extent| extent.layout.nodes().filter(|node| node.0 < dead).count() == 1);
+        let hot = &hot[hot.len() - 3..];
+        rig.hold_builds = true;
+        (0..dead).for_each(|node| rig.kill(node as _));
+        let reads = hot.iter().map(|extent| (ExtentId { volume: owned.volume, number: extent.number }, 9));
+        let hot_extents = Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, reads.collect());
+        rig.cell.renew(Renew { hot_extents, ..rig.renewal_call(session) }).unwrap();
+        rig.run(6.0);
+        for extent in hot {
+            let is_its = |build: &Build| build.source.pieces[0].0 == extent.layout.pieces()[0].id;
+            assert_eq!(rig.builds.iter().any(|(.., build)| is_its(build)), dead == 1);
+        }
+    }
 }
 
 #[test]

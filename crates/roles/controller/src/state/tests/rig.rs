@@ -447,6 +447,7 @@ impl Rig {
             in_use: Default::default(),
             unreached_nodes: Default::default(),
             late_nodes: Default::default(),
+            hot_extents: Default::default(),
         }
     }
 

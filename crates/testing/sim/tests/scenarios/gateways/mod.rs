@@ -6,3 +6,4 @@ mod memory;
 pub mod neighbours;
 mod stopping_gateways;
 mod threads;
+mod wide_volumes;

@@ -1,6 +1,6 @@
 //! Reads that are read ahead of, and writes that take long to arrive, keep their order.
 
-use weir_core::Policy;
+use weir_core::{Policy, Stripe};
 use weir_sim::{Cluster, Outcome, Shape};
 
 use crate::{MILLISECOND, SECOND, plain_client, replicated};
@@ -19,6 +19,29 @@ fn a_sweep_sees_what_was_written_after_it_was_read_ahead_of() {
     guest.trim(200..202);
     guest.write(320..321);
     guest.verify(160..700);
+}
+
+#[test]
+fn a_sweep_of_spindles_is_read_ahead_of_and_no_piece_is_read_twice() {
+    const MEBIBYTES: u64 = 96;
+    let shape = Shape { max_extent_slots: 16384, encode_after: SECOND, ..Shape::of_mebibytes(&[8192; 4]) };
+    let (cluster, policy) = (Cluster::new(1, shape), Policy::new(2, Stripe::new(2, 1).ok()).unwrap());
+    cluster.create_volume("disk", MEBIBYTES as u32 * 256, policy, false);
+    let (client, data_of) = (plain_client(&cluster, 0, "disk"), |nth| vec![nth as u8 + 1; 1 << 20]);
+    (0..MEBIBYTES)
+        .for_each(|nth| cluster.wait("a write", client.write(nth << 20, data_of(nth).into())).unwrap());
+    let read_from_spindles = |after| {
+        cluster.world.run_for(after);
+        let disks = (0..4).flat_map(|node| cluster.disks_of(node));
+        disks.filter(|disk| !disk.path.contains("flash")).map(|disk| disk.read_bytes).sum::<u64>() >> 20
+    };
+    let read =
+        |nth: u64| assert!(cluster.wait("a read", client.read(nth << 20, 1 << 20)).unwrap() == data_of(nth));
+    let before = read_from_spindles(60 * SECOND);
+    (0..48).for_each(read);
+    assert!(read_from_spindles(3 * SECOND) - before >= 48 + 16);
+    (48..MEBIBYTES).for_each(read);
+    assert!(read_from_spindles(3 * SECOND) - before <= MEBIBYTES * 9 / 8);
 }
 
 #[test]

@@ -1,0 +1,23 @@
+# One sequential reader
+
+One read of 1 MiB at a time got 89 MiB/s from 84 spindles. It now gets 456, and one of 128 KiB at a time gets 607.
+
+**Problem.** Read-ahead became wide only once a stream did 320 MiB/s, which a reader that waits for each seek never does. A seek and a transfer of 1 MiB take 14 ms.
+An extent of 4+2 lies on four data spindles, so the limit is 290 MiB/s if each unit takes a seek, and 690 if each spindle finds its next read waiting.
+
+**The design.**
+
+- A stream is read ahead of by half its length, and by no more than it has read in the last half to whole second. A reader that waits gets faster with each step, and one that has its own pace takes little memory.
+- That stops at 24 MiB, which [is enough for flash](large-requests.md), and grows to 96 MiB while the reader waits as long as a seek.
+- A window's runs are sorted by place, so each piece is read from front to back, and near runs share a call.
+- A wide window queues behind its own stream, so it is not hedged after 30 ms, which would cost four reads for one. It waits for as long as that queue can take, up to 2 s, unless its node stops answering. A disk that hangs therefore holds a stream up for longer than before.
+- The budget of 256 MiB was for each thread, and is now for the gateway. A stream gets no more once it holds as much as is left, which makes equal parts with no list of streams.
+
+Reading further would reach the next extent's spindles only at a gigabyte, so four spindles remain the limit of one stream.
+
+**Figures.** One run, on eight cores of a busy machine. The changes were not measured one by one.
+
+| One read at a time | MiB/s | Bytes from spindles for each |
+|---|---|---|
+| 1 MiB | 456 | 1.16 |
+| 128 KiB | 607 | 1.13 |
