@@ -2,7 +2,8 @@
 //!
 //! Clients are served by start-time fair queueing: in order of arrival within a flow, and in equal shares among flows.
 //! On a device that seeks, quiet flows and busy ones wait apart, and the quiet ones get most of the turns. They ask for
-//! little, and unlike a busy flow they have nothing else that could be answered while they wait.
+//! little, and unlike a busy flow they have nothing else that could be answered while they wait. A flow that has
+//! stalled altogether goes before both.
 //! Background work is served in ascending order of offset, which saves seeks, unless the oldest has waited long.
 
 use std::collections::BTreeMap;
@@ -27,6 +28,7 @@ const SPARE_FLOWS: usize = 256;
 /// Each kind of flow has an order and a virtual time of its own. All background work counts as busy.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 enum Kind {
+    Stalled,
     Quiet,
     Busy,
 }
@@ -57,7 +59,7 @@ pub struct Queue {
     by_offset: BTreeMap<(u64, u64), usize>,
     /// The start tag of each flow's next request, where that is still ahead of the virtual time.
     next_tags: FxHashMap<(Kind, u32), u64>,
-    virtual_times: [u64; 2],
+    virtual_times: [u64; 3],
     /// How many requests of quiet flows have begun since one of a busy flow did.
     quiet_turns: u32,
     next_serial: u64,
@@ -72,7 +74,7 @@ impl Queue {
             in_order: BTreeMap::new(),
             by_offset: BTreeMap::new(),
             next_tags: FxHashMap::default(),
-            virtual_times: [0; 2],
+            virtual_times: [0; 3],
             quiet_turns: 0,
             next_serial: 0,
             last_end: 0,
@@ -96,7 +98,11 @@ impl Queue {
         let near = range.start.saturating_sub(MAX_GAP_BYTES)..=range.end + MAX_GAP_BYTES;
         let seeks = is_seek_bound && self.starting_in(near).next().is_none();
         let overhead = if seeks { SEEK_COST_BYTES } else { REQUEST_COST_BYTES };
-        let kind = if self.is_fair && is_seek_bound && flow.is_quiet { Kind::Quiet } else { Kind::Busy };
+        let kind = match self.is_fair && is_seek_bound {
+            true if flow.is_stalled.get().is_some() => Kind::Stalled,
+            true if flow.is_quiet => Kind::Quiet,
+            _ => Kind::Busy,
+        };
         let start_tag = if self.is_fair { self.take_tag(kind, flow.id, overhead + bytes) } else { 0 };
         self.next_serial += 1;
         Position { start_tag, kind, overhead, serial: self.next_serial, arrived: now, offset }
@@ -117,7 +123,8 @@ impl Queue {
     /// Returns the request to serve next. The queue must not be empty.
     pub fn first(&self, now: Instant) -> usize {
         let kind = if self.quiet_turns < QUIET_TURNS { Kind::Quiet } else { Kind::Busy };
-        let mut waiting = self.in_order.range((kind, 0, 0)..).chain(&self.in_order);
+        let stalled = self.in_order.range(..(Kind::Quiet, 0, 0));
+        let mut waiting = stalled.chain(self.in_order.range((kind, 0, 0)..)).chain(&self.in_order);
         let (_, &(oldest, position)) = waiting.next().expect("a class that is chosen waits");
         if self.is_fair || position.offset.is_none() || now - position.arrived > DEADLINE {
             return oldest;
@@ -147,6 +154,7 @@ impl Queue {
             Kind::Quiet if !self.is_empty() => {
                 self.quiet_turns.saturating_add((position.overhead > 0).into())
             }
+            Kind::Stalled => self.quiet_turns,
             _ => 0,
         };
         Position { start_tag: position.start_tag + bytes, overhead: 0, offset, ..position }

@@ -6,6 +6,8 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
+use weir_core::compat::{Added, ClusterVersion, VERSION};
+
 use super::*;
 
 const SEEK: Duration = Duration::from_millis(8);
@@ -188,20 +190,22 @@ fn a_flow_with_a_long_queue_does_not_hold_up_another() {
     let mut bench = Bench::spindle();
     (0..100).for_each(|_| {
         bench.read_somewhere(
-            Priority { class: Class::Client, flow: Flow { id: 1, is_quiet: false } },
+            Priority { class: Class::Client, flow: Flow { id: 1, ..Flow::default() } },
             4096,
             1,
         )
     });
     (0..10).for_each(|_| drop(bench.step()));
-    bench.read_somewhere(Priority { class: Class::Client, flow: Flow { id: 2, is_quiet: false } }, 4096, 2);
+    bench.read_somewhere(Priority { class: Class::Client, flow: Flow { id: 2, ..Flow::default() } }, 4096, 2);
     assert!((0..2).any(|_| bench.step() == [2]));
 }
 
 #[test]
 fn a_quiet_flow_goes_ahead_of_many_busy_ones_but_cannot_starve_them() {
-    let (mut bench, client) =
-        (Bench::spindle(), |id, is_quiet| Priority { class: Class::Client, flow: Flow { id, is_quiet } });
+    let (mut bench, client) = (Bench::spindle(), |id, is_quiet| Priority {
+        class: Class::Client,
+        flow: Flow { id, is_quiet, ..Flow::default() },
+    });
     (1..=40).for_each(|id| bench.read_somewhere(client(id, false), 4096, 1));
     (0..5).for_each(|_| drop(bench.step()));
     bench.read_somewhere(client(41, true), 4096, 2);
@@ -212,6 +216,19 @@ fn a_quiet_flow_goes_ahead_of_many_busy_ones_but_cannot_starve_them() {
         bench.step().contains(&1)
     };
     assert!((42..200).map(beside_another_quiet_flow).filter(|&was_busy| was_busy).count() >= 30);
+}
+
+#[test]
+fn a_stalled_flow_goes_ahead_of_quiet_ones_and_takes_its_waiting_read_along() {
+    let (mut bench, is_stalled) =
+        (Bench::spindle(), Added::if_switched_on(ClusterVersion::try_from(VERSION).unwrap(), ()));
+    let client = |flow| Priority { class: Class::Client, flow };
+    let quiet = |id| client(Flow { id, is_quiet: true, ..Flow::default() });
+    (1..=40).for_each(|id| bench.read_somewhere(quiet(id), 4096, 1));
+    (0..5).for_each(|_| drop(bench.step()));
+    bench.push(Op::Read, quiet(41), 0, 32 << 10, 2);
+    bench.push(Op::Read, client(Flow { id: 41, is_stalled, ..Flow::default() }), 0, 4096, 3);
+    assert!((0..2).any(|_| bench.step() == [3, 2]));
 }
 
 #[test]

@@ -105,7 +105,7 @@ impl ExtentReader {
             is_time.await;
             self.read_from_peers(first, piece_read, DegradedCause::Late).await
         });
-        match select(&mut direct, instead).await {
+        match self.hurried_if_stalled(first, piece_read, select(&mut direct, instead)).await {
             Either::Left((Ok(slots), _)) | Either::Right((Ok(slots), _)) => Ok(slots),
             Either::Left((Err(failure), instead)) => {
                 // The hedged read may hold the right to decode, for which the next attempt would wait for ever.

@@ -18,6 +18,7 @@ mod retry;
 mod rewarming;
 mod signed;
 mod squeezed;
+mod stalls;
 
 use std::cell::{Cell, RefCell};
 use std::future::ready;
@@ -269,7 +270,7 @@ impl ExtentReader {
         self.nodes().note_read();
         self.rewarm_along_with(first, &piece_read);
         let outcome = if piece_read.starts_elsewhere() {
-            Box::pin(self.read_around(first, &piece_read)).await
+            Box::pin(self.hurried_if_stalled(first, &piece_read, self.read_around(first, &piece_read))).await
         } else if self.is_worth_an_immediate_hedge(first, &piece_read) {
             Box::pin(self.read_hedged(first, &piece_read, pin!(piece_read.run()), ready(()))).await
         } else {

@@ -1,4 +1,4 @@
-//! Decides whether a volume is quiet, which gives its reads priority at a busy spindle.
+//! Decides whether a volume is quiet or stalled, which gives its reads priority at a busy spindle.
 
 use std::cell::Cell;
 use std::time::Duration;
@@ -16,6 +16,7 @@ const BYTES_PER_REQUEST: u32 = 64 << 10;
 pub struct RecentRequests {
     count: Cell<f32>,
     decayed_at: Cell<Instant>,
+    answered_at: Cell<Instant>,
 }
 
 impl RecentRequests {
@@ -27,6 +28,14 @@ impl RecentRequests {
     pub fn decay(&self, now: Instant) {
         let elapsed = now - self.decayed_at.replace(now);
         self.count.update(|count| count * (-elapsed.div_duration_f32(MEMORY)).exp());
+    }
+
+    pub fn note_answer(&self, now: Instant) {
+        self.answered_at.set(now);
+    }
+
+    pub fn unanswered_for(&self, now: Instant) -> Duration {
+        now - self.answered_at.get()
     }
 
     pub fn are_few(&self) -> bool {

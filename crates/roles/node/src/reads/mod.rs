@@ -172,8 +172,11 @@ impl Reader<'_> {
             || runs.iter().map(|run| run.within(slots_of(read)).slots).sum::<u32>() == read.count;
         let is_in_journal =
             || self.store.destaged_slots(read.piece).is_some_and(|destaged| read.at >= destaged);
-        let has_waited =
-            read.class == Class::Client && is_filling(&runs) && are_all_here() && !is_in_journal();
+        let has_waited = read.class == Class::Client
+            && read.flow.is_stalled.get().is_none()
+            && is_filling(&runs)
+            && are_all_here()
+            && !is_in_journal();
         if has_waited {
             let _ =
                 Box::pin(self.host.timeout(FILL_TIMEOUT, shard.filled.until(|| !is_filling(&find())))).await;

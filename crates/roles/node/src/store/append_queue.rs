@@ -279,7 +279,7 @@ mod tests {
     fn push(queue: &mut AppendQueue<Call>, flow: u32, slots: u32) {
         queue.push(
             Some(PieceId(flow.into())),
-            Flow { id: flow, is_quiet: false },
+            Flow { id: flow, ..Default::default() },
             Call(flow, slots),
             Instant(0),
         );

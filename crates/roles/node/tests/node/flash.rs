@@ -126,7 +126,7 @@ fn rewarm(rig: &Rig, hot: Range<u32>) -> (Result<(), JobError>, bytes::Bytes) {
         at: 5,
         count: 1,
         class: Class::Client,
-        flow: Flow { id: 1, is_quiet: false },
+        flow: Flow { id: 1, ..Default::default() },
         promotion,
     };
     let call = Rewarm { read, hot: vec![HotRun { slots: hot, heat: HOT }], source };

@@ -197,7 +197,7 @@ impl Rig {
         let (incarnation, at, heat) = (self.incarnation(), indices.start, vec![heat; indices.len()]);
         let append = Append {
             // Each piece is another volume's, as most open pieces on a node are.
-            flow: weir_wire::node::Flow { id: piece as u32 + 1, is_quiet: false },
+            flow: weir_wire::node::Flow { id: piece as u32 + 1, ..Default::default() },
             piece: PieceId(piece),
             incarnation,
             capacity_slots,

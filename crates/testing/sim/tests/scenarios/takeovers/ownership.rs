@@ -381,8 +381,8 @@ fn a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs
         cluster.keep_from_node(2, homes[0]);
         cluster.world.run_for(LEASE + LEASE_MARGIN + 200 * MILLISECOND);
         drop(reader.begin_read(0..1));
-        // The silent copy is given 300 ms, and then a probe.
-        cluster.world.run_for((300 + step) * MILLISECOND);
+        // The silent copy is given 100 ms, and then a probe.
+        cluster.world.run_for((100 + step) * MILLISECOND);
         cluster.process(Gateway(1)).lose_power();
         cluster.world.run_for(SECOND);
         if !is_uncut() {
