@@ -223,3 +223,8 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 | directories with different stores give no name out twice | It first creates a volume | As strict. It assumed that the first directory had reached the cells, which now waits for their nodes |
 | a directory takes an empty store for a cell that is gone | It first dismisses the former cell | Stricter: until then the cell's names must not be given out |
 | The audit's checks that a restore ends attachments, and keeps a later volume's pieces unrecorded | Both are back | They asserted the loss |
+
+## With the handling of late nodes
+
+`a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs` kills the first successor at each millisecond from 100 ms on, where it began at 300. A takeover now gives a silent copy 100 ms,
+so it had ended before the first kill. The test still asserts that one kill fell between the checkpoint and the seal.

@@ -6,7 +6,7 @@ use std::time::Duration;
 use rand::rngs::SmallRng;
 use rand::{Rng, SeedableRng};
 
-use weir_core::compat::{Added, ClusterVersion, VERSION};
+use weir_core::compat::{Added, ClusterVersion};
 
 use super::*;
 
@@ -221,7 +221,7 @@ fn a_quiet_flow_goes_ahead_of_many_busy_ones_but_cannot_starve_them() {
 #[test]
 fn a_stalled_flow_goes_ahead_of_quiet_ones_and_takes_its_waiting_read_along() {
     let (mut bench, is_stalled) =
-        (Bench::spindle(), Added::if_switched_on(ClusterVersion::try_from(VERSION).unwrap(), ()));
+        (Bench::spindle(), Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, ()));
     let client = |flow| Priority { class: Class::Client, flow };
     let quiet = |id| client(Flow { id, is_quiet: true, ..Flow::default() });
     (1..=40).for_each(|id| bench.read_somewhere(quiet(id), 4096, 1));

@@ -13,13 +13,12 @@
 //! ones first. Until then a node that is new, or back after it was lost, counts for nothing, and no extent is
 //! opened that it might get.
 
-use std::collections::BTreeSet;
-
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Added;
 use weir_core::{DiskId, NodeId, Policy};
 use weir_host::Instant;
 
+use super::domain_set::DomainSet;
 use super::{Membership, Node, SUSPECT_AFTER};
 use crate::cell_info::CellInfo;
 use crate::context::{Context, NodeCommand};
@@ -133,7 +132,8 @@ impl Node {
 }
 
 pub(super) fn count_domains<'a>(nodes: impl Iterator<Item = &'a Node>) -> usize {
-    nodes.map(|node| &node.domain).collect::<BTreeSet<_>>().len()
+    let mut domains = DomainSet::default();
+    nodes.filter(|node| domains.insert(node)).count()
 }
 
 fn quorum_of(domains: usize) -> usize {
@@ -298,12 +298,12 @@ impl Membership {
             return;
         }
         self.count_saves(cx);
-        let (ticket, mut domains) = (self.last_ticket, BTreeSet::new());
+        let (ticket, mut domains) = (self.last_ticket, DomainSet::default());
         let at_hand = self.iter().filter(|(_, node)| {
             node.is_witness()
                 && node.answers(cx.now)
                 && node.seat.asked < ticket
-                && (most.is_none() || domains.insert(&node.domain))
+                && (most.is_none() || domains.insert(node))
         });
         for id in at_hand.map(|(id, _)| id).take(most.unwrap_or(usize::MAX)).collect::<Vec<_>>() {
             let seat = &mut self.node_mut(id).seat;
@@ -326,9 +326,9 @@ impl Membership {
 
     /// Returns, for each number of failure domains from none on, the last ticket that so many of these nodes have saved.
     fn saved_by<'a>(&self, nodes: impl Iterator<Item = &'a Node>) -> Vec<SaveTicket> {
-        let (mut savers, mut domains) = (nodes.collect::<Vec<_>>(), BTreeSet::new());
+        let (mut savers, mut domains) = (nodes.collect::<Vec<_>>(), DomainSet::default());
         savers.sort_by_key(|node| std::cmp::Reverse(node.seat.saved));
-        let best = savers.into_iter().filter(|node| domains.insert(&node.domain));
+        let best = savers.into_iter().filter(|node| domains.insert(node));
         [self.last_ticket].into_iter().chain(best.map(|node| node.seat.saved)).collect()
     }
 

@@ -11,6 +11,8 @@ use weir_core::{Labels, MAX_RECORDER_DOMAINS, Panel};
 const LEAST_DOMAINS: usize = 3;
 /// Up to this many domains, two silent nodes would be too many after a blackout. So each domain has two recorders if it can.
 const MOST_DOMAINS_WITH_PAIRS: usize = 5;
+/// This has room for the metadata of a full cell several times over.
+const AMPLE_FLASH_BYTES: u64 = 2 << 30;
 
 /// These are ordered from better to worse.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -31,7 +33,21 @@ pub struct Candidate<'a> {
     pub domain: &'a str,
     pub labels: &'a Labels,
     pub fitness: Fitness,
-    pub has_flash: bool,
+    pub flash_bytes: u64,
+}
+
+impl Candidate<'_> {
+    /// A copy that outgrows its flash goes to a spindle or is refused, and every change then waits. Lower is better.
+    fn lack_of_flash(&self) -> u32 {
+        self.flash_bytes.min(AMPLE_FLASH_BYTES).leading_zeros()
+    }
+}
+
+/// Lets nodes with far more flash take the places of recorders. In a new cell those are merely the nodes that joined first.
+pub fn reopen_cramped_seats(candidates: &mut [Candidate]) {
+    let most = candidates.iter().map(|it| it.flash_bytes.min(AMPLE_FLASH_BYTES)).max().unwrap_or(0);
+    let cramped = candidates.iter_mut().filter(|it| it.flash_bytes < most / 2);
+    cramped.for_each(|it| it.fitness = it.fitness.max(Fitness::Available));
 }
 
 fn group_by<'a>(
@@ -40,7 +56,7 @@ fn group_by<'a>(
 ) -> Vec<Vec<Candidate<'a>>> {
     let mut domains = BTreeMap::<_, Vec<_>>::new();
     candidates.iter().for_each(|it| domains.entry(domain_of(it)).or_default().push(*it));
-    domains.values_mut().for_each(|nodes| nodes.sort_by_key(|it| (it.fitness, !it.has_flash)));
+    domains.values_mut().for_each(|nodes| nodes.sort_by_key(|it| (it.fitness, it.lack_of_flash())));
     domains.into_values().collect()
 }
 
@@ -53,14 +69,14 @@ pub fn choose_panel(candidates: &[Candidate]) -> Option<Panel<String>> {
     while chosen.len() < MAX_RECORDER_DOMAINS {
         // Domains that share a rack or a machine are the likelier to fail together.
         let demerit = |&nth: &usize| {
-            let Candidate { fitness, has_flash, labels, .. } = domains[nth][0];
+            let Candidate { fitness, labels, .. } = domains[nth][0];
             let sharing = |label: fn(&Labels) -> &Option<String>| {
                 chosen
                     .iter()
                     .filter(|it| label(labels).is_some() && label(it[0].labels) == label(labels))
                     .count()
             };
-            (fitness, !has_flash, sharing(|it| &it.rack), sharing(|it| &it.machine))
+            (fitness, domains[nth][0].lack_of_flash(), sharing(|it| &it.rack), sharing(|it| &it.machine))
         };
         let is_needed =
             |&nth: &usize| domains[nth][0].fitness < Fitness::OutOfService || chosen.len() < LEAST_DOMAINS;
@@ -91,9 +107,21 @@ mod tests {
             domain: &name[..1],
             labels,
             fitness: *fitness,
-            has_flash: true,
+            flash_bytes: AMPLE_FLASH_BYTES,
         });
         Vec::from_iter(choose_panel(&Vec::from_iter(candidates)).unwrap().members().cloned()).join(" ")
+    }
+
+    #[test]
+    fn small_nodes_that_joined_a_new_cell_first_give_their_seats_to_large_ones() {
+        let (names, labels) = (Vec::from_iter(('a'..='n').map(String::from)), &Labels::default());
+        let mut candidates = Vec::from_iter(names.iter().map(|name| {
+            let (fitness, flash_bytes) =
+                if **name < *"h" { (Serving, 8 << 20) } else { (Available, 64 << 20) };
+            Candidate { name, domain: name, labels, fitness, flash_bytes }
+        }));
+        reopen_cramped_seats(&mut candidates);
+        assert!(choose_panel(&candidates).unwrap().members().eq(&names[7..]));
     }
 
     #[test]

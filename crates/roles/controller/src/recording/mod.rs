@@ -15,7 +15,7 @@ mod reports;
 use std::collections::BTreeSet;
 use std::time::Duration;
 
-pub use candidates::{Candidate, Fitness, choose_panel};
+pub use candidates::{Candidate, Fitness, choose_panel, reopen_cramped_seats};
 pub use reports::Reports;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;

@@ -10,7 +10,7 @@ use weir_wire::recorder::{Ballot, Label, Standing};
 
 use super::ControllerState;
 use crate::membership::{MAX_TEXT_BYTES, SaveTicket};
-use crate::recording::{Candidate, Errand, Fitness, Recording, choose_panel};
+use crate::recording::{Candidate, Errand, Fitness, Recording, choose_panel, reopen_cramped_seats};
 
 const FIRST_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 
@@ -151,9 +151,13 @@ impl ControllerState {
                 false if is_in_service && is_at_hand => Fitness::Available,
                 false => return None,
             };
-            Some(Candidate { name, domain: &node.domain, labels, fitness, has_flash: *flash_bytes > 0 })
+            Some(Candidate { name, domain: &node.domain, labels, fitness, flash_bytes: *flash_bytes })
         });
-        choose_panel(&Vec::from_iter(candidates))
+        let mut candidates = Vec::from_iter(candidates);
+        if self.cell.has_never_had_volumes() {
+            reopen_cramped_seats(&mut candidates);
+        }
+        choose_panel(&candidates)
     }
 
     /// Whether a new cell is still making recorders of the nodes that have just joined. Its first volume waits for that.
