@@ -22,8 +22,8 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P20 | Cleaning moves data off a node in maintenance, and [fills the others](bug-repair-takes-all-room.md). | [`trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | R3 | What is left of it: two hidden failure domains [pass the check through each other](bug-uncallable-node.md#a-node-that-only-the-controller-could-call). | [`two_failure_domains_behind_one_firewall_have_their_pieces_rebuilt`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P29 | Only a node's heartbeats say that [its last spindle is draining](bug-last-spindle.md). | [`a_node_whose_last_spindle_is_draining_counts_as_no_room_if_it_is_off_during_a_failover`](../crates/testing/sim/tests/scenarios/disks/single_disks.rs) |
-| P20 | Why the room for trims still runs out in one random run [is not known](bug-no-room-for-a-checkpoint.md#what-is-left). | [`a_small_full_cell_with_clones_takes_every_trim`](../crates/testing/sim/tests/seeds.rs) |
-| P20 | Random seed 95000211 found a flattening that waits for room. It has not been traced. | [`a_clone_is_flattened_in_the_end`](../crates/testing/sim/tests/seeds.rs) |
+| P20 | Why the room for trims still runs out in one random run [is not known](bug-no-room-for-a-checkpoint.md#what-is-left). | None. Seed 93001352 with `--full` shows it at 21f389c9 |
+| P20 | Random seed 95000211 found a flattening that waits for room. It has not been traced. | None. That seed with `--snapshots` shows it at 21f389c9 |
 | P15 | One node of three [is a third of them](bug-wrong-mtu.md). | [`a_wrong_mtu_between_the_leader_and_a_single_node_costs_no_failover_in_a_cell_of_three_nodes`](../crates/testing/sim/tests/scenarios/slowness/dead_links.rs) |
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | P16 | For a few seconds after a disk is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |

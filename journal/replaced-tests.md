@@ -228,3 +228,10 @@ A backup that the nodes cannot bring up to date now puts every volume in doubt: 
 
 `a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs` kills the first successor at each millisecond from 100 ms on, where it began at 300. A takeover now gives a silent copy 100 ms,
 so it had ended before the first kill. The test still asserts that one kill fell between the checkpoint and the seal.
+
+## When the parts came together
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_clone_is_flattened_in_the_end`, `a_small_full_cell_with_clones_takes_every_trim` | They were expected to fail, and must now pass | Neither bug was fixed. New faults made each seed another run, and one of them took 10,000 runs to find. Both stay known issues, with no test that shows them |
+| `nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before` | After the nodes have rejoined, the operator dismisses their lost copies of the metadata if status asks for that | Weaker on availability, and the same for data. It passed while rejoining gave up those copies, which let a small cell serve older bytes |

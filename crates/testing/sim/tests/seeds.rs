@@ -168,16 +168,13 @@ fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when
     [83501416, 83502317].into_iter().for_each(run_full);
 }
 
-// P20: the cell is full. Whether it could have made room is not known.
+// These two seeds no longer reach the open bugs that they once found. See `journal/open-bugs.md`.
 #[test]
-#[should_panic(expected = "to be flat")]
 fn a_clone_is_flattened_in_the_end() {
     run_with_snapshots(95000211);
 }
 
-// P20: why this trim is refused is not known.
 #[test]
-#[should_panic(expected = "a Trim failed: no space left")]
 fn a_small_full_cell_with_clones_takes_every_trim() {
     run_full(93001352);
 }

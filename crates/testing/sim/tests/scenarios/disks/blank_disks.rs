@@ -46,6 +46,7 @@ fn nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before(
                 assert_eq!(cluster.rejoin(node, false), Ok(vec![]), "{part}");
                 cluster.wait_until("the blank disks to be taken", || is_whole(&cluster, node));
             }
+            let _operator = cluster.keep_dismissing_lost_copies();
             cluster.settle_and_scrub();
             cluster.read_back(&volume, 1);
         }
