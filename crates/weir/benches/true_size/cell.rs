@@ -37,7 +37,7 @@ pub struct Flags {
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let rig = Rig::start(host, true, 1, flags.nodes, REBUILD_AFTER).await?.remove(0);
     let volumes = rig.create_volumes(0..VOLUMES, "--size 1TiB").await?;
-    rig.plant(stripes(&rig, &flags, &volumes)?)?;
+    rig.plant(stripes(&rig, &flags, &volumes)?).await?;
     let started = host.now();
     let first_term = rig.status().await.term;
     println!("cold start: answering after {:.2?}", host.now() - started);

@@ -127,6 +127,7 @@ pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Si
             },
         )
     }))
+    .await
 }
 
 pub struct Bench<'a> {

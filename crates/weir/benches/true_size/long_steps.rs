@@ -49,7 +49,7 @@ pub struct Flags {
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let rig = Rig::start_with(host, true, 1, flags.nodes, REBUILD_AFTER, SETTINGS).await?.remove(0);
     let volumes = rig.create_volumes(0..VOLUMES, "--size 1TiB --copies 3 --stripe 4+2").await?;
-    rig.plant(stripes(&rig, flags.percent_full, &volumes)?)?;
+    rig.plant(stripes(&rig, flags.percent_full, &volumes)?).await?;
     rig.all_up().await;
     let session = Session::join(&rig).await?;
     let calm = rig.status().await;

@@ -17,7 +17,7 @@ const PROCESSES: [&str; 6] = ["c0", "c1", "c2", "e0", "e1", "e2"];
 pub async fn run(host: &Host, flags: Flags) -> Result<()> {
     let rig = Rig::start(host, true, 1, flags.nodes, Duration::from_secs(600)).await?.remove(0);
     let volumes = rig.create_volumes(0..VOLUMES, "--size 1TiB").await?;
-    rig.plant(stripes(&rig, &flags, &volumes)?)?;
+    rig.plant(stripes(&rig, &flags, &volumes)?).await?;
     let (planted, started) = (rig.status().await, host.now());
     let copies =
         || rig.fleet.nodes.iter().map(|node| node.recorder().copy_bytes()).filter(|&bytes| bytes > 0);
