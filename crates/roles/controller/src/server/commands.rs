@@ -128,12 +128,12 @@ impl Commands<'_> {
     }
 }
 
-/// A store that names no node may be an erased one whose nodes are all away, and must not deny that something exists.
+/// A store that names few nodes may be an erased one whose own are away, and must not deny that something exists.
 pub fn unless_denied_blindly<T>(leader: &Leader, outcome: Outcome<T>) -> Outcome<T> {
     let is_denial =
         |why: &AdminError| matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot);
     match outcome {
-        Ok(Err(why)) if is_denial(&why) && !leader.look(ControllerState::has_nodes) => Err(NotActive),
+        Ok(Err(why)) if is_denial(&why) && !leader.look(ControllerState::knows_all_names) => Err(NotActive),
         outcome => outcome,
     }
 }

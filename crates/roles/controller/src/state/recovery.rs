@@ -59,7 +59,7 @@ impl ControllerState {
             for name in without.iter().filter(|_| is_needed) {
                 self.nodes.recording.give_up(&mut self.cx, gate, name);
             }
-            return if self.has_nodes() { Recovery::Whole } else { Recovery::WaitingFor(Vec::new()) };
+            return if self.knows_all_names() { Recovery::Whole } else { Recovery::WaitingFor(Vec::new()) };
         }
         if !without.is_empty() {
             self.recovery.left_out = Some((self.cx.now, without));

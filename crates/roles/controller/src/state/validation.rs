@@ -1,5 +1,7 @@
 //! What a term may give out before its store has been validated, and before witnesses have saved a change.
 
+use std::collections::BTreeSet;
+
 use weir_core::{Epoch, MetadataVersion, NodeId, VolumeId};
 use weir_wire::AdminError;
 use weir_wire::control::Lookup;
@@ -47,6 +49,12 @@ impl ControllerState {
         self.is_validated() && (self.has_nodes() || self.have_all_nodes_called())
     }
 
+    /// Whether the store can tell that it is no erased one. Blank nodes join any store, and a policy survives two such domains.
+    pub fn knows_all_names(&self) -> bool {
+        let domains = || BTreeSet::from_iter(self.nodes.iter().map(|(_, node)| &node.domain)).len();
+        !self.cell.has_never_had_volumes() || domains() > 2
+    }
+
     pub fn has_nodes(&self) -> bool {
         self.nodes.ids().next().is_some()
     }
@@ -77,6 +85,7 @@ impl ControllerState {
         let volume = self.volumes.named(&call.name).map(|volume| volume.record.info.id);
         self.is_validated()
             && self.nodes.has_heard_any_node()
+            && self.knows_all_names()
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
             // Nobody knows yet whether a volume that is marked will be deleted.

@@ -387,3 +387,37 @@ fn an_erased_store_denies_no_snapshot_before_its_nodes_have_called() {
         assert!(cluster.ask(&find).is_ok());
     }
 }
+
+/// Only the first two nodes run, and they have lost their disks together with the store.
+fn with_blank_nodes_on_an_erased_store() -> (Cluster, Rc<Volume>) {
+    let cluster = Cluster::new(1, patient(8));
+    let volume = written(&cluster, 3);
+    cluster.world.run_for(30 * SECOND);
+    (0..2).for_each(|node| cluster.destroy(node));
+    erase_in_a_blackout(&cluster, &Vec::from_iter(2..8));
+    cluster.wait_until("the blank nodes to join", || cluster.status().nodes.len() == 2);
+    cluster.world.run_for(10 * SECOND);
+    (cluster, volume)
+}
+
+#[test]
+fn an_erased_store_that_only_blank_nodes_have_joined_denies_no_volume_and_is_not_called_whole() {
+    let (cluster, volume) = with_blank_nodes_on_an_erased_store();
+    let (host, address) = (cluster.world.host(), Gateway(0).nbd_address());
+    let connected =
+        cluster.world.try_block_on(5 * SECOND, weir_nbd::Client::connect(&host, &address, "disk"));
+    assert!(connected.is_none());
+    assert_eq!(recover(&cluster, &[]), Recovery::WaitingFor(Vec::new()));
+    cluster.heal();
+    assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND));
+}
+
+// M18: they have taken the erased store for that of a new cell, and now belong to it.
+#[test]
+#[should_panic(expected = "the blank nodes are turned away")]
+fn blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one() {
+    let (cluster, _) = with_blank_nodes_on_an_erased_store();
+    cluster.heal();
+    cluster.world.run_for(60 * SECOND);
+    assert!(!warns(&cluster, WarningCode::CallerTurnedAway), "the blank nodes are turned away");
+}
