@@ -168,6 +168,10 @@ impl ControllerState {
             && self.best_panel().is_some_and(|panel| panel.members().count() > members)
     }
 
+    pub fn lacks_first_copies(&self) -> bool {
+        self.recorders_gate().is_some() && self.has_nodes() && !self.nodes.has_recorders()
+    }
+
     /// Each step waits until the last is saved. Before the first, the witnesses save that the cell may have recorders.
     fn change_roster(&mut self) {
         let Some(gate) = self.recorders_gate().filter(|_| self.is_validated()) else { return };

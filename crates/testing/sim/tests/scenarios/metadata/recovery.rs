@@ -421,3 +421,12 @@ fn blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one() {
     cluster.world.run_for(60 * SECOND);
     assert!(!warns(&cluster, WarningCode::CallerTurnedAway), "the blank nodes are turned away");
 }
+
+#[test]
+fn a_store_that_is_erased_as_soon_as_the_upgrade_is_finished_is_recovered() {
+    let cluster = Cluster::before_upgrade(1, patient(5));
+    let volume = written(&cluster, 3);
+    cluster.finish_upgrade();
+    erase_in_a_blackout(&cluster, &[]);
+    assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND));
+}
