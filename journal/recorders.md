@@ -55,6 +55,20 @@ Two cases stay beyond it, because the quorums share too few members. One is two 
 - If five of seven recorders are forgotten, the other two save changes. Started again on an old store, the five agree with it. No quorum system can tell, but witnesses waited in that case, because the silent nodes were as many as a volume has copies.
   That wait is kept after a blackout, and dropped after a failover, where the recorders have only just heard from a leader.
 
+## At true size
+
+`cargo bench -p weir --bench true_size -- recovery` erases the etcd of a cell with 1.5 million stripes. Its nodes are fakes that keep their copies, of 103 MiB each, in memory. So no real disk was measured.
+It ran twice, with the test profile on eight cores of an overloaded machine.
+
+| | First run | Second run |
+|---|---|---|
+| Every extent is listed, from the start of etcd | 24.6 s | 18.5 s |
+| An extent is opened | Not reached: planting had left the volumes in doubt | 46.8 s |
+| Terms | Not counted | Two: one recovers, and one serves |
+| A controller's peak memory | Not reached | 1.4 GiB |
+
+The first extent was opened just as the last inventory had been compared. Why it took the further 28 s has not been traced.
+
 ## Waiting after a blackout (M3)
 
 Twelve nodes in four racks served nothing while two empty nodes stayed away, because witnesses were counted by domain. With two recorders in each rack, two silent nodes and one rack that has gone back are four of eight, and a quorum is five. So the cell serves.
