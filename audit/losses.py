@@ -55,6 +55,27 @@ async def blank(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) ->
         await faults.recover(scrub=False)
 
 
+@trial(policies=[3], sizes=[256] * 7)
+async def shrink(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> None:
+    """Of seven nodes with 4+2 stripes, two are destroyed, and then a third. The stripes must become copies meanwhile."""
+
+    def has_stripes() -> bool:
+        return any(len(nodes) > 3 for _, _, nodes in cluster.extents["extents"])
+
+    await load.start()
+    for _ in rounds():
+        assert await cluster.until(has_stripes, 60), "there are no stripes"
+        await asyncio.sleep(5)
+        lost = cluster.random.sample(cluster.nodes, 3)
+        for nodes in lost[:2], lost[2:]:
+            await faults.destroy(*nodes)
+            await asyncio.sleep(cluster.rebuild_after + cluster.random.uniform(0, 3))
+            await faults.restart(cluster.random.choice([cluster.leader(), *cluster.gateways]), 0)
+            await cluster.whole()
+        faults.bring_back(*lost)
+        await cluster.whole()
+
+
 def own_block(guest: Guest, base: int) -> tuple[int, int]:
     return base + guest.random.randrange(64) * BLOCK, BLOCK
 

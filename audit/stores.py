@@ -86,6 +86,15 @@ async def lost_store(cluster: Cluster, load: Load, faults: Faults, rounds: Round
 @trial(sizes=UNEQUAL[:8])
 async def blank_first(cluster: Cluster, load: Load, faults: Faults, rounds: Rounds) -> str | None:
     """A blackout erases etcd and some nodes. Those boot first, and could take the empty store for a new cell's."""
+
+    async def expect_service(gateway: str) -> None:
+        connection = await Connection.open(cluster, load.volumes["cold"], gateway, CLIENTS[0], timeout=30)
+        is_served = connection.is_open
+        connection.give_up()
+        cluster.expect(63, is_served, f"{gateway} opens no volume, and status says {cluster.status['warnings']}")
+        if not is_served:
+            await faults.kill(gateway, 0)
+
     await load.start(snapshots=False, attachments=False)
     for _ in rounds():
         lost, check = cluster.random.sample(cluster.nodes, cluster.tolerance), await confirm_commands(cluster, load)
@@ -96,8 +105,18 @@ async def blank_first(cluster: Cluster, load: Load, faults: Faults, rounds: Roun
                 shutil.rmtree(DATA / name)
             cluster.start(*cluster.etcd, *cluster.controllers, *cluster.gateways, *lost)
             await asyncio.sleep(cluster.random.choice([4, 10]))
+            command = await cluster.weir("metadata recover --timeout 2s")
+            cluster.expect(63, not command["ok"], "`metadata recover` succeeded while only blank nodes ran")
+            refusal = (await cluster.weir("volume show plain", 3))["error"]
+            cluster.expect(48, "there is no" not in refusal, f"an erased store denied a volume: {refusal}")
             cluster.start(*cluster.everyone)
+        if await cluster.until(lambda: "knows another metadata store" in str(cluster.status["warnings"]), 15):
+            cluster.expect(63, False, f"{lost} have joined the erased store, and must be erased again")
+            # The trial goes on, and the history tells whether anything was lost.
+            await faults.destroy(*lost)
+            faults.bring_back(*lost)
         if not await recovers(cluster):
             return "the cell is stopped"
+        await asyncio.gather(*map(expect_service, cluster.gateways))
         await check()
     return None
