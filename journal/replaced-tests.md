@@ -235,3 +235,30 @@ so it had ended before the first kill. The test still asserts that one kill fell
 |---|---|---|
 | `a_clone_is_flattened_in_the_end`, `a_small_full_cell_with_clones_takes_every_trim` | They were expected to fail, and must now pass | Neither bug was fixed. New faults made each seed another run, and one of them took 10,000 runs to find. Both stay known issues, with no test that shows them |
 | `nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before` | After the nodes have rejoined, the operator dismisses their lost copies of the metadata if status asks for that | Weaker on availability, and the same for data. It passed while rejoining gave up those copies, which let a small cell serve older bytes |
+## Verdicts on the changes since 21f389c9
+
+An independent review read every changed or deleted part of the tests, the models, and the simulator's checkers and nemesis, up to b1368389. It ran none of them.
+Of the three deleted files of scenarios, and of unit tests inside source files, it compared only the names. **No check of an answer or of durability has been loosened.** What was given up is availability, and the reach of the seeds.
+
+| Section | Verdict |
+|---|---|
+| The end of version 8 | Fair. The test of a torn page is narrower, since it now excuses a damaged piece in any seed. But it does so only if a run without the tear loses just as much |
+| Lost pages of the map | Fair, and stricter: a block that was not trimmed must still give its error |
+| Restores, in version 10 | As its table says. The two waits are weaker, and follow from the design |
+| Limits, and data without signatures | Stricter than the expected failures, which stopped at their first assertion |
+| Recorders | The two rows that say so are **weaker**, and so is the test that went from five nodes to six. In 0.2.0, five nodes with 3 copies came back unaided from a blackout that destroyed two. Now they need an operator. That is known issue M3, but the old cases were not kept as expected failures |
+| Twin frames | As strict or stricter |
+| Only a command changes a node's disks | Fair, except for the simulator's rejoining, below. The test of a forged mark is stricter on data, and as strict on the warning |
+
+These changes had not been listed.
+
+| Change | Verdict |
+|---|---|
+| The simulator gives `node rejoin --overwrite` to every node that it sets back, and adds `--lose-data` for one that it destroys | **Weaker.** No seed shows any longer that older disks rejoin by themselves, or that the plain command suffices within tolerance. The audit had done the former too. It now gives the plain command, and only for blank disks |
+| The nemesis lets no erased store overlap with harmed disks, and an older one only with six failure domains, or ten for 3 copies | Narrower than P63. **It steps around a bug,** which [the audit then met](promise-check.md#an-erased-store-and-a-blank-node) |
+| Every seed has an operator who gives `metadata dismiss` whenever the cell waits for a recorder | **Weaker.** It acts in cells of any size, so a needless wait for a blank recorder would pass. The audit's `blackout` and `last-copy` give no such command, on ten and eight nodes |
+| `a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted` | It passes without its fix, as [its entry](lost-slots.md) says, and so guards nothing |
+| `an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` watches for 3 s, not 10, where the store is then recovered | Fair. Version 9 keeps its 10 s |
+| `cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes` has nine nodes, not eight | Fair. On eight, its stripes now become copies before the second loss |
+| The real test of tiering reads 64 KiB, not 4 | Fair. Small reads now stop at the gateway's memory |
+| Refusals are matched by their codes, not by their words | As strict |
