@@ -42,6 +42,10 @@ impl Transfer {
         Self(Progress::Done(outcome))
     }
 
+    pub fn is_done(&self) -> bool {
+        matches!(self.0, Progress::Done(_))
+    }
+
     pub fn in_queue(queue: Rc<dyn TransferQueue>, key: usize) -> Self {
         Self(Progress::InQueue(queue, key))
     }

@@ -5,9 +5,11 @@
 
 use std::io;
 use std::rc::Rc;
+use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use weir_core::slot;
+use weir_device::DirectRequest;
 use weir_wire::node::{Class, NodeError, Read, Served};
 use weir_wire::rpc::Responder;
 
@@ -44,14 +46,13 @@ impl Node {
             let Some(request) = shard.try_read(&found.runs, slots_of(&read)) else {
                 return self.read_in_task(read, found, responder);
             };
-            self.direct_reads
-                .push(request, DirectRead { read, source: Source::Cache(shard.clone()), responder });
+            self.wait_for(request, DirectRead { read, source: Source::Cache(shard.clone()), responder });
         } else {
             let plan = reader.plan(read, found);
             let promotes = !plan.promoted.is_empty() || !plan.prefetched.is_empty();
             if !promotes && let Some((request, salt)) = reader.store.try_read(read.piece, slots_of(&read)) {
                 let source = Source::Store { salt, is_miss: plan.is_miss };
-                return self.direct_reads.push(request, DirectRead { read, source, responder });
+                return self.wait_for(request, DirectRead { read, source, responder });
             }
             let node = self.clone();
             self.host.spawn(async move {
@@ -60,26 +61,41 @@ impl Node {
         }
     }
 
+    fn wait_for(self: &Rc<Self>, mut request: DirectRequest, read: DirectRead) {
+        match request.outcome_on_the_spot() {
+            Some((outcome, took)) => self.answer(read, outcome, took),
+            None => self.direct_reads.push(request, read),
+        }
+    }
+
     pub async fn answer_direct_reads(self: Rc<Self>) {
-        let answer = |DirectRead { read, source, responder }, outcome: io::Result<BytesMut>, took| {
-            let intact = outcome.ok().and_then(|mut slots| {
-                match &source {
-                    Source::Cache(shard) => shard.unmask(read.piece, read.at, &mut slots),
-                    Source::Store { salt, .. } => salt.toggle(read.piece, read.at, &mut slots),
-                }
-                slot::are_intact(&slots, read.count).then(|| slots.freeze())
-            });
-            let reader = self.reader();
-            let Some(slots) = intact else {
-                // The cache has counted this read already.
-                let found = reader.find(&Read { promotion: None, ..read });
-                return self.read_in_task(read, found, responder);
-            };
-            let is_miss = matches!(source, Source::Store { is_miss: true, .. });
-            reader.count(&read, is_miss);
-            responder.reply_with(Ok(reader.served(&read, is_miss, took)), slots);
+        self.direct_reads
+            .finish_for_ever(&self.host, |read, outcome, took| self.answer(read, outcome, took))
+            .await;
+    }
+
+    fn answer(
+        self: &Rc<Self>,
+        DirectRead { read, source, responder }: DirectRead,
+        outcome: io::Result<BytesMut>,
+        took: Duration,
+    ) {
+        let intact = outcome.ok().and_then(|mut slots| {
+            match &source {
+                Source::Cache(shard) => shard.unmask(read.piece, read.at, &mut slots),
+                Source::Store { salt, .. } => salt.toggle(read.piece, read.at, &mut slots),
+            }
+            slot::are_intact(&slots, read.count).then(|| slots.freeze())
+        });
+        let reader = self.reader();
+        let Some(slots) = intact else {
+            // The cache has counted this read already.
+            let found = reader.find(&Read { promotion: None, ..read });
+            return self.read_in_task(read, found, responder);
         };
-        self.direct_reads.finish_for_ever(&self.host, answer).await;
+        let is_miss = matches!(source, Source::Store { is_miss: true, .. });
+        reader.count(&read, is_miss);
+        responder.reply_with(Ok(reader.served(&read, is_miss, took)), slots);
     }
 
     fn read_in_task(self: &Rc<Self>, read: Read, found: Found, responder: Responder<Read>) {
