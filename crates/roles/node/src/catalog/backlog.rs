@@ -25,9 +25,10 @@ const LOW_FILL: f32 = 0.5;
 /// Above this fill, every spindle destages, and freeing space soon matters more than saving seeks later.
 const CRITICAL_FILL: f32 = 0.9;
 /// Compaction wears flash in order to save seeks, which an idle spindle can spare. So for this long after a slot has been
-/// moved, each spindle has a round whenever it has had none for [`SPARE_ROUND_AFTER`].
+/// moved, each spindle gets a spare round whenever it has rested from its last.
 const COMPACTION_IS_RECENT_FOR: Duration = Duration::from_secs(10);
-const SPARE_ROUND_AFTER: Duration = Duration::from_millis(500);
+/// This holds the seeks of spare rounds to about an eighth of a spindle's time.
+const REST_PER_SEEK: Duration = Duration::from_millis(60);
 const BETWEEN_LOOKS_FOR_SPARE_ROUNDS: Duration = Duration::from_millis(50);
 /// A piece is destaged along with the best one on its spindle if its score is at least this share of that
 /// one's.
@@ -84,7 +85,7 @@ pub struct Backlog {
     scheduled_slots: u32,
     /// How many pieces are scheduled on each spindle that has any.
     scheduled_pieces: FxHashMap<DeviceId, u32>,
-    last_scheduled: FxHashMap<DeviceId, Instant>,
+    rested_at: FxHashMap<DeviceId, Instant>,
     spare_rounds_until: Instant,
     next_look_for_spare_rounds: Instant,
     /// The pieces that gain nothing by waiting for more slots, oldest first. Some may have been destaged or
@@ -267,9 +268,12 @@ impl Backlog {
         self.schedule_for_room(fill, space, now);
         if (self.next_look_for_spare_rounds..self.spare_rounds_until).contains(&now) {
             self.next_look_for_spare_rounds = now + BETWEEN_LOOKS_FOR_SPARE_ROUNDS;
-            self.schedule_rounds(SPARE_ROUND_AFTER, |_| true, fill, space, now);
+            self.schedule_rounds(true, |_| true, fill, space, now);
         }
-        self.last_scheduled.extend(self.due.iter().map(|&(spindle, _)| (spindle, now)));
+        for round in self.due.chunk_by(|one, next| one.0 == next.0) {
+            // The sync is one more seek.
+            self.rested_at.insert(round[0].0, now + REST_PER_SEEK * (round.len() as u32 + 1));
+        }
         std::mem::take(&mut self.due)
     }
 
@@ -287,14 +291,14 @@ impl Backlog {
     fn schedule_for_room(&mut self, fill: f32, space: &Space, now: Instant) {
         let needs_room = |backlog: &Self| fill > CRITICAL_FILL || backlog.has_more_waiting_than(HIGH_FILL);
         if needs_room(self) {
-            self.schedule_rounds(Duration::ZERO, needs_room, fill, space, now);
+            self.schedule_rounds(false, needs_room, fill, space, now);
         }
     }
 
-    /// Gives a round to each idle spindle that has had none for `rest`, for as long as the journal `needs_room`.
+    /// Gives a round to each idle spindle for as long as the journal `needs_room`. A spare one waits for its rest.
     fn schedule_rounds(
         &mut self,
-        rest: Duration,
+        are_spare: bool,
         needs_room: impl Fn(&Self) -> bool,
         fill: f32,
         space: &Space,
@@ -303,7 +307,7 @@ impl Backlog {
         if self.scheduled_pieces.len() >= space.writable_spindles() {
             return;
         }
-        let has_rested = |spindle| self.last_scheduled.get(spindle).is_none_or(|&at| now - at >= rest);
+        let has_rested = |spindle| !are_spare || self.rested_at.get(spindle).is_none_or(|&at| now >= at);
         let is_idle = |spindle| !self.scheduled_pieces.contains_key(spindle) && has_rested(spindle);
         let on_idle_spindles = self.tails.iter().filter(|(_, tail)| is_idle(&tail.spindle));
         let mut ranked: Vec<_> =
@@ -317,7 +321,7 @@ impl Backlog {
             {
                 // Each round ends with a sync, which costs a seek too. So the next best pieces are taken along.
                 // A spare round takes slow pieces too, since theirs are the slots that compaction moves.
-                let least = if rest.is_zero() { best * MIN_SCORE_SHARE } else { 0.0 };
+                let least = if are_spare { 0.0 } else { best * MIN_SCORE_SHARE };
                 let close = ranked[place..].iter().take_while(|(score, ..)| *score >= least);
                 let round = close.filter(|(.., other)| *other == spindle).take(MAX_PIECES_FOR_ROOM);
                 round.for_each(|&(_, piece, _)| self.schedule(piece, space));

@@ -12,8 +12,8 @@ use rustc_hash::FxHashMap;
 use weir_host::Instant;
 
 const BETWEEN_COMMITS: Duration = Duration::from_millis(3);
-/// The two pages add a sixteenth to this many slots.
-const ENOUGH_SLOTS: u32 = 32;
+/// The two pages add a 32nd to this many slots.
+const ENOUGH_SLOTS: u32 = 64;
 const WINDOW: Duration = Duration::from_millis(100);
 /// With fewer appends than this, not counting those of the busiest flow, a wait would gather too few to be worth it.
 const BUSY_APPENDS_PER_SECOND: f32 = 1000.0;
@@ -76,7 +76,7 @@ mod tests {
     #[test]
     fn a_busy_node_holds_appends_until_they_have_enough_slots_or_a_third_of_its_flows() {
         let of_many = |pieces, slots| holds(2000, |number| number % 30, pieces, slots);
-        assert_eq!([of_many(9, 31), of_many(9, 32), of_many(10, 10)], [true, false, false]);
+        assert_eq!([of_many(9, 63), of_many(9, 64), of_many(10, 10)], [true, false, false]);
     }
 
     #[test]
