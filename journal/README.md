@@ -49,6 +49,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [node-disk-layout](node-disk-layout.md): the store before that, with its table on flash
 - [one-durable-step](one-durable-step.md): twin frames in place of the receipt, and three older holes that their tests found
 - [flash-wear](flash-wear.md): gathering, unread writes in the cache, and destaging in place of compaction
+- [node-fast-path](node-fast-path.md): reads without tasks, and lending connections to other threads
 - [direct-io](direct-io.md): io_uring, reads against fio, and sixteen nodes on one disk
 - [device-scheduler](device-scheduler.md): priority and shares on a device that is known only by its completions
 - [single-disks](single-disks.md): what the cell does about a disk that dies, hangs or is drained

@@ -12,15 +12,16 @@ And with commits and the cache mended, the scenario still showed 5.8 and 4.5. Th
 |---|---|
 | A busy node gathers appends for up to 3 ms | They share the two pages |
 | Reads must pay for the caching of blocks that were only written | Without reads the probes have no evidence, so every write went to flash a second time, for ever |
-| While compaction is needed, each spindle has a *spare round* of destaging twice a second | A slow volume's slots were moved at each lap of the journal, to save a seek that nobody needed |
+| While compaction is needed, each spindle has *spare rounds* of destaging | A slow volume's slots were moved at each lap of the journal, to save a seek that nobody needed |
 
 ## What each gained
 
-These are one simulated node's bytes for each byte, times three, from `tests/node/wear.rs`: 36 volumes, 2,100 appends a second, and the scenario's disks. Each row differs from the first in one thing, unless it says otherwise.
+These are one simulated node's bytes for each byte, times three, from `tests/node/wear.rs`: 36 volumes, 2,100 appends a second, and the scenario's disks. Each later row differs from the second in one thing, unless it says otherwise.
 
 | | 4 KiB | 17 KiB |
 |---|---|---|
-| **As built** | **4.11** | **3.42** |
+| **As built:** up to 64 slots, and a rest of 60 ms for each seek of a round | **4.17** | **3.34** |
+| Up to 32 slots, and a spare round every 500 ms | 4.11 | 3.42 |
 | Gathering for 2 ms | 4.58 | 3.55 |
 | Gathering for 1.5 ms | 5.04 | 3.64 |
 | A spare round every 800 ms | 4.08 | 3.99 |
@@ -33,9 +34,15 @@ So 3 ms is the shortest wait that was tried and meets both limits. The cache's r
 
 The first spare rounds passed the scenario on a busy machine, at 3.46. That was luck: late wake-ups had made the commits larger. The simulator showed that a quiet machine would fail.
 
+## The scenario
+
+The second row's build ran three times on a quiet 32-core VM. It took 4.68 to 4.82 bytes for each at 4 KiB, and **3.67 to 3.68 at 17 KiB, which misses the limit.** Write p50 was 3.2 to 3.5 ms, and p99 5 to 13.
+The simulated node has no map pages, no copy of the metadata and an even load, and we have not found which of those makes the difference.
+The first row is the answer to that run. It gains 0.08 in the simulator, where 0.18 are needed, and has not been run on a quiet machine.
+
 ## Who must not wait
 
-Gathering costs each write of a busy node about 1.5 ms, and the slowest of three copies more. Guests that wait for each write would lose most of their rate, so:
+Gathering costs an append about 1.5 ms, and a write waits for the slowest of three. Guests that wait for each write would lose most of their rate, so:
 
 - The busiest volume does not count towards being busy. A database beside a few idle guests is never held.
 - A node goes on once a third of its active volumes are waiting. If all guests wait, each for one of three copies, some node has that many.

@@ -42,6 +42,33 @@ It and the random histories found three faults that need no twin. The model has 
 | A lost frame held a new piece's record, and its slots were in the next segment. The piece was absent, and intact (seed 1,119). This needs a segment without a summary | Such a piece comes back empty and damaged |
 | A commit that created a piece failed, but could be read. The piece's deletion went to the table, and a crash brought the piece back (seed 93) | A table says how many unfinished frames it has overtaken |
 
+On real processes, over a file system that loses or tears what was not synced, 28 power cuts under load and the audit's trials of power cuts gave no wrong answer and needed no operator.
+
+## What it gained
+
+The goal was a lone write within a tenth of 6ad5a2e's, which had no receipt. **It is missed: a lone write takes 30% longer.** Twelve nodes shared one virtual disk under ext4, on a quiet 32-core VM, in three runs each.
+
+| | 6ad5a2e | With twins |
+|---|---|---|
+| One write at a time, p50 | 0.54 ms (0.52 to 0.58) | 0.71 ms (0.66 to 0.76) |
+| One volume at depth 64, op/s | 34,400 (32,200 to 34,700) | 27,000 (26,000 to 28,400) |
+| Eight volumes at depth 256, op/s | 50,900 (48,400 to 51,300) | 48,500 (48,300 to 49,600) |
+
+That compares two releases, and not one change. On a busy machine, two runs each gave 0.39 and 0.45 ms for 6ad5a2e, 0.78 and 0.70 just before the twins, and 0.59 and 0.55 with them. So they win back about half.
+
+A C program on that machine agrees. Three threads wrote 8 KiB to a file each, and the figure is the median of the slowest, in three runs.
+
+| | µs |
+|---|---|
+| The frame alone, which is unsafe | 144 to 172 |
+| Frame, then receipt | 278 to 332 |
+| **Frame and twin, each a durable write** | **205 to 241** |
+| Two plain writes, and one sync | 220 to 251 |
+| Frame and twin side by side, in one request | 174 to 199 |
+
+So on this disk the second request alone costs more than a tenth of a lone write. Only the last row could meet the goal, and one stretch of damage would take both of its copies.
+Commits of more than eight slots still take a receipt, which is the likely cause at depth 64.
+
 ## What it costs
 
 The twins and the second receipt take 76 KiB from the end of the cache. Its layout stays as it was, so an upgrade keeps it warm.
