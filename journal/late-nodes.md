@@ -73,6 +73,25 @@ Handing hot blocks over changes only the first two seconds: 0.75% of reads were 
 
 No row opened more than three extents a second, where the log needs nearly two anyway.
 
+## On real processes
+
+`scenario late-node --under /dev/shm`, one run each on a quiet machine with 32 cores. The newer build also has a cache of hot blocks in the gateway, and other changes.
+
+| Op/s, and the p99 of reads and of writes | 21f389c9 | 62b637f1 |
+|---|---|---|
+| All is well | 23,981, 1.2 and 2.1 ms | 23,981, 0.8 and 2.5 ms |
+| A node is stopped 45 ms in 50 | 14,542, 9.7 and 9.7 s | 23,987, 0.8 and 3.3 ms |
+| Another's disks are 20 ms slower | 24,010, 1.1 and 1.1 s | 23,988, 0.7 and 3.1 ms |
+
+On a machine so busy that every process was often milliseconds late, 15 s of that load opened 247 extents, against 216 before, and decoded nothing.
+
+## What went wrong
+
+Random seeds seldom made a log busy or a node late, so the simulator now pretends both now and then. That at once found a log which asked for a replacement while an earlier opening was still waiting out its pause,
+and so got their numbers in the wrong order. An assertion caught it.
+
+A busy node holds appends back for up to 3 ms, to share a commit. It says so in its answers, and a log gives it that much longer.
+
 ## What is left
 
 - **A read waits out a short, rare pause.** Its block is on no other flash, so a hedge would take a seek, or four. A pause of 30 ms is over by then.
