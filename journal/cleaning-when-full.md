@@ -47,3 +47,40 @@ In the simulator, one volume wrote as fast as it could for 20 s in a full cell o
 |---|---|---|---|---|
 | No pace | 2,479 | 41 | 137 | 2.7 s |
 | **Paced** | 3,562 | 0 | 198 | 41 ms |
+
+## The allowance collapsed in an overload
+
+With the pace and long runs, `full-cell` at first carried less than before. The allowance fell to nothing whenever writers waited, so all sixteen volumes cleaned whatever they had, down to 1.5% of an extent.
+Every cleaner was then slow, and every writer was held to the least pace. The allowance now backs off only if no busy writer has got an extent for a second.
+
+| `full-cell`, cut to 30 s of warming up and 20 s measured, with 1,800 writes offered a second | Carried | Longest stall | Cleaned, MB/s | Garbage, MiB |
+|---|---|---|---|---|
+| The old cleaner, from status's counters | about 1,200 | not recorded, and 23 s in a full run of 21f389c9 | 95 | |
+| Groups, long runs and the pace | 923 | 3.0 s | 105 | 360 |
+| **And no backing off in an overload** | 1,199 | 0.75 s | 155 | 325 |
+| That without the pace | 954 | 18.8 s | 85 | 530 |
+| That with the pace, and one group to a round | 1,099 | 1.2 s | 120 | 360 |
+| The same, with log extents of half the size | 1,180 | 1.5 s | 110 | 440 |
+
+The bold row cleans fastest, but has the least room for garbage. We think that groups which waited for their turn held up the checkpoint that frees the others' victims.
+A round now has no more groups than can start at once. That change has not been measured.
+
+## Why `full-cell` still fails
+
+The stalls are gone, but it carries two thirds of its rate, as before. Beside its live data and headroom the cell has 880 MiB, of which 140 are the reserve.
+The other 740 must hold the garbage, the open extents of sixteen logs in three copies, and the cleaners' outputs. So garbage is 5 to 8% of the live data, and the cleaner moves 5 to 7 bytes for each that is written.
+The spindles are 85 to 95% busy, and the busiest always.
+
+The scenario reckons with runs of 4 MiB. But this cell's largest extent is 8 MiB, so a piece is at most 2 MiB, which a spindle reads at 105 MB/s and writes, with its sync, at 75.
+By those figures, the 31 MB/s that clients write take 0.7 spindles to destage and 0.9 to encode, and reading their dead slots takes 0.3. Each byte moved for each byte written takes 0.9 more.
+Eight spindles are then full at 6.7, if every extent has the full size and the load is even. At the costs that we measured they are full at about 4.
+The model gives 3.5 for garbage of a tenth, which would be 620 of the 740 MiB. So the goal is not beyond the hardware, but it needs logs and outputs that take a third of their present room, with pieces as large as now.
+
+At true size, open extents take a far smaller share, and pieces are up to 256 MiB. We have not measured a full cell of that size.
+
+## `one-large-volume`
+
+As written it now carries all of its 1,600 writes a second, where it carried 560, with a longest stall of 85 ms. The cleaner moves about 110 MB/s, on spindles that are 16% busy.
+
+Its write p99 was 37 ms against a limit of 20, but the load generator itself ran 4.5 ms late. In a control on a still busier machine, p99 was 33 ms before any cleaning had begun, and 65 ms with it.
+So cleaning may well add to the tail, and only a quiet machine can tell whether the limit is met. Half of the slow writes' time was spent queued in the gateway.
