@@ -34,8 +34,8 @@ Splitting the log itself by expected lifetime would need two open logs, and was 
 
 ## Pacing the writers
 
-The controller tells gateways how *crowded* the cell is, from 0 where room begins to be tight to 1 where all writes wait. A volume knows its *overrun*, from 0 at its share of the garbage to 1 at a quarter above it.
-Writing a slot then costs twice the square of the lesser of the two, times the time that this volume's cleaner has lately taken to free one.
+The controller tells gateways how *crowded* the cell is, from 0 where room begins to be tight to 1 where all writes wait. A volume knows its *overrun*, from 0 at its share of the garbage to 1 at an eighth above it.
+Writing a slot then costs three times the square of the lesser of the two, times the time that this volume's cleaner has lately taken to free one, with its checkpoints.
 
 - The overrun alone would slow bursts in a cell that has plenty of room, since the allowance is planned for a loss.
 - The crowding alone would slow volumes that have done nothing.
@@ -45,8 +45,14 @@ In the simulator, one volume wrote as fast as it could for 20 s in a full cell o
 
 | | Writes of the fast one | Its waits over 100 ms, after the first quarter | Writes of its neighbour | The neighbour's longest wait |
 |---|---|---|---|---|
-| No pace | 2,479 | 41 | 137 | 2.7 s |
-| **Paced** | 3,562 | 0 | 198 | 41 ms |
+| No pace | 2,306 | 59 | 134 | 1.4 s |
+| Up to twice the cleaner's time, without its checkpoints | 2,306 | 59 | 134 | 1.4 s |
+| Up to twice, with them | 3,568 | 4 | 196 | 167 ms |
+| **Up to three times, with them** | 3,208 | 0 | 199 | 2.5 ms |
+| Up to four times, with them | 3,321 | 1 | 199 | 8 ms |
+
+Our first rule was the second row, with an overrun that was full at a quarter. It passed this test, but only while the allowance collapsed whenever writers waited. Once that was mended, it slowed nothing at all:
+in a full cell a checkpoint waits for room, and takes longer than the round before it.
 
 ## The allowance collapsed in an overload
 
@@ -62,7 +68,7 @@ Every cleaner was then slow, and every writer was held to the least pace. The al
 | That with the pace, and one group to a round | 1,099 | 1.2 s | 120 | 360 |
 | The same, with log extents of half the size | 1,180 | 1.5 s | 110 | 440 |
 
-The bold row cleans fastest, but has the least room for garbage. We think that groups which waited for their turn held up the checkpoint that frees the others' victims.
+These runs had the first rule for the pace. The bold row cleans fastest, but has the least room for garbage. We think that groups which waited for their turn held up the checkpoint that frees the others' victims.
 A round now has no more groups than can start at once. That change has not been measured.
 
 ## Why `full-cell` still fails

@@ -39,7 +39,7 @@ const COLD_AFTER: Duration = Duration::from_secs(60);
 /// Looking goes through all the scattered leaves, so a volume in use does it seldom.
 const BETWEEN_LOOKS: Duration = Duration::from_secs(5);
 /// A read of this many blocks is taken to be part of a scan.
-const LONG_READ_BLOCKS: u64 = 32;
+const LONG_READ_BLOCKS: u64 = 16;
 
 impl Collector {
     /// Judges the leaves that a scan has just passed the end of.

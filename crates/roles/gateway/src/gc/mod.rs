@@ -274,7 +274,9 @@ impl Collector {
             let freed_slots = victims.iter().flatten().map(Candidate::dead_slots).sum();
             self.write_pace.note_round(host.now() - began, freed_slots);
         }
+        let began = host.now();
         self.checkpointer.checkpoint().await?;
+        self.write_pace.note_checkpoint(host.now() - began);
         if !self.is_at_rest() {
             return Ok(Step::Done);
         }

@@ -10,7 +10,10 @@ use std::time::Duration;
 use weir_host::Instant;
 
 /// At the worst, writing a slot takes this many times as long as freeing one, so that the cleaner catches up.
-const MOST_SLOWDOWN: f64 = 2.0;
+const MOST_SLOWDOWN: f64 = 3.0;
+/// From this overrun on, only the cell's crowding limits the pace. A cell is full before the overrun reaches 1, since dead
+/// extents and pieces that are being deleted take a part of the room.
+const FULL_OVERRUN: f64 = 0.5;
 /// However slow its cleaner is, a volume may write 1 MB/s.
 const MOST_SECONDS_PER_SLOT: f64 = 0.004;
 /// A writer may be this far ahead of its pace before it waits.
@@ -29,12 +32,19 @@ pub struct WritePace {
 
 impl WritePace {
     pub(super) fn set_overrun(&self, overrun: f64) {
-        self.overrun.set(overrun);
+        self.overrun.set((overrun / FULL_OVERRUN).min(1.0));
     }
 
     pub(super) fn note_round(&self, took: Duration, freed_slots: f64) {
         self.rounds
             .update(|(seconds, slots)| (seconds * MEMORY + took.as_secs_f64(), slots * MEMORY + freed_slots));
+    }
+
+    /// Nothing is freed until a checkpoint. In a full cell that waits for room, and takes longer than the round itself.
+    pub(super) fn note_checkpoint(&self, took: Duration) {
+        if self.is_over_its_share() {
+            self.rounds.update(|(seconds, slots)| (seconds + took.as_secs_f64(), slots));
+        }
     }
 
     /// Whether the volume would be slowed in a crowded cell.
@@ -74,8 +84,8 @@ mod tests {
     #[test]
     fn a_writer_is_slowed_gradually_until_its_cleaner_is_the_faster() {
         assert_eq!(
-            [0.25, 0.5, 0.75, 1.0].map(|crowding| seconds_to_write(40, 1.0, crowding)),
-            [5, 20, 45, 80]
+            [0.25, 0.5, 0.75, 1.0].map(|crowding| seconds_to_write(32, 1.0, crowding)),
+            [6, 24, 54, 96]
         );
     }
 
