@@ -30,6 +30,7 @@ pub fn slots(piece: PieceId, indexes: Range<u32>) -> Bytes {
 /// The process runs on even if the node refuses to start.
 pub fn start(world: &World, name: &str, capacity_bytes: u64, disks: &Drives) -> Process {
     let config = Config {
+        connection_threads: 0,
         name: name.into(),
         listen: format!("{name}:1"),
         advertise: format!("{name}:1"),
