@@ -17,7 +17,16 @@ Reading further would reach the next extent's spindles only at a gigabyte, so fo
 
 **Figures.** One run, on eight cores of a busy machine. The changes were not measured one by one.
 
-| One read at a time | MiB/s | Bytes from spindles for each |
-|---|---|---|
-| 1 MiB | 456 | 1.16 |
-| 128 KiB | 607 | 1.13 |
+| Reads | MiB/s at 21f389c9 | Now | Bytes from spindles for each, at 21f389c9 | Now |
+|---|---|---|---|---|
+| One of 1 MiB at a time | 89, in an earlier run | 456 | 2.7, likewise | 1.16 |
+| One of 128 KiB | | 607 | | 1.13 |
+| One of 16 KiB | 77 | 284 | 2.28 | 1.30 |
+| One of 4 MiB | 123 | 549 | 2.11 | 1.21 |
+| 32 of 1 MiB | 698 | 667 | 1.14 | 1.18 |
+| Eight volumes, with one of 1 MiB each | 49 | 410 | 2.88 | 1.30 |
+
+A deep queue gains nothing, and the gateway then takes 342 MiB instead of 90. We did not find out why eight streams get less than one.
+
+**A volume that has been overwritten in 16 KiB writes** is read at 210 MiB/s instead of 56, for 151 ms of a spindle for each MiB instead of 271. That was before the cleaner put blocks back in order.
+Read-ahead cannot do much better: the blocks of any 96 MiB lie all over the volume's 2.6 GB, and one pass over those takes 14 s of a spindle, or 150 ms for each MiB. It would take 260 MiB ahead to reach 55 ms, and more for a larger volume.

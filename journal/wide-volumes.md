@@ -47,3 +47,13 @@ One run each, on eight cores of a busy machine.
 |---|---|---|---|---|---|
 | 21f389c9 | 7.2 | 6.2% | 5.7%, in an earlier run | | 494 MiB |
 | Excerpts, and a cleaner that rests | 1.00 | 0.04% | 8.0% | 4.9% | 514 MiB |
+| And rewarming that follows repair | 0.99 | 0 | 1.5% | 0.55% | 717 MiB |
+| The same with volumes of 2 TiB, 250,000 blocks and Zipf 1 | 0.46 | 0.16% | 0 | 0.25% | 613 MiB |
+
+In the last row the index pages do not fit, and the gateway's cache of blocks serves half of the reads. We did not trace the 1.5% that still miss, or why the third run took more memory than the second.
+Full and fragmented leaves were tried only in a unit test, since such volumes do not fit on the machine.
+
+## What is left
+
+- A hot block beyond the excerpts costs a read of its leaf, and is not rewarmed. Nor are the map's own pages.
+- A volume that is unused for a minute gives up its excerpts with its pages.
