@@ -82,6 +82,8 @@ fuzz_target!(|steps: Vec<Step>| {
             succession: Default::default(),
         }),
         model(&Renew {
+            hot_extents: Default::default(),
+            late_nodes: Default::default(),
             session,
             seen: None,
             cursor,

@@ -83,7 +83,7 @@ fuzz_target!(|steps: Vec<Step>| {
             seal: vec![(piece, 2)],
             delete: vec![PieceId(2)],
         }),
-        model(&Inventory { metadata_version: METADATA_VERSION }),
+        model(&Inventory { metadata_version: METADATA_VERSION, open_incarnations: Default::default() }),
         model(&Scrub { after: None, budget_bytes: 100 }),
         model(&Build {
             witness: Default::default(),

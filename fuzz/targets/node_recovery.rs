@@ -134,7 +134,11 @@ fn check(version: ClusterVersion, images: [DriveImage; 3], damages: &[Damage<'_>
         }
         link.call(&Scrub { after: None, budget_bytes: 1 << 20 }).await.unwrap().unwrap();
         let is_forged = damages.iter().any(|damage| matches!(damage, Damage::ForgeHeader { .. }));
-        let held = match link.call(&Inventory { metadata_version: METADATA_VERSION }).await.unwrap() {
+        let held = match link
+            .call(&Inventory { metadata_version: METADATA_VERSION, open_incarnations: Default::default() })
+            .await
+            .unwrap()
+        {
             // The node rightly believes a metadata version whose checksum fits.
             Err(NodeError::StaleStore) if is_forged => return,
             piece_list => piece_list.unwrap().pieces,
