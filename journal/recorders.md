@@ -49,6 +49,7 @@ Two cases stay beyond it, because the quorums share too few members. One is two 
 - A random seed reported a lost snapshot. An erased store names no node, so it was validated at once, and said that there was no such snapshot. Such a store now gives nodes a second to call, and denies no name.
   An independent check then showed that one blank node, which joins any store, ended that caution. It now lasts until the store has had a volume, or has nodes in three domains. Such a node is still turned away afterwards (M18). Only creating cells by command would end that.
 - An independent check erased the store just after `weir upgrade finish`, before any node had a copy, and lost the cell. That command now waits for the first recorders.
+- A gateway whose session was with the erased store had its lookup answered by the recovered one, and then kept to the erased one for good. A lookup is now answered only under a session that the store knows.
 - A gateway stayed with a leader whose cell had moved to another store. Such a leader now answers gateways as a standby does.
 - A node was stopped as soon as its maintenance was confirmed, while it was still a recorder. The command now waits up to a second for the change.
 - The cache lent the copy a quarter more than it needed, and worked that out again at each start. So a restart could shrink the cache, and 2 of 20 hot blocks were cold. The amount is now rounded in a way that repeats.

@@ -273,7 +273,9 @@ impl CellInfo {
         let stray = recent(&self.foreign_caller, now).filter(|_| self.is_known_to_a_member);
         let stray = stray.or(recent(&self.outdated_caller, now)).map(|caller| {
             warning!(CallerTurnedAway, "{caller} is turned away: it knows another metadata store, and so belongs to another cell or cluster. \
-                 Give it that cell's controllers. To join this cell, a node needs erased disks and a gateway a restart."
+                 Give it that cell's controllers. If this cell's store was erased, the node may have its only data: start \
+                 the controllers on an empty store again, with such nodes first. Only if its data is of no use, erase a \
+                 node's disks for it to join this cell. A gateway needs a restart."
             )
         });
         let dismissed = recent(&self.dismissed_caller, now).map(|caller| {

@@ -86,6 +86,8 @@ impl ControllerState {
         self.is_validated()
             && self.nodes.has_heard_any_node()
             && self.knows_all_names()
+            // Its session may be with the erased store that this one has replaced, and the gateway would keep to that store.
+            && call.session.get().is_none_or(|it| self.sessions.contains_key(it) || !self.nodes.has_recorders())
             && self.cell.is_settled(&self.cx, volume_name_of(&call.name))
             && volume.is_none_or(|volume| self.is_volume_saved(volume))
             // Nobody knows yet whether a volume that is marked will be deleted.

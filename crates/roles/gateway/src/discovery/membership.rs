@@ -10,7 +10,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-use futures::future::select;
+use futures::future::{Either, select};
 use weir_core::compat::Added;
 use weir_core::compat::Gate;
 use weir_core::{CellId, SessionId};
@@ -73,11 +73,20 @@ impl Membership {
     pub async fn look_up(&self, lookup: &Lookup) -> Option<(Option<SessionId>, LookedUp)> {
         loop {
             let session = self.session();
-            let volume = self.controllers.call(&self.under(session, lookup)).await?;
+            // No controller answers under a session that it does not know.
+            let (call, has_ended) =
+                (self.under(session, lookup), || session.is_some() && self.session() != session);
+            let volume =
+                match select(pin!(self.controllers.call(&call)), pin!(self.state_changed.until(has_ended)))
+                    .await
+                {
+                    Either::Left((volume, _)) => volume?,
+                    Either::Right(_) => continue,
+                };
             self.state_changed.until(|| self.session().is_some() || self.is_refused.get()).await;
             if self.session() == session {
                 // A client now depends on the session's store. But one without nodes is empty, and the answer has come
-                // from the store that has been recovered in its place.
+                // from a cell of version 9 whose store has been put back.
                 let has_nodes = self.state.borrow().nodes.as_ref().is_some_and(|nodes| !nodes.is_empty());
                 if let Some(store) = self.shared.store().filter(|_| session.is_some() && has_nodes) {
                     self.controllers.keep_to_cell_of(store);

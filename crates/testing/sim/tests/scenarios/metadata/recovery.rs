@@ -430,3 +430,20 @@ fn a_store_that_is_erased_as_soon_as_the_upgrade_is_finished_is_recovered() {
     erase_in_a_blackout(&cluster, &[]);
     assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND));
 }
+
+#[test]
+fn a_gateway_whose_client_waits_through_the_recovery_does_not_keep_to_the_store_that_blank_nodes_joined() {
+    for delay in 0..8 {
+        let (cluster, volume) = with_blank_nodes_on_an_erased_store();
+        let host = cluster.world.host();
+        cluster.world.host().spawn(async move {
+            loop {
+                let _ = weir_nbd::Client::connect(&host, &Gateway(0).nbd_address(), "disk").await;
+                host.sleep(100 * MILLISECOND).await;
+            }
+        });
+        cluster.world.run_for(delay * 130 * MILLISECOND);
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 0, 60 * SECOND), "after {delay} delays");
+    }
+}
