@@ -43,3 +43,58 @@ A block is admitted at its second fetch, so reads that do not repeat cost no cop
 
 **Groups.** A turn's small writes are copied once, into the slots of one append, and pass the permit, the limits and the lease as one request. While the group before is in flight a group
 stays open for half the time that groups take. Keeping just one append in flight would add half to a write's latency, which a guest with a window of 16 cannot afford.
+That wait gained little by itself: 108.4 µs against 110.4 at 200,000 op/s, with a write's median at 6.3 ms against 5.8. Nodes now gather appends too, and take most of the gain.
+
+## Hot volumes waited for extents
+
+Once the metadata had recorders, the peak fell to 240,000 op/s. Even at 200,000 a third of the reads were slow, with cores to spare. The stages of slow writes
+showed why: 80% of their time was in the log's queue. This cell's extents are 1 MiB, a hot volume fills 14 a second, and a log opened one at a time unless that took 150 ms.
+
+| Attempt | Result | |
+|---|---|---|
+| Extents that last half a second, however small the volume (b96414ec) | 782 openings a second against 822. The limit was the cell's, which is a 128th of its smallest node, and not the volume's | removed in b1368389 |
+| A busy log asks for 250 ms of room ahead, in as many openings as that takes. Together with choosing recorders that have much flash | 300,000 op/s carried. At 200,000, 0.46% of reads were slow. An opening took 14 ms at the median, and 152 at p99 | kept |
+| The same recorders without that lead, at 200,000 op/s | 0.47% slow. So the recorders were the cause, and the lead is for a slower store. It was not measured by itself at 300,000 | |
+
+## Polling on nodes
+
+| A node polls before it sleeps | One write, median µs | Mixed: op/s, and nodes' µs | Nodes' µs at a steady 100,000 op/s | |
+|---|---|---|---|---|
+| Never | 178 to 236 | 343,000 to 421,000; 17 | 43 | |
+| Always, for 200 µs (on an earlier build, whose mixed load ran at 480,000) | 105 | 589,000; 21 | | |
+| While messages come within 300 µs and cores are free (2bac4fab) | 154 to 268 | 474,000 to 529,000; 26 | 80 | removed in 8a78addd |
+| While one peer's messages come within 500 µs and cores are free | 107, 126 | 447,000, 463,000; 16 | | kept |
+
+The third way polled where it was wasteful, and seldom for a lone writer, whose cycle without polling is close to 300 µs.
+
+## The tuning modules, again
+
+| Switched off | Peak, µs | Elsewhere | |
+|---|---|---|---|
+| Prefetching the next task | 82.6, against 79.0 and 83.9 | Mixed: 497,000 op/s against 486,000 | deleted |
+| Spare blocks | 85.2 | Mixed: no change | kept, for 1 to 7% |
+| Giving up preemption | 81.5; in two later clusters 90.2 against 85.9, and 83.1 against 81.8 | Nodes are switched a quarter more often | kept, for about 2% |
+| Pauses | 103 against 87 | | kept |
+| Large sends on other threads | | 1,730 MiB/s read and 898 written, against 2,090 and 1,100 | kept |
+| Large receives on other threads | | 1,990 and 1,000, for a sixth less processor time | kept |
+
+Avoiding the cores of a disk's interrupts needs a real disk, and was not measured. The Unix sockets were not compared with TCP on one cluster.
+
+## What else did not help
+
+| At the peak | Result |
+|---|---|
+| Pauses of 300 µs on every gateway thread and 900 on nodes, with groups open for up to 4 ms | 77 µs against 82, but no fewer slow reads |
+| Pauses of 800 and 1,500 µs | 80 µs, against 84 with those above |
+| Splitting no thread merely because it waits for a core | 22 threads for 24, and no gain |
+| Making all heaps huge pages while running | Twice the memory, and no gain. The collapse disturbed the run |
+
+## What is left
+
+At 300,000 op/s over TCP a gateway takes 40 µs, the nodes 42 and the controller 2, so **the goal of 60 is missed.** Offered 450,000, the cluster carries 327,000.
+Nodes now serve few reads, so nearly all of their time is writes: over 40 µs for each copy. In a gateway 36% is sending and receiving, 55% is Weir's own code and its copies,
+and no function has 5%. Most messages belong to the many quiet volumes, which have nothing to batch.
+
+A gateway's memory grew by about 25 MiB each time that the load connected again, over seven such runs. We did not find out whether that ends.
+
+**Try next.** Fewer messages for a quiet volume's write, a volume's hot fields side by side, and cheaper plans for the runs of a long read, which keep one thread busy at 2,000 MiB/s.
