@@ -53,6 +53,7 @@ In the simulator, one volume wrote as fast as it could for 20 s in a full cell o
 
 Our first rule was the second row, with an overrun that was full at a quarter. It passed this test, but only while the allowance collapsed whenever writers waited. Once that was mended, it slowed nothing at all:
 in a full cell a checkpoint waits for room, and takes longer than the round before it.
+Extents that die whole count as freed too, or a hot volume would be slowed far more than it needs to be. The table is from before that.
 
 ## The allowance collapsed in an overload
 
@@ -90,3 +91,6 @@ As written it now carries all of its 1,600 writes a second, where it carried 560
 
 Its write p99 was 37 ms against a limit of 20, but the load generator itself ran 4.5 ms late. In a control on a still busier machine, p99 was 33 ms before any cleaning had begun, and 65 ms with it.
 So cleaning may well add to the tail, and only a quiet machine can tell whether the limit is met. Half of the slow writes' time was spent queued in the gateway.
+
+That run had the first rule for the pace. With three times the cleaner's time and its checkpoints, the rate was the same, and p99 was 197 ms. This cell runs at a crowding of about 0.7, so the pace may bind there at times, which we have not confirmed.
+We tried steeper curves, which are gentler at 0.7. With the fourth power the simulator's fast writer had two long waits again, and with the sixth its neighbour had one too. So the square stays.

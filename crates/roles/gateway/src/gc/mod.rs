@@ -276,7 +276,9 @@ impl Collector {
         }
         let began = host.now();
         self.checkpointer.checkpoint().await?;
-        self.write_pace.note_checkpoint(host.now() - began);
+        let raw_slot_bytes = BLOCK_BYTES as f64 * f64::from(self.ownership.limits.policy().copies());
+        self.write_pace
+            .note_checkpoint(host.now() - began, (stats.dead - stats.floor).max(0.0) / raw_slot_bytes);
         if !self.is_at_rest() {
             return Ok(Step::Done);
         }

@@ -41,9 +41,10 @@ impl WritePace {
     }
 
     /// Nothing is freed until a checkpoint. In a full cell that waits for room, and takes longer than the round itself.
-    pub(super) fn note_checkpoint(&self, took: Duration) {
+    /// It also frees the `dead_slots` of extents that needed no cleaning, which are most of a hot volume's.
+    pub(super) fn note_checkpoint(&self, took: Duration, dead_slots: f64) {
         if self.is_over_its_share() {
-            self.rounds.update(|(seconds, slots)| (seconds + took.as_secs_f64(), slots));
+            self.rounds.update(|(seconds, slots)| (seconds + took.as_secs_f64(), slots + dead_slots));
         }
     }
 
