@@ -91,10 +91,13 @@ Avoiding the cores of a disk's interrupts needs a real disk, and was not measure
 
 ## What is left
 
-At 300,000 op/s over TCP a gateway takes 40 µs, the nodes 42 and the controller 2, so **the goal of 60 is missed.** Offered 450,000, the cluster carries 327,000.
+One run of `peak` as written carried its 300,000 op/s at 77 µs, and **failed**: 2.8, 19 and 5.3% of reads were slow, and the write p99 was 430 ms.
+Weir and its load all but filled the machine. It was not run as written over TCP, at a higher rate, or with two copies.
+
+In the short runs over TCP a gateway takes 40 µs, the nodes 42 and the controller 2, so **the goal of 60 is missed.** Offered 450,000, the cluster carries 327,000.
 Nodes now serve few reads, so nearly all of their time is writes: over 40 µs for each copy. In a gateway 36% is sending and receiving, 55% is Weir's own code and its copies,
 and no function has 5%. Most messages belong to the many quiet volumes, which have nothing to batch.
 
-A gateway's memory grew by about 25 MiB each time that the load connected again, over seven such runs. We did not find out whether that ends.
+A gateway's memory grew by 15 to 35 MiB each time that the load connected again, over seven such runs. We did not find out whether that ends.
 
 **Try next.** Fewer messages for a quiet volume's write, a volume's hot fields side by side, and cheaper plans for the runs of a long read, which keep one thread busy at 2,000 MiB/s.
