@@ -262,4 +262,3 @@ These changes had not been listed.
 | `cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes` has nine nodes, not eight | Fair. On eight, its stripes now become copies before the second loss |
 | The real test of tiering reads 64 KiB, not 4 | Fair. Small reads now stop at the gateway's memory |
 | Refusals are matched by their codes, not by their words | As strict |
-| a hot block is on the flash nearest its reader and follows when the reader moves | The same, with reads of 64 KiB instead of 4 KiB | Shorter reads are now answered from the gateway's memory. The assertions are the same |
