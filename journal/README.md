@@ -153,6 +153,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-undeleted-volume-moves](bug-undeleted-volume-moves.md) (W7): an undeleted volume's clients were disconnected when it changed threads
 - [bug-goodbye-drops-writes](bug-goodbye-drops-writes.md) (W8): writes before a goodbye were dropped if there were more than 128
 - [bug-old-store-gives-extents](bug-old-store-gives-extents.md) (M1): an old store gave out extents before it was exposed
+- [bug-old-store-speaks](bug-old-store-speaks.md): an erased store confirmed deletions, and a restored one turned away its recorders
 - [bug-confirmed-changes-undone](bug-confirmed-changes-undone.md) (M2): a small rollback undid confirmed commands
 - [bug-late-witnesses](bug-late-witnesses.md) (M3): old data was served when the nodes that knew better were late
 - [bug-old-directory-store](bug-old-directory-store.md) (M4): a directory with an old store, or with two

@@ -9,6 +9,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
+use weir_core::VolumeId;
 use weir_wire::admin::Outcome;
 use weir_wire::codes::UNSAVED;
 use weir_wire::control::{Answer, NotActive};
@@ -36,6 +37,12 @@ impl Commands<'_> {
             |leader: &Rc<Leader>| leader.look(|state| !state.has_nodes() || state.is_led_elsewhere());
         self.0.leader.borrow().as_ref().is_some_and(leads_no_node)
             && self.0.callers.borrow_mut().reach(self.0.host.now()).direct > 0
+    }
+
+    /// Whether the store may be an erased one that had some of these volumes.
+    pub fn may_have_lost(&self, volumes: &[VolumeId]) -> bool {
+        let is_blind = |leader: &Rc<Leader>| !leader.look(ControllerState::knows_all_names);
+        !volumes.is_empty() && self.0.leader.borrow().as_ref().is_some_and(is_blind)
     }
 
     /// Status is how an operator learns that every controller has the wrong store. So it is answered even then, but

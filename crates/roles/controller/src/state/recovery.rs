@@ -105,6 +105,14 @@ impl ControllerState {
         })
     }
 
+    /// Whether a recovery may need the node's copy. An old store does not know the disks that a node has got since.
+    pub(super) fn may_need_copy_of(&self, name: &str) -> bool {
+        let reports = &self.recording().reports;
+        !self.is_validated()
+            && (reports.is_still_to_be_asked(name)
+                || reports.label_of(name).is_some() && self.better_copy().is_some())
+    }
+
     pub(super) fn review_need_of_recovery(&mut self) {
         let reports = &self.recording().reports;
         let recovery = self.better_copy().map(|(_, best)| {

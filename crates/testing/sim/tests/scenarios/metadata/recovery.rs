@@ -8,10 +8,13 @@ use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
+use weir_wire::admin::{EvictClients, ListClients};
 use weir_wire::loss::AcceptLoss;
+use weir_wire::names::PurgeVolumes;
 use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
 use weir_wire::rpc::{Addressee, Link};
-use weir_wire::snapshots::FindSnapshots;
+use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
+use weir_wire::writers::Whom;
 
 use crate::{MILLISECOND, SECOND, copies, cut_off, is_read_within, plain_client, replicated};
 
@@ -90,6 +93,31 @@ fn an_empty_older_or_restored_store_is_caught_up_unaided() {
 }
 
 #[test]
+fn an_old_store_is_recovered_from_nodes_whose_disks_have_been_replaced_since() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape::roomy(5));
+        let volume = written(&cluster, 3);
+        let old = cluster.stores[0].image();
+        for node in 0..5 {
+            cluster.destroy(node);
+            cluster.heal();
+            cluster.world.run_for(20 * SECOND);
+            cluster.settle();
+        }
+        cluster.attach(&volume, 1).write(0..8);
+        cluster.black_out();
+        cluster.stores[0].replace(if seed % 2 == 0 { old } else { cluster.restored_from(old) });
+        cluster.heal();
+        assert!(
+            is_read_within(&cluster, &volume, 0, 15 * SECOND),
+            "seed {seed}: {:?}",
+            recover(&cluster, &[])
+        );
+        cluster.read_back(&volume, 0);
+    }
+}
+
+#[test]
 fn a_guest_keeps_its_connection_while_an_erased_store_is_recovered() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(5) });
     let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
@@ -99,6 +127,28 @@ fn a_guest_keeps_its_connection_while_an_erased_store_is_recovered() {
         cluster.world.run_for(15 * SECOND);
         guest.verify(0..8);
     }
+}
+
+#[test]
+fn an_erased_store_answers_no_call_about_volumes_that_it_never_had() {
+    let cluster = Cluster::new(1, Shape::roomy(5));
+    let snapshot = cluster.snapshot(&written(&cluster, 3), "one");
+    let find = FindSnapshots { names: vec![snapshot.name.clone()] };
+    let report = cluster.ask(&find).unwrap().remove(0);
+    let (volumes, delete) =
+        (vec![report.volume], DeleteSnapshots { snapshots: vec![report.info.id], force: true });
+    erase_in_a_blackout(&cluster, &[0, 1, 2, 3, 4]);
+    cluster.world.run_for(10 * SECOND);
+    let answered = [
+        cluster.try_ask(&delete).is_some(),
+        cluster.try_ask(&PurgeVolumes { volumes: volumes.clone() }).is_some(),
+        cluster.try_ask(&ListClients { volumes: volumes.clone() }).is_some(),
+        cluster.try_ask(&EvictClients { volumes, whom: Whom::Connections(Vec::new()) }).is_some(),
+    ];
+    assert_eq!(answered, [false; 4]);
+    cluster.heal();
+    assert_eq!(cluster.ask(&delete), Ok(()));
+    assert!(cluster.ask(&find).is_err());
 }
 
 #[test]
