@@ -191,3 +191,28 @@ Over 8,000 seeds were run on the way, of which 3,800 had only a part of the faul
 | 82260164 with `--full` | A trim of a shared block was refused with no fault | [Its floor was too high](bug-trims-of-shared-blocks.md#their-floor-lay-where-new-data-may-stop) |
 | Two with only faults of disks and nodes | A blank disk was never taken, and a takeover waited for one | The end of a drain made the controller forget the node's mounts. [It no longer does](bug-late-disks.md), as `the_end_of_a_drain_does_not_keep_such_a_node_from_taking_the_blank_disk` shows |
 | 82000504, 82100257, and 82140172 with `--checked` | The trial write to a shared volume got no turn | [The trial was wrong](replaced-tests.md) |
+
+## The first sweep of version 10
+
+These seeds were run at 572303e4, on a busy machine.
+
+| Kind | From | Run | Failed |
+|---|---|---|---|
+| Plain | 7000000 and 7100000 | 464 | 2 |
+| `--snapshots` | 7010000 and 7110000 | 206 | 3 |
+| `--cells` | 7020000 | 64 | 0 |
+| `--checked` | 7030000 | 125 | 0 |
+| `--full` | 7040000 | 179 | 0 |
+
+None read wrong bytes, lost data or made the product panic. The five failures had [two causes](bug-old-store-speaks.md), which cb76739e mends.
+They pass with the fix, but other changes had shifted the seeds by then, so the named tests are the evidence. No sweep followed the fix.
+
+Another 98 seeds ran on a working build from just before, and one failed. Two failures are thus left.
+
+| Seed | Shown at | What happened | What is known |
+|---|---|---|---|
+| 6900022 | 572303e4 | A read got EIO | One copy had rotted, and the extent was salvaged while other nodes counted as lost. Once one was back, a job found every slot, but the next faults kept the extent from being mended. [The nemesis does not count such an absence](lost-slots.md#what-is-left) |
+| 58 with `--snapshots` | 5556b1b2 | It ended with "n0 has no spindle" | It has not been traced, and no seed of this sweep showed it. The simulator's `rejoin` may remove a disk that is only unplugged |
+
+The nemesis has not been corrected for the first, which was 1 seed of 1,136. Settling before and after all rot would stop rot from meeting takeovers.
+A long `rebuild_after` in the rounds that flip bits would keep that, and has not been tried.
