@@ -27,11 +27,12 @@ At rest, arranging goes before cleaning. The old extents then die whole, and the
 
 ## Snapshots
 
-A snapshot's map never changes, so it stays as it was taken. With a snapshot every night the volume never keeps its old blocks again, so it must copy shared blocks if the next snapshot is to be in order.
-That takes room until the older snapshots have gone, and a comparison of snapshots lists moved blocks as changed. So there is a second credit, of one shared block for each overwritten one.
-Snapshots and incremental backups then at most double. Without that credit, only the leaf's own blocks are brought together, which leaves one seek for each day instead of one for each write.
+Arranging moves only blocks that the volume itself keeps, and so none of a snapshot or a template. A snapshot can therefore stay scattered.
+With a snapshot every night the volume never keeps its old blocks again, so only each day's own blocks are brought together.
 
-A first fill must not earn that credit, or a few overwrites after the first snapshot would copy the whole volume. A clone never copies its template's blocks.
+**Built in 8c4ff347, and taken out:** copying shared blocks, so that the next snapshot would be in order. A second credit allowed one shared block for each overwritten one, so that snapshots would at most double.
+A plain rotation of seven snapshots reached that bound. In `a_rotation_of_snapshots_takes_little_more_than_the_blocks_that_it_refers_to`, they took 2.0 times their blocks, against a limit of 1.3.
+Doubling the space of snapshots is not a right default.
 
 ## Measured
 

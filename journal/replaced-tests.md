@@ -235,6 +235,17 @@ so it had ended before the first kill. The test still asserts that one kill fell
 |---|---|---|
 | `a_clone_is_flattened_in_the_end`, `a_small_full_cell_with_clones_takes_every_trim` | They were expected to fail, and must now pass | Neither bug was fixed. New faults made each seed another run, and one of them took 10,000 runs to find. Both stay known issues, with no test that shows them |
 | `nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before` | After the nodes have rejoined, the operator dismisses their lost copies of the metadata if status asks for that | Weaker on availability, and the same for data. It passed while rejoining gave up those copies, which let a small cell serve older bytes |
+## Arranging leaves a snapshot's blocks
+
+These tests came with 8c4ff347, and relied on copying that was [taken out](layout.md#snapshots).
+
+| Test | Change |
+|---|---|
+| no more is copied out of snapshots than has been overwritten | Gone, with the credit that it tested |
+| a few overwrites copy no more than their own size out of a snapshot | Now `scattered_blocks_that_a_snapshot_keeps_are_not_copied`: the same workload must copy nothing |
+| a scattered volume is put in order though a snapshot keeps it and so is the next snapshot | **Narrower**: in `a_scattered_volume_is_put_in_order_and_so_is_the_next_snapshot`, the first snapshot precedes the overwrites. The assertions are the same |
+| `writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_nothing` | **Narrower** in the same way, so the snapshot that it deletes no longer holds the blocks that are being moved |
+
 ## Verdicts on the changes since 21f389c9
 
 An independent review read every changed or deleted part of the tests, the models, and the simulator's checkers and nemesis, up to b1368389. It ran none of them.

@@ -128,11 +128,11 @@ impl Cleaner {
             && !nodes.are_overloaded()
     }
 
-    /// Returns the blocks of a leaf that is in memory, without those of a template, which all its clones share.
+    /// Returns the blocks of a leaf that is in memory, without those that a snapshot keeps, whose copies would take new room.
     fn movable_blocks(&self, leaf: u64) -> Vec<(u64, Location)> {
         let map = self.map.borrow();
         let mapped = PageKey::Leaf(leaf).blocks().filter_map(|block| Some((block, map.locate(block).ok()??)));
-        mapped.filter(|(_, at)| !at.is_lost() && !self.extents.is_template(at.extent())).collect()
+        mapped.filter(|(_, at)| !at.is_lost() && self.extents.keeps(at.extent())).collect()
     }
 
     /// Moves the blocks of the leaves into a new extent, or into several if the controller grants only small ones.
@@ -152,21 +152,12 @@ impl Cleaner {
         Ok(())
     }
 
-    /// Blocks that a snapshot keeps take new room. Without the credit for that, only the volume's own are brought together.
+    /// Passes over a leaf whose movable blocks are not scattered.
     async fn blocks_to_arrange(&self, leaves: &[(u64, Spread)]) -> Result<Vec<(u64, Location)>, IoError> {
         let ranges = leaves.iter().map(|&(leaf, _)| PageKey::Leaf(leaf).blocks());
         let _pins = self.map.pin_what_is_left(ranges, &RefCell::default(), OutOfReach::PassOver).await?;
-        let of_leaf = |&(leaf, _): &(u64, Spread)| {
-            let mut blocks = self.movable_blocks(leaf);
-            spread_of(&blocks)?;
-            let shared = blocks.iter().filter(|(_, at)| !self.extents.keeps(at.extent())).count();
-            if !self.checkpointer.scatter.borrow_mut().pay_for_shared(shared as u64) {
-                blocks.retain(|(_, at)| self.extents.keeps(at.extent()));
-                spread_of(&blocks)?;
-            }
-            Some(blocks)
-        };
-        Ok(leaves.iter().filter_map(of_leaf).flatten().collect())
+        let movable = leaves.iter().map(|&(leaf, _)| self.movable_blocks(leaf));
+        Ok(movable.filter(|blocks| spread_of(blocks).is_some()).flatten().collect())
     }
 
     fn mean_age(&self, blocks: &[(u64, Location)]) -> Duration {

@@ -107,9 +107,6 @@ impl Checkpointer {
     /// Says which summary the map was recovered from.
     pub fn note_recovered(&self, summary: Vec<Location>) {
         self.last_summary.replace(summary);
-        self.scatter
-            .borrow_mut()
-            .note_checkpoint(0, self.map.borrow().summary().stored_bytes() / BLOCK_BYTES as u64);
     }
 
     pub fn last_summary(&self) -> Vec<Location> {
@@ -189,10 +186,7 @@ impl Checkpointer {
     pub(super) fn begin(&self, replay_from: Location) -> Begun {
         self.unfinished.update(|count| count + 1);
         let (image, keeping) = (self.map.borrow_mut().image(), self.ownership.limits.keeping());
-        self.scatter.borrow_mut().note_checkpoint(
-            self.unsaved_records.take().into(),
-            image.summary.stored_bytes() / BLOCK_BYTES as u64,
-        );
+        self.scatter.borrow_mut().note_checkpoint(self.unsaved_records.take().into());
         self.is_requested.set(false);
         self.scheduler.eased.raise();
         Begun { image, replay_from, keeping, deletable: self.deletable_before(replay_from) }

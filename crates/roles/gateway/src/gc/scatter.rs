@@ -63,19 +63,11 @@ pub struct Scatter {
     leaves: BTreeMap<u64, (Spread, Option<Instant>)>,
     /// How many blocks may be moved.
     credit: f64,
-    /// How many blocks may be copied out of snapshots. Only overwrites earn this, one for one.
-    shared_credit: u64,
-    /// How many blocks the volume had at its last checkpoint.
-    stored_blocks: u64,
 }
 
 impl Scatter {
     /// Notes that a checkpoint has begun, which is the first to cover so many `written_blocks`.
-    pub fn note_checkpoint(&mut self, written_blocks: u64, stored_blocks: u64) {
-        let new_blocks =
-            stored_blocks.saturating_sub(std::mem::replace(&mut self.stored_blocks, stored_blocks));
-        self.shared_credit =
-            (self.shared_credit + written_blocks.saturating_sub(new_blocks)).min(stored_blocks);
+    pub fn note_checkpoint(&mut self, written_blocks: u64) {
         self.credit += written_blocks as f64 * CREDIT_PER_BLOCK;
     }
 
@@ -120,11 +112,6 @@ impl Scatter {
     pub fn put_back(&mut self, leaves: &[(u64, Spread)]) {
         leaves.iter().for_each(|&(leaf, spread)| _ = self.leaves.entry(leaf).or_insert((spread, None)));
     }
-
-    /// Returns whether so many blocks that a snapshot keeps may be copied, and if so charges for them.
-    pub fn pay_for_shared(&mut self, blocks: u64) -> bool {
-        self.shared_credit.checked_sub(blocks).map(|left| self.shared_credit = left).is_some()
-    }
 }
 
 #[cfg(test)]
@@ -153,20 +140,12 @@ mod tests {
     #[test]
     fn the_worst_leaves_are_arranged_once_they_are_cold_and_only_as_far_as_requests_have_paid() {
         let mut scatter = Scatter::default();
-        scatter.note_checkpoint(256, 1024);
+        scatter.note_checkpoint(256);
         (0..)
             .zip([40, 4, 1, 20])
             .for_each(|(leaf, extents)| scatter.note_changed(leaf, spread_over(extents), Instant(0)));
         assert_eq!([0, 1, 2].map(|minutes| take(&mut scatter, minutes)), [vec![], vec![0, 3], vec![]]);
         scatter.note_read(9, spread_over(8).unwrap());
         assert_eq!(take(&mut scatter, 2), [1, 9]);
-    }
-
-    #[test]
-    fn no_more_is_copied_out_of_snapshots_than_has_been_overwritten() {
-        let mut scatter = Scatter::default();
-        scatter.note_checkpoint(1000, 1000);
-        scatter.note_checkpoint(150, 1050);
-        assert_eq!([101, 100, 1].map(|blocks| scatter.pay_for_shared(blocks)), [false, true, false]);
     }
 }

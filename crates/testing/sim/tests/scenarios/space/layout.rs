@@ -32,11 +32,12 @@ fn runs_per_mib(cluster: &Cluster, volume: &Volume) -> u64 {
 }
 
 #[test]
-fn a_scattered_volume_is_put_in_order_though_a_snapshot_keeps_it_and_so_is_the_next_snapshot() {
+fn a_scattered_volume_is_put_in_order_and_so_is_the_next_snapshot() {
     let (cluster, volume) = cluster_with_a_filled_volume(1, 8192);
     let guest = cluster.attach(&volume, 0);
-    scatter(&guest, 1);
     let monday = cluster.snapshot(&volume, "monday");
+    scatter(&guest, 1);
+    cluster.delete_snapshot(&cluster.snapshot(&volume, "for-its-checkpoint"));
     assert!((48..80).contains(&runs_per_mib(&cluster, &volume)), "{}", runs_per_mib(&cluster, &volume));
 
     cluster.world.run_for(30 * SECOND);
@@ -48,14 +49,13 @@ fn a_scattered_volume_is_put_in_order_though_a_snapshot_keeps_it_and_so_is_the_n
 }
 
 #[test]
-fn a_few_overwrites_copy_no_more_than_their_own_size_out_of_a_snapshot() {
+fn scattered_blocks_that_a_snapshot_keeps_are_not_copied() {
     let (cluster, volume) = cluster_with_a_filled_volume(1, 8192);
     cluster.snapshot(&volume, "monday");
     scatter(&cluster.attach(&volume, 0), 8);
     cluster.snapshot(&volume, "tuesday");
     cluster.world.run_for(120 * SECOND);
-    let copied_bytes = cluster.status().counters.cleaned_bytes;
-    assert!((1..=VOLUME_BYTES / 8).contains(&copied_bytes), "{copied_bytes}");
+    assert_eq!(cluster.status().counters.cleaned_bytes, 0);
 }
 
 #[test]
@@ -80,8 +80,9 @@ fn writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_n
     for step in 0..6 {
         let (cluster, volume) = cluster_with_a_filled_volume(step.into(), 1024);
         let guest = cluster.attach(&volume, 0);
-        scatter(&guest, 1);
         let monday = cluster.snapshot(&volume, "monday");
+        scatter(&guest, 1);
+        cluster.delete_snapshot(&cluster.snapshot(&volume, "for-its-checkpoint"));
         cluster.world.run_for(9 * SECOND);
         let opened = cluster.status().counters.extents_opened;
         let has_begun = |_| {
