@@ -234,6 +234,8 @@ so it had ended before the first kill. The test still asserts that one kill fell
 | Test | Change | Verdict |
 |---|---|---|
 | `a_clone_is_flattened_in_the_end`, `a_small_full_cell_with_clones_takes_every_trim` | They were expected to fail, and must now pass | Neither bug was fixed. New faults made each seed another run, and one of them took 10,000 runs to find. Both stay known issues, with no test that shows them |
+| `a_block_device_whose_link_is_changed_is_drained_and_then_replaced` | It waits for the warning, and the operator orders the drain | Weaker, since [only a command changes disks](disks-by-command.md#what-was-given-up) |
+| `the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_is_finished` | The backup waits until the cell has recorders | As strict. One that was taken in the cell's first 0.1 s probably named none, and `--without` then went on waiting for the nodes |
 | `nodes_whose_disks_are_blank_in_part_take_those_on_one_command_and_not_before` | After the nodes have rejoined, the operator dismisses their lost copies of the metadata if status asks for that | Weaker on availability, and the same for data. It passed while rejoining gave up those copies, which let a small cell serve older bytes |
 ## Arranging leaves a snapshot's blocks
 

@@ -199,7 +199,7 @@ fn disk<'a>(status: &'a Value, name: &str, device: &LoopDevice) -> &'a Value {
 }
 
 #[test]
-fn a_block_device_whose_link_is_changed_is_drained_and_then_replaced() {
+fn a_block_device_whose_link_is_changed_is_reported_and_can_be_drained_and_replaced() {
     let mut site = Site::build();
     let (cluster, s1) = (&site.cluster, site.address("s1"));
     let ([old, new], link) = ([(); 2].map(|()| LoopDevice::attach(cluster, 96, 512)), cluster.path("by-id"));
@@ -215,10 +215,11 @@ fn a_block_device_whose_link_is_changed_is_drained_and_then_replaced() {
 
     fs::remove_file(&link).unwrap();
     symlink(&new.path, &link).unwrap();
+    cluster.await_status("the change is reported", |status| status.to_string().contains("no longer leads"));
+    cluster.run(&command("drain"));
     cluster.await_status("the disk has been emptied", |status| {
         linked(status)["state"] == "draining" && linked(status)["used_bytes"] == 0
     });
-    assert!(cluster.run("status").contains("no longer leads"));
     assert!(refuse(&mut cluster.command(&command("add"))).contains("bring its mount or link back"));
     cluster.run(&command("remove"));
     cluster.run(&command("add"));

@@ -7,7 +7,7 @@ use std::time::Duration;
 
 use weir_nbd::Client;
 
-use crate::support::{Cluster, items, refuse, spec, succeed};
+use crate::support::{Cluster, eventually, items, refuse, spec, succeed};
 
 fn start(settings: &str) -> Cluster {
     let cluster = Cluster::start(&spec(&format!("rebuild_after = \"1s\"\n{settings}"), &[64; 3]));
@@ -50,6 +50,10 @@ fn go_on_from(cluster: &Cluster, backup: &str, nodes: &str) {
 fn the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_is_finished() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
     let backup = cluster.path("backup").display().to_string();
+    eventually("the cell has recorders, which the backup must know of", || {
+        fs::read_to_string(cluster.path("cluster/logs/c0.log")).unwrap().contains("now keep a copy")
+    });
+    cluster.run("metadata recover");
     cluster.run(&format!("metadata backup {backup}"));
     cluster.store("late", 8, "--copies 3");
     let node = cluster.json("extents")[0]["nodes"][0].as_str().unwrap().to_owned();
@@ -62,7 +66,8 @@ fn the_drain_of_a_disk_with_pieces_from_after_the_backup_ends_once_the_restore_i
 
     let (drain, remove) = (format!("disk drain {node} {path} --wait"), format!("disk remove {node} {path}"));
     for line in [&drain, &remove] {
-        assert!(refuse(&mut cluster.command(line)).contains("`weir metadata finish-restore`"));
+        let refusal = refuse(&mut cluster.command(line));
+        assert!(refusal.contains("`weir metadata finish-restore`"), "{refusal}");
     }
     assert!(refuse(&mut cluster.command("metadata finish-restore")).contains("--yes"));
     assert!(
