@@ -1,3 +1,58 @@
+# The check of the promises, from 895a9fe4 to 563dc564
+
+An independent review checked three release builds of 0.3.0 against [the list](../audit/PROMISES.md), with [the audit](../audit/README.md) and new seeds.
+**No acknowledged write was lost, no read was wrong, and no process panicked.** It found one bug, with an erased store and a blank node. Its hang and its false answers are fixed, and the rest is known issue M18.
+
+    audit/audit blank-first-2 --seed 461127 --seconds 45 --weir weir-563dc564
+
+This was a partial check, on a busy machine: 50 runs of 39 of the 89 trials, chosen to meet the new code. 39 runs broke nothing.
+All together had 761 recorded faults and 2,657,353 requests, of which 903,727 were acknowledged writes, trims and zeroings.
+
+| Build | Runs | Trials, with one policy or both |
+|---|---|---|
+| 895a9fe4 | 20 | `blackout`, `blank-first`, `crash`, `last-copy`, `late-disks`, `late-node`, `lost-store`, `mixed`, `nudge`, `old-store`, `power`, `sharing`, `slip`, `swapped`, `unasked`, and `upgrade` from 21f389c9 |
+| 836052b6 | 18 | `abandon-attached`, `blank`, `blank-first`, `cells`, `checked-jobs`, `killed-store`, `last-copy`, `late-node`, `names`, `overlap`, `owners`, `power`, `rot`, `shrink`, `small` |
+| 563dc564 | 12 | `blank-first`, `crash`, `disks`, `full`, `late-node`, `limits`, `lost-store`, `mixed`, `power`, `tenants`, `tight` |
+
+## An erased store and a blank node
+
+In `blank-first`, a blackout erases etcd and as many nodes as the policy survives, and those nodes boot 4 or 10 s before the others. They format their disks, and take the empty store for that of a new cell.
+One such node is enough. The simulator had not met this, since its nemesis erases the store only while no disk is harmed.
+
+| Build | What happened |
+|---|---|
+| 895a9fe4 | Until the other nodes called, gateways told clients that their volumes did not exist, and `weir metadata recover` reported success. The store was then recovered, but the blank nodes were turned away, and a volume waited for them |
+| 836052b6 | The same, and no gateway served again until it was restarted. In one run 1,371 handshakes in a row timed out over 340 s, while status had no warning. After a restart every byte was right |
+| 563dc564 | In five rounds no volume was denied, no recovery was claimed early, and every gateway served. The blank nodes must still be erased again, which breaks P63 and is M18 |
+
+The fixes are e8fc56fd and de0390f4.
+
+## What else was reported
+
+| Promise | Trial | Evidence | Verdict |
+|---|---|---|---|
+| P5, P14, P63 | The first `lost-store-3` and `last-copy-3` | After a blackout, two of the three nodes of a log stayed away. Volumes still waited after 120 s, and status named the nodes | A limit, which the manual had stated too kindly: a volume goes on after `rebuild_after` only if one node is absent. The manual is mended. The trials now bring those nodes back blank, as `blackout` does |
+| P15 | `owners-3` | Four times a writer of a shared volume was disconnected after its owner had died. Two of them accepted late writes, and had a write under way | The decided limit |
+| P20 | `tight-3` | 18 trims and zeroings got ENOSPC on a full cell. Each began or ended within a block | The decided limit |
+| P52 | `cells-2` | With one cell down and the directory restarted, no volume was created | The decided limit |
+| P4 | `small-2` | Four writes seemed to lack headroom | The audit was wrong. The controller's log has the third node back 3 ms before the first of them, while a status was still on its way. A shortage now ends when the last status that shows it was asked for |
+
+## Power cuts
+
+Killing a process keeps the page cache, so no earlier trial could show a missing sync. `power` and `last-copy` put a small FUSE file system under each node, which logs the old bytes of every write until the next sync.
+A write with `O_DSYNC` makes only itself durable. Just before a cut, half of the syncs hang, so that an answer which does not wait for its sync has time to reach the client.
+Each disk then loses all of that, some pages or nothing, or each of its sectors gets any content that it has had since it was durable.
+
+No run lost a write, and the scrub at the end of `power` found no damage. As a control, the cache once ignored `O_DSYNC`. After a single cut, status said that five or more volumes might have lost their last writes, so the trial can fail.
+
+## What was not judged
+
+- No run exercised P31, P42, P57 to P62 or P65. No trial does damage beyond the policy, so lost slots were not tried. P68 was judged only for a late node.
+- These trials were not run: `abandon`, `absent`, `addresses`, `away`, `backup`, `bound`, `destroy`, `drain`, `full-snapshots`, `full-twice`, `greedy`, `new-store`, `outage`, `policy`, `priorities`, `racks`, `restless`, `restored-cell` and `unattended`.
+- The upgrade ran once, on the first build, with one cell and without TLS. No store was erased under TLS, or in a cell of fewer than eight nodes.
+- Power cuts take nothing from etcd or from an embedded store, and their disks cannot discard.
+- Nothing after 563dc564 was run.
+
 # The check of the promises, at d428455d
 
 Somebody who wrote none of Weir's code checked a release build of d428455d against [the frozen list](../audit/PROMISES.md), with [the audit](../audit/README.md) and a new seed.

@@ -250,7 +250,7 @@ These tests came with 8c4ff347, and relied on copying that was [taken out](layou
 
 ## Verdicts on the changes since 21f389c9
 
-An independent review read every changed or deleted part of the tests, the models, and the simulator's checkers and nemesis, up to b1368389. It ran none of them.
+An independent review read every changed or deleted part of the tests, the models, and the simulator's checkers and nemesis, up to 1fcdbbd0. It ran none of them.
 Of the three deleted files of scenarios, and of unit tests inside source files, it compared only the names. **No check of an answer or of durability has been loosened.** What was given up is availability, and the reach of the seeds.
 
 | Section | Verdict |
@@ -262,6 +262,9 @@ Of the three deleted files of scenarios, and of unit tests inside source files, 
 | Recorders | The two rows that say so are **weaker**, and so is the test that went from five nodes to six. In 0.2.0, five nodes with 3 copies came back unaided from a blackout that destroyed two. Now they need an operator. That is known issue M3, but the old cases were not kept as expected failures |
 | Twin frames | As strict or stricter |
 | Only a command changes a node's disks | Fair, except for the simulator's rejoining, below. The test of a forged mark is stricter on data, and as strict on the warning |
+| The two seeds of P20 that now pass | **Weaker.** Two open bugs have no test that shows them |
+| The dismissals in the test of nodes that are blank in part | **Weaker** on availability, as its row says, and for a good reason |
+| Arranging leaves a snapshot's blocks | Fair. What the tests no longer cover is no longer done |
 
 These changes had not been listed.
 
@@ -274,4 +277,6 @@ These changes had not been listed.
 | `an_owner_that_is_waiting_for_an_extent_gets_none_from_an_old_store` watches for 3 s, not 10, where the store is then recovered | Fair. Version 9 keeps its 10 s |
 | `cold_data_becomes_stripes_that_survive_the_loss_of_two_nodes` has nine nodes, not eight | Fair. On eight, its stripes now become copies before the second loss |
 | The real test of tiering reads 64 KiB, not 4 | Fair. Small reads now stop at the gateway's memory |
+| `a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs` begins its sweep at 100 ms, not 300 | As strict. The takeover waits that much less, and the test still asserts that it has hit the window |
+| The test of reading ahead of large requests has other paces | It states the new design |
 | Refusals are matched by their codes, not by their words | As strict |
