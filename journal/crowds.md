@@ -42,3 +42,23 @@ On a quiet machine 62b637f1 already met that goal, with 0.38% before the kill an
 The longest stalls come in the load's first second, when every read misses, and not at the kill. A volume with few requests may have all of them in one long queue. The node cannot know that, but the gateway can.
 So when a volume has had no answer for 60 ms, it asks again for one slot of a late read, with a mark that puts it first. The spindle merges the two, so this costs no seek unless the read is a decode.
 At half of that scenario's size, on a busy machine, the longest stall was 219 ms with this, and 332 ms on an older build without. That is one run each.
+
+## The outside checks
+
+These ran as written, on quiet machines with 32 cores.
+
+| `all-at-once` | Longest stall | Write p99 | Writes a second in the fill | |
+|---|---|---|---|---|
+| 21f389c9 | 1,660 ms | 1,556 ms | 2,209 | failed |
+| 62b637f1 | 1,032 ms | 926 ms | 3,094 | failed |
+| de0390f4, two runs | 87 and 57 ms | 13 and 12 ms | 2,915 and 3,442 | passed |
+
+The last build has other changes too, and the two fixes above were not measured apart. Its fill still stalls for 2 s, which was not traced.
+
+| `long-rebuild`, one run each | Slow reads before the kill, and from it | Write p99 | Longest stall | Whole again / bound | |
+|---|---|---|---|---|---|
+| 62b637f1 on tmpfs | 0.38, 0.64% | 5.2 ms | **265 ms** | 32 / 57 s | failed |
+| de0390f4 on tmpfs | 0.42, 0.72% | 5.5 ms | 131 ms | 36 / 61 s | Only the check of the page cache failed, as it must on tmpfs |
+| de0390f4 on a real disk | 0.51, 0.62% | 11.6 ms | **244 ms** | 29 / 50 s | **failed** |
+
+That last stall is not dated. Writes had a p99 of 303 ms in the load's first second, and of 89 ms in that of the kill, so it probably came from the cold start too.
