@@ -28,5 +28,9 @@ Reading further would reach the next extent's spindles only at a gigabyte, so fo
 
 A deep queue gains nothing, and the gateway then takes 342 MiB instead of 90. We did not find out why eight streams get less than one.
 
+**A volume that is held to the [flood limit](floods.md) is not read ahead of.** The limit spaces out requests, but a window arrives in one burst. On a narrow simulated link, quiet volumes' read p99 had become 13.1 ms, with floods reading 177 MB/s.
+Narrow windows gave 5.7 ms and 226 MB/s for limited volumes, and 5.5 ms and 208 MB/s for all floods. No windows for any flood gave 3.9 ms and 228 MB/s.
+No windows for limited volumes gave 3.4 ms and 235 MB/s, so we chose that. We did not measure what it costs a limited stream from spindles.
+
 **A volume that has been overwritten in 16 KiB writes** is read at 210 MiB/s instead of 56, for 151 ms of a spindle for each MiB instead of 271. That was before the cleaner put blocks back in order.
 Read-ahead cannot do much better: the blocks of any 96 MiB lie all over the volume's 2.6 GB, and one pass over those takes 14 s of a spindle, or 150 ms for each MiB. It would take 260 MiB ahead to reach 55 ms, and more for a larger volume.

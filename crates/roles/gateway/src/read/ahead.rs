@@ -71,6 +71,9 @@ impl Reader {
     }
 
     fn open_window(self: &Rc<Self>, blocks: Range<u64>, stride: Stride) -> Option<Rc<Window>> {
+        if self.is_read_ahead_paused.get() {
+            return None;
+        }
         let count = blocks.end.checked_sub(blocks.start).filter(|&count| count > 0)?;
         let _room = self.blocks_ahead.take(count, stride.blocks_ahead)?;
         let window = Rc::new(Window {
