@@ -18,6 +18,7 @@ const PATIENCE: Duration = Duration::from_millis(100);
 #[derive(Default)]
 struct Name {
     addresses: Vec<SocketAddr>,
+    answered_last: Option<SocketAddr>,
     is_being_looked_up: bool,
     error: String,
 }
@@ -45,7 +46,16 @@ pub async fn resolve(address: &str) -> io::Result<Vec<SocketAddr>> {
     if name.addresses.is_empty() {
         Err(io::Error::other(name.error.clone()))
     } else {
-        Ok(name.addresses.clone())
+        let mut addresses = name.addresses.clone();
+        addresses.sort_by_key(|&address| Some(address) != name.answered_last);
+        Ok(addresses)
+    }
+}
+
+/// Puts this one first among the name's addresses, for as long as the name has it.
+pub fn prefer(address: &str, answered: SocketAddr) {
+    if let Some(name) = names().get(address) {
+        name.send_modify(|name| name.answered_last = Some(answered));
     }
 }
 

@@ -13,7 +13,7 @@ mod server;
 mod volumes;
 
 use std::io;
-use std::net::{SocketAddr, TcpListener};
+use std::net::SocketAddr;
 use std::rc::Rc;
 use std::time::Duration;
 
@@ -40,7 +40,7 @@ pub struct Subject {
 
 /// Serves until the process ends. Returns the address that it listens on.
 pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) -> io::Result<SocketAddr> {
-    let listener = TcpListener::bind(address)?;
+    let listener = weir_linux::listen_by_tcp(address)?;
     let bound = listener.local_addr()?;
     let (own, secured) = (monitor.clone(), host.clone());
     let expiries = async move || secured.tls().map(|tls| tls.expiries()).unwrap_or_default();

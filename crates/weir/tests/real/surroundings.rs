@@ -10,7 +10,7 @@ use std::time::Duration;
 
 use weir_nbd::Client;
 
-use crate::support::{Cluster, TEST_TIMEOUT, spec, succeed, weir};
+use crate::support::{Cluster, TEST_TIMEOUT, node, spec, succeed, weir};
 
 #[test]
 fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
@@ -36,6 +36,28 @@ fn a_name_that_is_found_only_after_a_silent_name_server_is_reached() {
     let outcome = status.output().unwrap();
     let said = String::from_utf8_lossy(&outcome.stderr);
     assert!(outcome.status.success(), "the controller is not reached: {said}");
+}
+
+#[test]
+fn a_node_that_may_make_a_ring_but_not_run_it_serves_with_its_pool() {
+    let cluster = Cluster::start(&spec("", &[64; 3]));
+    cluster.store("disk", 4, "--copies 2");
+    let pid = cluster.process("n0")["pid"].to_string();
+    let line = fs::read_to_string(format!("/proc/{pid}/cmdline")).unwrap();
+    let before = node(&cluster.json("status"), "n0")["incarnation"].clone();
+    cluster.kill(&["n0"]);
+
+    let mut strace = Command::new("strace");
+    strace.args(["-D", "-f", "--seccomp-bpf", "-o/dev/null", "-etrace=io_uring_enter"]);
+    let mut filtered =
+        strace.arg("-einject=io_uring_enter:error=EPERM").args(line.split_terminator('\0')).spawn().unwrap();
+    let filtered = scopeguard::guard(&mut filtered, |child| drop(child.kill().and_then(|()| child.wait())));
+    cluster.await_status("the node is back", |status| {
+        node(status, "n0")["incarnation"] != before && node(status, "n0")["state"] == "up"
+    });
+    cluster.kill(&["n1"]);
+    cluster.verify("g0", "disk");
+    drop(filtered);
 }
 
 #[test]

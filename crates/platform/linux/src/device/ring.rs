@@ -123,9 +123,17 @@ impl Ring {
         }
         submissions.sync();
         if let Some(flags) = self.reason_to_enter(&submissions) {
-            // SAFETY: the call passes no memory. If it fails, as for lack of memory, the entries stay for the next.
-            let _ =
+            // SAFETY: the call passes no memory.
+            let entered =
                 unsafe { submitter.enter::<libc::sigset_t>(submissions.len() as u32, 0, flags.bits(), None) };
+            // After an error that passes, the entries stay for the next call. After another, none would ever complete.
+            if let Err(error) = entered {
+                let passes = matches!(
+                    error.raw_os_error(),
+                    Some(libc::EINTR | libc::EAGAIN | libc::EBUSY | libc::ENOMEM)
+                );
+                assert!(passes, "io_uring has stopped working ({error}): give --no-io-uring");
+            }
             submissions.sync();
         }
 
@@ -235,5 +243,8 @@ fn new_uring(submitter: Submitter) -> io::Result<IoUring> {
     if !probe.is_supported(opcode::Read::CODE) || !uring.params().is_feature_nodrop() || !can_use_files {
         return Err(io::Error::other("this kernel's io_uring is too old"));
     }
+    // A filter of system calls may allow a ring, and still refuse to run it.
+    // SAFETY: the call passes no memory.
+    unsafe { uring.submitter().enter::<libc::sigset_t>(0, 0, EnterFlags::GETEVENTS.bits(), None) }?;
     Ok(uring)
 }

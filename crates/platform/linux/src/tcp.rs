@@ -1,0 +1,142 @@
+//! Listens and connects by TCP, on either family of addresses.
+
+use std::io;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener};
+use std::pin::pin;
+use std::time::Duration;
+
+use futures::StreamExt;
+use futures::stream::FuturesUnordered;
+use rustix::io::Errno;
+use rustix::net::{AddressFamily, SocketFlags, SocketType, sockopt};
+use tokio::net::TcpStream;
+
+use crate::{inherited, names};
+
+/// Thousands of VMs may connect at once, after a restart.
+pub const BACKLOG: i32 = 4096;
+/// A name's next address is tried after this long, while the attempts before it go on. RFC 8305 advises it.
+const NEXT_ADDRESS_AFTER: Duration = Duration::from_millis(250);
+
+/// An idle connection is probed after this long, to find a peer that vanished without closing it.
+const PROBE_AFTER: Duration = Duration::from_secs(30);
+const PROBE_EVERY: Duration = Duration::from_secs(10);
+/// A connection ends once probes or data have gone unacknowledged for this long. Linux would take up to 15 minutes.
+const DEAD_AFTER: Duration = Duration::from_secs(90);
+
+/// `[::]` means every address of both families, whatever the system's default is, and also where IPv6 is off.
+pub fn listen(address: &str) -> io::Result<TcpListener> {
+    let listener = match (inherited::tcp_listener(address), address.parse()) {
+        (Some(inherited), _) => inherited,
+        (None, Ok(SocketAddr::V6(all))) if all.ip().is_unspecified() => bind_everywhere(all.port())?,
+        (None, _) => TcpListener::bind(address)?,
+    };
+    rustix::net::listen(&listener, BACKLOG)?;
+    Ok(listener)
+}
+
+fn bind_everywhere(port: u16) -> io::Result<TcpListener> {
+    let socket = match rustix::net::socket_with(
+        AddressFamily::INET6,
+        SocketType::STREAM,
+        SocketFlags::CLOEXEC,
+        None,
+    ) {
+        Err(Errno::AFNOSUPPORT) => return TcpListener::bind((Ipv4Addr::UNSPECIFIED, port)),
+        made => made?,
+    };
+    sockopt::set_ipv6_v6only(&socket, false)?;
+    sockopt::set_socket_reuseaddr(&socket, true)?;
+    rustix::net::bind(&socket, &SocketAddr::from((Ipv6Addr::UNSPECIFIED, port)))?;
+    Ok(socket.into())
+}
+
+/// Begins with the name's address that answered last.
+pub async fn connect(address: &str) -> io::Result<TcpStream> {
+    let (stream, answered) = connect_to_any(&names::resolve(address).await?).await?;
+    names::prefer(address, answered);
+    Ok(stream)
+}
+
+async fn connect_to_any(addresses: &[SocketAddr]) -> io::Result<(TcpStream, SocketAddr)> {
+    let mut attempts = pin!(FuturesUnordered::new());
+    let mut outcome = Err(io::ErrorKind::AddrNotAvailable.into());
+    for &address in addresses {
+        attempts.push(async move { Ok((TcpStream::connect(address).await?, address)) });
+        if let Ok(Some(ended)) = tokio::time::timeout(NEXT_ADDRESS_AFTER, attempts.next()).await {
+            outcome = ended;
+        }
+        if outcome.is_ok() {
+            break;
+        }
+    }
+    while outcome.is_err()
+        && let Some(ended) = attempts.next().await
+    {
+        outcome = ended;
+    }
+    outcome
+}
+
+pub fn configure(stream: &TcpStream) -> io::Result<()> {
+    stream.set_nodelay(true)?;
+    if stream.peer_addr().is_ok_and(|peer| peer.ip().to_canonical().is_loopback()) {
+        // There is no congestion here to control, and BBR's pacing takes a third of a bulk transfer's speed.
+        let _ = sockopt::set_tcp_congestion(stream, "reno");
+    }
+    sockopt::set_socket_keepalive(stream, true)?;
+    sockopt::set_tcp_keepidle(stream, PROBE_AFTER)?;
+    sockopt::set_tcp_keepintvl(stream, PROBE_EVERY)?;
+    // It takes the place of the count of probes too.
+    Ok(sockopt::set_tcp_user_timeout(stream, DEAD_AFTER.as_millis() as u32)?)
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Returns a port whose queue is full, so that the kernel drops what comes for it, as a firewall would.
+    fn silent_port() -> (SocketAddr, impl Sized) {
+        let listener = TcpListener::bind("127.0.0.1:0").unwrap();
+        rustix::net::listen(&listener, 0).unwrap();
+        let address = listener.local_addr().unwrap();
+        (address, (std::net::TcpStream::connect(address).unwrap(), listener))
+    }
+
+    #[test]
+    fn a_later_address_is_reached_behind_silent_and_refusing_ones() {
+        let ((silent, _held), listener) = (silent_port(), listen("127.0.0.1:0").unwrap());
+        let (refusing, good) = ("127.0.0.1:1".parse().unwrap(), listener.local_addr().unwrap());
+        let scenario = async |_| {
+            assert_eq!(connect_to_any(&[silent, refusing, silent, good]).await.unwrap().1, good);
+            let refused = connect_to_any(&[refusing, refusing]).await.unwrap_err();
+            assert_eq!(refused.kind(), io::ErrorKind::ConnectionRefused);
+        };
+        crate::run(scenario).unwrap();
+    }
+
+    #[test]
+    fn a_listener_on_all_addresses_knows_an_ipv4_caller_by_its_own_address() {
+        let scenario = async |host: weir_host::Host| {
+            let port = listen("[::]:0").unwrap().local_addr().unwrap().port();
+            let listener = host.listen(&format!("[::]:{port}")).unwrap();
+            let _near = host.connect(&format!("127.0.0.1:{port}")).await.unwrap();
+            assert_eq!(listener.accept().await.unwrap().origin(), Some(Ipv4Addr::LOCALHOST.into()));
+        };
+        crate::run(scenario).unwrap();
+    }
+
+    #[test]
+    fn the_kernel_gives_up_a_vanished_peer_within_two_minutes() {
+        let listener = listen("127.0.0.1:0").unwrap();
+        let scenario = async |_| {
+            let stream = connect(&listener.local_addr().unwrap().to_string()).await.unwrap();
+            configure(&stream).unwrap();
+            let limit = Duration::from_millis(sockopt::tcp_user_timeout(&stream).unwrap().into());
+            assert!(sockopt::socket_keepalive(&stream).unwrap());
+            assert!(sockopt::tcp_keepidle(&stream).unwrap() < limit);
+            assert!(limit + sockopt::tcp_keepintvl(&stream).unwrap() < Duration::from_secs(120));
+        };
+        crate::run(scenario).unwrap();
+    }
+}
