@@ -31,7 +31,7 @@ hints:
 	  "  qemu-img info $$uri" \
 	  "  qemu-img convert -n -O raw YOUR-IMAGE.qcow2 $$uri" \
 	  "  qemu-system-x86_64 -accel kvm -accel tcg -m 2G \\" \
-	  "    -drive file=$$uri,format=raw,if=virtio,discard=unmap,file.reconnect-delay=120,werror=stop,rerror=stop" \
+	  "    -drive file=$$uri,format=raw,if=virtio,discard=unmap,detect-zeroes=unmap,file.reconnect-delay=120,werror=stop,rerror=stop" \
 	  "" \
 	  "  $(WEIR) status" \
 	  "  make stop"

@@ -1,6 +1,6 @@
 <disk type='network' device='disk'>
   <!-- stop: a full cluster, or an outage longer than the delay below, pauses the guest and does not fail its disk. -->
-  <driver name='qemu' type='raw' cache='none' discard='unmap' error_policy='stop' rerror_policy='stop'/>
+  <driver name='qemu' type='raw' cache='none' discard='unmap' detect_zeroes='unmap' error_policy='stop' rerror_policy='stop'/>
   <!-- The name is the export that `weir volume attach` has given this VM. -->
   <source protocol='nbd' name='web-1/5f0c8e2a9b71d364' tls='yes'>
     <host name='localhost' port='10809'/>

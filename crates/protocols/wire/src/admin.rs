@@ -5,7 +5,7 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_core::size::{Size, TIB};
 use weir_core::slot::BLOCK_BYTES;
 use weir_core::{CellId, ExtentId, Identity, Policy, Role, Term, VolumeId, is_plain_name};
@@ -133,14 +133,25 @@ impl CreateVolumes {
     }
 }
 
+/// QEMU mirrors a disk only into one of exactly its size, which is any number of these.
+const SECTOR_BYTES: u64 = 512;
+
+/// Gateways of version 9 would leave out a last block that the volume has only in part.
+pub fn check_is_served(size_bytes: u64, cluster_version: ClusterVersion) -> Result<(), AdminError> {
+    if !size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
+        Gate::<10>::open(cluster_version)?;
+    }
+    Ok(())
+}
+
 pub fn check_size(size_bytes: u64) -> Result<(), AdminError> {
-    if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(BLOCK_BYTES as u64) {
+    if (1..=MAX_VOLUME_BYTES).contains(&size_bytes) && size_bytes.is_multiple_of(SECTOR_BYTES) {
         return Ok(());
     }
     let largest = Size(MAX_VOLUME_BYTES);
     Err(refusal!(
         InvalidSize,
-        "a volume's size is a multiple of 4 KiB up to {largest}, not {size_bytes} bytes"
+        "a volume's size is a multiple of 512 bytes up to {largest}, not {size_bytes} bytes"
     ))
 }
 

@@ -1,12 +1,13 @@
 //! What operators do to volumes that are in use.
 
+use std::process::Command;
 use std::time::{Duration, Instant};
 
 use futures::future::try_join_all;
 use weir_core::size::MIB;
 use weir_nbd::Client;
 
-use crate::support::{Cluster, Load, eventually, items, pattern, refuse, spec};
+use crate::support::{Cluster, Load, eventually, items, pattern, refuse, spec, succeed};
 
 #[test]
 fn a_volume_grows_under_a_connection_that_goes_on_working() {
@@ -51,6 +52,39 @@ fn sizes_mean_what_people_mean_by_them() {
     assert_eq!(size_after("volume grow disk --size 20GB"), 20_000_000_000u64.next_multiple_of(4096));
     assert!(refuse(&mut cluster.command("volume create other --size +1G")).contains("not a size"));
     assert!(refuse(&mut cluster.command("volume grow disk --size +16000PiB")).contains("up to 64"));
+}
+
+#[test]
+fn a_volume_that_ends_within_a_block_keeps_its_last_sector_through_a_restart_a_clone_and_growth() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    let size = 8 * MIB + 512;
+    cluster.run(&format!("volume create disk --size {size} --copies 2"));
+    let written = cluster.attach("g0", "disk", async |client| {
+        assert_eq!(client.size_bytes(), size);
+        assert!(client.write(size, vec![1; 512].into()).await.is_err());
+        client.write(7 * MIB, pattern("disk", 7 * MIB..size).into()).await
+    });
+    written.unwrap();
+    cluster.run("snapshot create disk@then");
+    cluster.run("volume clone disk@then copy");
+    cluster.run("down");
+    cluster.ensure_running();
+    cluster.run("volume grow disk --size 9MiB");
+
+    for (volume, zeros) in [("disk", MIB - 512), ("disk@then", 0), ("copy", 0)] {
+        let end = cluster.attach("g0", volume, async |client| {
+            client.read(7 * MIB, (client.size_bytes() - 7 * MIB) as u32).await
+        });
+        assert!(
+            end.unwrap() == [pattern("disk", 7 * MIB..size), vec![0; zeros as usize]].concat(),
+            "{volume}"
+        );
+        let map = succeed(Command::new("nbdinfo").args(["--map", "--json", &cluster.uri("g0", volume)]));
+        let map: serde_json::Value = serde_json::from_str(&map).unwrap();
+        let stored =
+            items(&map).iter().filter(|run| run["type"] == 0).map(|run| run["length"].as_u64().unwrap());
+        assert_eq!(stored.sum::<u64>(), MIB + (512 + zeros).min(4096), "{volume}");
+    }
 }
 
 /// Returns how long `count` reads of `bytes` take when all are sent at once.

@@ -139,7 +139,11 @@ impl Dialect {
             Command::Flush => (Errno::Invalid, "a flush takes no offset or length"),
             _ if bytes == 0 => (Errno::Invalid, "the request has no length"),
             Command::Read | Command::Write(_) if bytes > MAX_PAYLOAD_BYTES => {
-                let errno = if self.structured_replies { Errno::Overflow } else { Errno::Invalid };
+                let errno = if self.structured_replies && !command.writes() {
+                    Errno::Overflow
+                } else {
+                    Errno::Invalid
+                };
                 (errno, "reads and writes are limited to 32 MiB")
             }
             Command::Write(_) | Command::Zero { .. } if !fits => (Errno::NoSpace, PAST_THE_END),

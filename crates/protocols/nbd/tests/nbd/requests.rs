@@ -50,7 +50,7 @@ fn an_invalid_request_is_consumed_whole_and_given_its_error() {
         (READ, NO_HOLE, 0, 1, Errno::Invalid),
         (WRITE, 0, SIZE - 1, 2, Errno::NoSpace),
         (WRITE, 1 << 15, 0, 1, Errno::Invalid),
-        (WRITE, 0, 0, MAX_PAYLOAD_BYTES + 1, Errno::Overflow),
+        (WRITE, 0, 0, MAX_PAYLOAD_BYTES + 1, Errno::Invalid),
         (FLUSH, 0, 0, 1, Errno::Invalid),
         (TRIM, 0, SIZE, 1, Errno::Invalid),
         (WRITE_ZEROES, NO_HOLE | FAST_ZERO, 0, 1, Errno::NotSupported),

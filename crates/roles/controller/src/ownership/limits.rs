@@ -5,7 +5,7 @@ use std::time::Duration;
 use weir_core::VolumeId;
 use weir_core::size::Size;
 use weir_host::Instant;
-use weir_wire::admin::{CapVolume, GrowVolume, check_size};
+use weir_wire::admin::{CapVolume, GrowVolume, check_is_served, check_size};
 use weir_wire::control::{Activity, Notification, VolumeInfo};
 use weir_wire::tenants::Allocation;
 use weir_wire::usage::Usage;
@@ -29,6 +29,7 @@ impl Volumes {
         GrowVolume { name, size_bytes, seen }: GrowVolume,
     ) -> Result<(), AdminError> {
         check_size(size_bytes)?;
+        check_is_served(size_bytes, cell.cluster_version())?;
         self.check_keeps_tenant(&name)?;
         self.check_seen(&seen, [&*name])?;
         let info = &self[self.find(&name)?].record.info;

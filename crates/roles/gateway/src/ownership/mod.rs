@@ -238,7 +238,7 @@ impl Ownership {
     }
 
     pub fn blocks(&self) -> u64 {
-        self.limits.size_bytes() / BLOCK_BYTES as u64
+        self.limits.size_bytes().div_ceil(BLOCK_BYTES as u64)
     }
 
     /// Returns which writes the cell has room for under this volume's policy.

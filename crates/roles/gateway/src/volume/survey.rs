@@ -145,7 +145,8 @@ impl Surveyor<'_> {
         if lacks_page || !map.borrow().lost_pages_over(&ALL_BLOCKS).is_empty() {
             needed.extend(self.harms.keys().filter(|&&extent| self.is_in_use(extent)));
         }
-        let bytes_of = |block: u64| block.min(ownership.blocks()) * BLOCK;
+        let bytes_of =
+            |block: u64| (block.min(ownership.blocks()) * BLOCK).min(ownership.limits.size_bytes());
         let ranges = blocks.iter().map(|run| bytes_of(run.start)..bytes_of(run.end));
         Surveyed {
             gate: self.order.gate,

@@ -312,6 +312,27 @@ fn a_disk_that_is_being_checked_after_one_error_is_not_removed_with_its_pieces()
 }
 
 #[test]
+fn adding_a_disk_that_has_grown_is_refused_with_steps_that_give_it_its_new_size() {
+    let mut rig = Rig::small(1);
+    let spindle = rig.drives(SPINDLE).remove(0);
+    rig.process.crash();
+    rig.drives.insert(SPINDLE, spindle.size_bytes() * 2).restore(&spindle.image());
+    rig.restart();
+    let usable_bytes = rig.next_heartbeat().profile.usable_bytes;
+    let add =
+        || command(&rig, SPINDLE, DiskAction::Add { tier: Tier::Slow, file_bytes: None, overwrite: false });
+    assert!(format!("{:?}", add().unwrap_err()).contains("To use the rest"));
+
+    command(&rig, SPINDLE, DiskAction::Drain).unwrap();
+    rig.world.run_for(10 * SECOND);
+    command(&rig, SPINDLE, DiskAction::Remove).unwrap();
+    rig.drives.insert(SPINDLE, spindle.size_bytes() * 2);
+    add().unwrap();
+    rig.world.run_for(10 * SECOND);
+    assert!(rig.next_heartbeat().profile.usable_bytes > usable_bytes + spindle.size_bytes() / 2);
+}
+
+#[test]
 fn a_spindle_that_can_still_be_read_or_a_disk_whose_file_system_is_full_is_not_removed_with_its_pieces() {
     let full = DiskFaults { capacity_bytes: Some(0), ..DiskFaults::default() };
     let read_only = DiskFaults { write_failure_rate: 1.0, ..DiskFaults::default() };

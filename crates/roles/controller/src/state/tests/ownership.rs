@@ -411,7 +411,7 @@ fn bad_volumes_get_clear_errors_and_a_repeated_call_is_no_clash() {
         (&["c", "b"][..], GIB, 2, "volume 'b' exists"),
         (&["c", "c"], GIB, 2, "named twice"),
         (&["c/d"], GIB, 2, "not a volume name"),
-        (&["c"], 1000, 2, "multiple of 4 KiB"),
+        (&["c"], 1000, 2, "multiple of 512"),
         (&["c"], 65 * TIB, 2, "up to 64.0 TiB"),
         (&["c"], GIB, 3, "3 copies need 4 failure domains"),
     ] {

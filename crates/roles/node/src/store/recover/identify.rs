@@ -56,6 +56,11 @@ pub enum DiskError {
     OtherTier { path: String },
     #[error("{path} was formatted with {formatted_bytes} bytes, and has fewer now")]
     Shrunk { path: String, formatted_bytes: u64 },
+    #[error(
+        "{path} is in service with the size that it was formatted with. To use the rest, drain it until it is empty, \
+         remove it, zero its first MiB, and add it again"
+    )]
+    Grown { path: String },
     #[error("{path} is smaller than {}", Size(*.least_bytes))]
     TooSmall { path: String, least_bytes: u64 },
     #[error("{path}: {why}")]
