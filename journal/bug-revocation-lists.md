@@ -23,8 +23,20 @@ The units give it a directory for that, since it cannot write to its credentials
 
 **Cost.** A flag and a small file. A role does not start if that file is damaged, and says what to put in its place. If it cannot write the file, it takes the list all the same, and warns.
 
+## etcd's copy
+
+etcd reads its file at each handshake, so an older list that was copied in by hand let revoked keys back in. A controller cannot put the newer one back, since the file belongs to another user and often to another machine.
+From 3.6 on etcd also reads the list only as DER, so it needed a second file anyway.
+
+| Option | Verdict |
+|---|---|
+| The authority writes a DER file too, and the operator copies both | It keeps the bug, and whoever follows the old runbook would revoke nothing at etcd |
+| A path unit of systemd converts the list | It serves only the package, and not local clusters or other ways to run etcd |
+| `weir etcd` supervises etcd as its child | Signals and the process's number would then mean the wrong process |
+| **`weir etcd` starts a small keeper, and then becomes etcd** | Chosen. The keeper ends with its parent. The flags for TLS are now written once, in place of three times |
+
+A new list now reaches etcd within 0.2 s, where it did at once. If the keeper alone is killed, etcd keeps its last list until it is restarted.
+
 ## What is left
 
-etcd reads its file at each handshake, and `an_older_list_lets_no_revoked_key_back_into_etcd` is expected to fail. A controller cannot put the newer list back, since the file belongs to another user and often to another machine.
-Nor can status warn of it: etcd does not show its list, and only the holder of a revoked key could test it. It would take a further service beside each member, which guards the file. That has not been built.
-A role also knows nothing of a list that was copied in and replaced while it was down.
+A role knows nothing of a list that was copied in and replaced while it was down.

@@ -28,6 +28,9 @@ Half of the guide copied files, made users and wrote udev rules. A package now d
 - **A file, and not a token that is traded for credentials.** A token would need the authority's key on a machine that is always reachable, and it is meant to be on none.
 - **debhelper packs a binary that cargo has built.** Debian 12's own Rust is too old for a source package. So this package could not go into Debian itself. Its maintainer's address is a placeholder.
 - **An upgrade restarts nothing,** since a tool that upgrades all machines at once would otherwise stop the cell. Purging removes, by name, only the files that `weir join` wrote.
+- **Settings are read as people write them, and packed as systemd reads them.** A byte order mark, `export`, a comment after a value and a space after a comma each have one plain meaning, so refusing them would only cost a round trip.
+  Flags are checked by the role's own parser, so the two cannot drift apart. A name within two letters of a known one is refused, and any other is passed on.
+- **Hosts to listen on are variables of their own.** Letting a later flag override the unit's was the alternative. But one machine's `CONTROLLER_FLAGS` would then have had to repeat the whole cell's.
 
 | What | How it has been run |
 |---|---|

@@ -4,6 +4,7 @@
 //! [`install`] puts a real machine into a cluster. [`commands`] parse what an operator asks of a running cluster,
 //! have [`weir_admin`] do it, and print the result.
 
+mod address;
 mod allocator;
 mod authority;
 mod commands;
@@ -128,6 +129,8 @@ enum Command {
     Controller(roles::Controller),
     /// Run the directory of a cluster of several cells
     Directory(roles::Directory),
+    /// Run etcd with the flags that Weir needs. With --credentials it is secured, and follows the revocation list
+    Etcd(roles::Etcd),
     /// Make a certificate authority, and issue, list and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
@@ -171,6 +174,11 @@ fn parse_cluster_name(name: &str) -> Result<String> {
     Ok(name.into())
 }
 
+/// Returns what was wrong, without the hints on usage.
+fn message_of(misuse: &clap::Error) -> String {
+    misuse.to_string().split("\n\n").next().unwrap_or_default().trim_start_matches("error: ").into()
+}
+
 fn long_version() -> &'static str {
     static TEXT: LazyLock<String> =
         LazyLock::new(|| format!("{} (version {VERSION})", env!("CARGO_PKG_VERSION")));
@@ -185,8 +193,7 @@ fn main() -> ExitCode {
         Err(help) if !help.use_stderr() => help.exit(),
         Err(help) if help.kind() == ErrorKind::DisplayHelpOnMissingArgumentOrSubcommand => help.exit(),
         Err(misuse) => {
-            let text = misuse.to_string();
-            let message = text.split("\n\n").next().unwrap_or_default().trim_start_matches("error: ");
+            let message = message_of(&misuse);
             let json = std::env::args_os().any(|argument| argument == "--json");
             Output { json }.fail(&refusal!(InvalidRequest, "{message} (see --help)"));
             return ExitCode::from(2);
@@ -219,7 +226,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
     let output = Output { json: cli.json };
     let host = match &cli.credentials {
         // Credentials that have expired must not stand in the way of new ones.
-        Some(directory) if !matches!(cli.command, Command::Ca(_) | Command::Join(_)) => {
+        Some(directory) if !matches!(cli.command, Command::Ca(_) | Command::Join(_) | Command::Etcd(_)) => {
             let kept = KeptLists::in_directory(cli.keep_revocations_in.as_ref().unwrap_or(directory));
             credentials::secure(&host, directory, cli.command.is_role().then_some(kept))?
         }
@@ -253,6 +260,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
             role.run(host, cli.credentials.map(|it| cli.keep_revocations_in.unwrap_or(it)), output).await
         }
         Command::Directory(role) => role.run(host, output).await,
+        Command::Etcd(etcd) => etcd.run(cli.credentials, cli.keep_revocations_in, output),
         Command::Ca(command) => command.run(output),
         Command::Join(join) => join.run(output),
         Command::Metadata(command) => command.run(&host, target(), output).await,

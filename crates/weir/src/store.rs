@@ -17,7 +17,7 @@ pub struct StoreFlags {
     #[arg(long, conflicts_with = "etcd")]
     dir: Option<PathBuf>,
     /// The members of an etcd cluster
-    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    #[arg(long, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = crate::address::of_etcd)]
     etcd: Vec<String>,
     /// The part of etcd to use [default: weir/cell0 and so on, or weir/directory]
     #[arg(long, value_name = "PREFIX")]

@@ -7,6 +7,7 @@ use weir_admin::{Client, LocalCluster};
 use weir_host::Host;
 use weir_wire::refusal;
 
+use crate::address;
 use crate::local::Manifest;
 
 /// What `--cluster` names.
@@ -21,7 +22,9 @@ impl Target {
             .filter(|text| !text.is_empty())
             .ok_or_else(|| refusal!(InvalidRequest, "which cluster? Give --cluster, or set WEIR_CLUSTER"))?;
         if text.contains(':') && !text.contains('/') {
-            Ok(Self::Controllers(text.split(',').map(|address| address.trim().into()).collect()))
+            Ok(Self::Controllers(
+                address::list(text).map_err(|why| refusal!(InvalidRequest, "--cluster: {why}"))?,
+            ))
         } else {
             Ok(Self::Directory(std::path::absolute(text)?))
         }

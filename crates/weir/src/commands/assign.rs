@@ -32,7 +32,8 @@ struct Row<'a> {
 impl Args {
     pub fn run(self, output: Output) -> Result<()> {
         let text = std::io::read_to_string(std::io::stdin()).context("cannot read standard input")?;
-        let lines = text.lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
+        let lines =
+            text.trim_start_matches('\u{feff}').lines().zip(1..).filter(|(line, _)| !line.trim().is_empty());
         let parsed = lines.map(|(line, number)| parse(line).with_context(|| format!("line {number}")));
         let (names, nodes): (Vec<_>, Vec<_>) = parsed.collect::<Result<_>>()?;
         let assigned = names.into_iter().zip(&nodes).zip(assign_cells(&nodes, self.cells)?);

@@ -11,6 +11,7 @@ use serde_json::json;
 use weir_core::{Identity, Role, is_plain_name};
 use weir_host::tls::Credentials;
 
+use super::checks;
 use super::settings::Settings;
 use crate::authority::AuthorityDirectory;
 use crate::files;
@@ -133,9 +134,9 @@ impl MakeBundle {
     pub fn run(self, output: Output) -> Result<()> {
         let Self { machine, services, ca, settings: path, rack, hosts, valid_for, out } = self;
         check_labels(&machine, rack.as_deref())?;
-        let settings =
-            fs::read_to_string(&path).with_context(|| format!("cannot read {}", path.display()))?;
-        let known = Settings::parse(&settings);
+        let saved = fs::read(&path).with_context(|| format!("cannot read {}", path.display()))?;
+        let mut known = Settings::parse(&saved).with_context(|| path.display().to_string())?;
+        checks::check(&mut known).with_context(|| path.display().to_string())?;
         for service in &services {
             for name in service.needs() {
                 ensure!(
@@ -145,6 +146,9 @@ impl MakeBundle {
                     service.name()
                 );
             }
+        }
+        if services.contains(&Service::Etcd) {
+            checks::check_is_member(&known, &machine).with_context(|| path.display().to_string())?;
         }
 
         let home = AuthorityDirectory::open(&ca)?;
@@ -160,7 +164,7 @@ impl MakeBundle {
         };
         let issued = services.iter().map(issue).collect::<Result<_>>()?;
         let out = out.unwrap_or_else(|| format!("{machine}.bundle").into());
-        let bundle = Bundle { format: FORMAT, machine, rack, settings, services: issued };
+        let bundle = Bundle { format: FORMAT, machine, rack, settings: known.text(), services: issued };
         files::replace_secret(&out, &serde_json::to_vec_pretty(&bundle)?)?;
         output.show(&json!({ "machine": bundle.machine, "services": services, "bundle": out }), || {
             format!("Made {}, which is secret. Run `weir join` with it on {}.", out.display(), bundle.machine)

@@ -89,9 +89,10 @@ impl Join {
 
     /// Returns what the machine's own file is to say.
     fn settings_for(&self, bundle: &Bundle, file: &Path) -> Result<Settings> {
-        let mut settings = match fs::read_to_string(file) {
+        let mut settings = match fs::read(file) {
             Err(error) if error.kind() == ErrorKind::NotFound => Settings::default(),
-            read => Settings::parse(&read.with_context(|| format!("cannot read {}", file.display()))?),
+            read => Settings::parse(&read.with_context(|| format!("cannot read {}", file.display()))?)
+                .with_context(|| file.display().to_string())?,
         };
         if let Some(before) = settings.get("MACHINE").filter(|&before| before != bundle.machine) {
             bail!(

@@ -4,6 +4,7 @@
 //! `deploy/systemd` expect it.
 
 mod bundle;
+mod checks;
 mod join;
 mod settings;
 

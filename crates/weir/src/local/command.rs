@@ -6,19 +6,16 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use weir_core::Labels;
-use weir_host::tls::host_name;
 
 use super::manifest::Manifest;
 use super::member::{Member, Role};
 use super::start_barrier;
-use crate::credentials;
 use crate::store::Location;
 
 /// Returns the member's command, which waits at the start barrier.
 pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
-    let weir = || std::env::current_exe().context("cannot find the weir binary");
     let mut line =
-        Line(start_barrier::command(if member.role == Role::Etcd { "etcd".into() } else { weir()? }));
+        Line(start_barrier::command(std::env::current_exe().context("cannot find the weir binary")?));
     match member.role {
         Role::Etcd => line.etcd(member, manifest),
         Role::Controller => line.controller(member, manifest),
@@ -43,6 +40,9 @@ impl Line {
         let peers: Vec<_> = members.filter_map(|peer| Some(format!("{peer}={}", peer_url(peer)?))).collect();
         // etcd refuses to start if its environment repeats one of its flags.
         self.0.env_clear().envs(std::env::var_os("PATH").map(|path| ("PATH", path)));
+        self.0.arg("etcd");
+        self.flags("credentials", manifest.credentials(member));
+        self.0.arg("--");
         self.flag("name", member.to_string());
         self.flags("data-dir", manifest.directory(member));
         self.flag("listen-client-urls", &client_url);
@@ -50,25 +50,6 @@ impl Line {
         self.flags("listen-peer-urls", peer_url(member));
         self.flags("initial-advertise-peer-urls", peer_url(member));
         self.flag("initial-cluster", peers.join(","));
-        self.0.args(weir_stores::ETCD_FLAGS);
-        if let Some(directory) = manifest.credentials(member) {
-            for side in ["", "peer-"] {
-                self.flag(
-                    &format!("{side}trusted-ca-file"),
-                    directory.join(credentials::AUTHORITY_CERTIFICATE),
-                );
-                self.flag(&format!("{side}cert-file"), directory.join(credentials::CERTIFICATE));
-                self.flag(&format!("{side}key-file"), directory.join(credentials::KEY));
-                self.0.arg(format!("--{side}client-cert-auth"));
-            }
-            for side in ["client", "peer"] {
-                self.flag(&format!("{side}-crl-file"), directory.join(credentials::REVOCATIONS));
-            }
-            // Without these, any certificate of the cluster would do, even a tenant's.
-            self.flag("client-cert-allowed-hostname", weir_tls::STORE_CLIENT);
-            self.flag("peer-cert-allowed-hostname", host_name(weir_core::Role::Etcd));
-            self.0.arg("--enable-grpc-gateway=false");
-        }
     }
 
     fn controller(&mut self, member: Member, manifest: &Manifest) {

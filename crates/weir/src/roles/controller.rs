@@ -46,7 +46,7 @@ pub struct Controller {
 }
 
 impl Controller {
-    pub async fn run(self, host: Host, kept_in: Option<PathBuf>, output: Output) -> Result<()> {
+    pub async fn run(mut self, host: Host, kept_in: Option<PathBuf>, output: Output) -> Result<()> {
         let cell = CellId(self.cell.unwrap_or(0));
         let location = self.store.location(Location::prefix_of(cell));
         let location = location.context("a controller needs a store: give --dir or --etcd")?;

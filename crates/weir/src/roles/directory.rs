@@ -9,8 +9,11 @@ use weir_observe::Dashboard;
 
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};
+use crate::address;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
+
+type Controllers = Vec<String>;
 
 #[derive(clap::Args)]
 pub struct Directory {
@@ -19,18 +22,17 @@ pub struct Directory {
     #[command(flatten)]
     store: StoreFlags,
     /// Every controller of one cell. Repeat it for each cell, in order from cell 0
-    #[arg(long = "controllers", required = true, value_name = "HOST:PORT,...")]
-    cells: Vec<String>,
+    #[arg(long = "controllers", required = true, value_name = "HOST:PORT,...", value_parser = address::list)]
+    cells: Vec<Controllers>,
 }
 
 impl Directory {
-    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+    pub async fn run(mut self, host: Host, output: Output) -> Result<()> {
         let location = self.store.location(Location::DIRECTORY_PREFIX.into());
         let location = location.context("a directory needs a store: give --dir or --etcd")?;
         self.common.check_exposure(&host, Role::Controller, &[])?;
         super::begin("directory", &self.common, output)?;
-        let cells: Vec<_> =
-            self.cells.iter().map(|cell| cell.split(',').map(String::from).collect()).collect();
+        let cells = self.cells;
         let monitor = self.common.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
         expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(cells[0].clone()));
         expiries::keep_visiting_etcd(&host, location.etcd_members());

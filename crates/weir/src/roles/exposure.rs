@@ -9,8 +9,9 @@ use weir_host::Host;
 use super::CommonFlags;
 
 impl CommonFlags {
-    /// `others` are the addresses that the role listens on besides `--listen`.
-    pub(super) fn check_exposure(&self, host: &Host, role: Role, others: &[String]) -> Result<()> {
+    /// Settles where the role listens, and checks that. `others` are its addresses besides `--listen` and `--http`.
+    pub(super) fn check_exposure(&mut self, host: &Host, role: Role, others: &[String]) -> Result<()> {
+        self.replace_hosts();
         // HTTP has a flag of its own, so that allowing insecure metrics cannot open the volumes when credentials are
         // forgotten.
         if let Some(address) = self.http.as_deref().filter(|&address| reaches_beyond_loopback(address)) {

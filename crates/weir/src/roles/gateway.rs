@@ -13,23 +13,23 @@ use weir_wire::control::Succession;
 
 use super::expiries::{self, WarningTarget};
 use super::{CommonFlags, LabelFlags, gateway_lock};
-use crate::signals;
 use crate::terminal::Output;
+use crate::{address, signals};
 
 #[derive(clap::Args)]
 pub struct Gateway {
     #[command(flatten)]
     common: CommonFlags,
     /// Every controller, in a cluster of one cell
-    #[arg(long, required_unless_present = "directory", value_delimiter = ',', value_name = "HOST:PORT,...")]
+    #[arg(long, required_unless_present = "directory", value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = address::to_connect_to)]
     controllers: Vec<String>,
     /// Every directory process, in a cluster of several cells
-    #[arg(long, conflicts_with = "controllers", value_delimiter = ',', value_name = "HOST:PORT,...")]
+    #[arg(long, conflicts_with = "controllers", value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = address::to_connect_to)]
     directory: Vec<String>,
     #[command(flatten)]
     place: LabelFlags,
     /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
-    #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH")]
+    #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH", value_parser = address::to_listen_on)]
     nbd: Vec<String>,
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
     #[arg(long, default_value = "384MiB", value_name = "SIZE")]
@@ -51,7 +51,7 @@ pub struct Gateway {
 }
 
 impl Gateway {
-    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+    pub async fn run(mut self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Gateway, &self.nbd)?;
         super::begin("gateway", &self.common, output)?;
         let succession = match &self.lock_file {

@@ -2,6 +2,7 @@
 
 mod controller;
 mod directory;
+mod etcd;
 mod expiries;
 mod exposure;
 mod gateway;
@@ -14,6 +15,7 @@ use std::net::SocketAddr;
 use anyhow::{Context, Result, ensure};
 pub use controller::Controller;
 pub use directory::Directory;
+pub use etcd::Etcd;
 pub use gateway::Gateway;
 pub use node::Node;
 use rustix::process::{Resource, Rlimit, getrlimit, setrlimit};
@@ -22,6 +24,7 @@ use weir_host::Host;
 use weir_observe::{Dashboard, Subject};
 use weir_wire::health_report::Monitor;
 
+use crate::address;
 use crate::terminal::Output;
 
 /// The flags of every role.
@@ -30,18 +33,24 @@ struct CommonFlags {
     /// Unique in the cluster, and the same after a restart
     #[arg(long)]
     name: String,
-    /// Where to listen for the rest of the cluster
-    #[arg(long, value_name = "HOST:PORT")]
+    /// Where to listen for the rest of the cluster. [::] is every address, of IPv4 too
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::to_listen_on)]
     listen: String,
+    /// Takes the place of the host in --listen, which the package's units fix
+    #[arg(long, env = "WEIR_LISTEN_HOST", hide_short_help = true, value_name = "HOST", value_parser = address::host)]
+    listen_host: Option<String>,
     /// Where the rest of the cluster reaches this process [default: --listen]
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::to_connect_to)]
     advertise: Option<String>,
     // It gains probes, metrics and the dashboard, for under 1 MiB on an idle node. The gain has not been measured. It
     // is off because it opens a port that asks nobody who they are. Give it wherever the process is monitored. See
     // journal/monitoring.md.
     /// Where to serve /alive, /ready and /metrics, and on a controller or directory the dashboard
-    #[arg(long, value_name = "HOST:PORT")]
+    #[arg(long, value_name = "HOST:PORT", value_parser = address::to_listen_on)]
     http: Option<String>,
+    /// Takes the place of the host in --http, which the package's units fix
+    #[arg(long, env = "WEIR_HTTP_HOST", hide_short_help = true, value_name = "HOST", value_parser = address::host)]
+    http_host: Option<String>,
     // It saves making an authority, and the 7 to 12% of the op/s that TLS cost at 4 KiB. It is off because anybody on
     // the network can then read or destroy every volume. Turn it on only where all of them are trusted. See
     // journal/security.md.
@@ -52,11 +61,23 @@ struct CommonFlags {
     // the network can then read them too. Turn it on where that network may know the cluster's state. See
     // journal/security.md.
     /// Serve --http beyond loopback. It is read-only, but has no TLS and asks nobody who they are
-    #[arg(long)]
+    #[arg(long, env = "WEIR_INSECURE_HTTP")]
     insecure_http: bool,
 }
 
 impl CommonFlags {
+    fn replace_hosts(&mut self) {
+        for (address, host) in
+            [(Some(&mut self.listen), &self.listen_host), (self.http.as_mut(), &self.http_host)]
+        {
+            if let (Some(address), Some(host)) = (address, host)
+                && let Some(colon) = address.rfind(':')
+            {
+                address.replace_range(..colon, host);
+            }
+        }
+    }
+
     fn advertised(&self) -> Result<String> {
         let address = self.advertise.as_ref().unwrap_or(&self.listen);
         let vague = address.parse().is_ok_and(|at: SocketAddr| at.ip().is_unspecified() || at.port() == 0);

@@ -18,8 +18,8 @@ use weir_observe::Dashboard;
 use super::expiries::{self, WarningTarget};
 use super::{CommonFlags, LabelFlags};
 use crate::files;
-use crate::signals;
 use crate::terminal::Output;
+use crate::{address, signals};
 
 #[derive(clap::Args)]
 #[group(id = "role", args = ["controllers"])]
@@ -27,7 +27,7 @@ pub struct Node {
     #[command(flatten)]
     common: CommonFlags,
     /// Every controller of the cell
-    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...")]
+    #[arg(long, required = true, value_delimiter = ',', value_name = "HOST:PORT,...", value_parser = address::to_connect_to)]
     controllers: Vec<String>,
     #[command(flatten)]
     place: LabelFlags,
@@ -107,7 +107,7 @@ impl FromStr for DiskFlag {
 }
 
 impl Node {
-    pub async fn run(self, host: Host, output: Output) -> Result<()> {
+    pub async fn run(mut self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Node, &[])?;
         let disks = self.disks()?;
         super::begin("node", &self.common, output)?;

@@ -147,6 +147,9 @@ impl Site {
         let mut settings: BTreeMap<_, _> =
             assignments.map(|(name, value)| (name.to_owned(), on_loopback(value))).collect();
         settings.extend([("MACHINE".into(), self.address(machine)), ("RACK".into(), String::new())]);
+        settings
+            .extend(["WEIR_LISTEN_HOST", "WEIR_HTTP_HOST"].map(|name| (name.into(), self.address(machine))));
+        settings.extend([("NODE_FLAGS".into(), String::new()), ("PATH".into(), "/usr/bin".into())]);
         if let Some([first, second, flash]) = self.disks.get(machine) {
             settings.insert("SLOW_DISKS".into(), format!("{},{}", first.path, second.path));
             settings.insert("FLASH_DISKS".into(), flash.path.clone());
@@ -165,12 +168,12 @@ impl Site {
             .replace("/usr/bin/weir", env!("CARGO_BIN_EXE_weir"))
             // systemd makes one argument of this even if it is empty.
             .replace("${RACK}", "\"${RACK}\"")
-            .replace("0.0.0.0", &address)
-            .replace("127.0.0.1", &address);
+            .replace("127.0.0.1:10809", &format!("{address}:10809"));
         fs::create_dir_all(self.cluster.path("cluster/logs")).unwrap();
+        fs::create_dir_all(format!("{root}/var/lib/weir-{role}")).unwrap();
         let log = File::create(self.cluster.path(&format!("cluster/logs/{machine}-{role}.log"))).unwrap();
         let mut shell = Command::new("sh");
-        shell.arg("-uc").arg(format!("exec {line}")).env_clear().envs(self.settings(machine));
+        shell.arg("-fuc").arg(format!("exec {line}")).env_clear().envs(self.settings(machine));
         self.running
             .insert((machine, role), shell.stdout(log.try_clone().unwrap()).stderr(log).spawn().unwrap());
     }

@@ -18,6 +18,12 @@ pub fn revoke(cluster: &Cluster, words: &str) -> Command {
 pub fn hand_list_to(cluster: &Cluster, holder: &str) {
     let home = cluster.path("cluster/tls");
     fs::copy(home.join("ca/ca-crl.pem"), home.join(holder).join("ca-crl.pem")).unwrap();
+    if holder.starts_with('e') {
+        let list = pem::parse(list_of(cluster, "ca")).unwrap();
+        eventually("etcd has the list", || {
+            fs::read(home.join(holder).join("kept-crl.der")).unwrap() == list.contents()
+        });
+    }
 }
 
 pub fn await_log(cluster: &Cluster, process: &str, words: &str) {
@@ -171,9 +177,7 @@ fn a_role_remembers_what_any_list_has_revoked_even_once_the_file_is_gone() {
     }
 }
 
-// S7: etcd reads the file at each handshake, and keeps nothing to compare it with.
 #[test]
-#[should_panic(expected = "the revoked key gets into etcd again")]
 fn an_older_list_lets_no_revoked_key_back_into_etcd() {
     let cluster = secured("metadata = \"etcd\"");
     let (eve, older) = (cluster.issue("operator", "eve"), list_of(&cluster, "e0"));
@@ -181,7 +185,11 @@ fn an_older_list_lets_no_revoked_key_back_into_etcd() {
     hand_list_to(&cluster, "e0");
     assert!(!etcd_lets_in(&cluster, Some(&eve)));
     fs::write(cluster.path("cluster/tls/e0/ca-crl.pem"), older).unwrap();
+    await_log(&cluster, "e0", "keeping the old revocation list");
     assert!(!etcd_lets_in(&cluster, Some(&eve)), "the revoked key gets into etcd again");
+    cluster.run("restart e0");
+    assert!(etcd_lets_in(&cluster, Some(&cluster.issue("operator", "ada"))));
+    assert!(!etcd_lets_in(&cluster, Some(&eve)), "the revoked key gets in after a restart");
 }
 
 #[test]
