@@ -54,13 +54,14 @@ test-python:
 	$(PYTHON_TOOLS)/ruff check
 	$(PYTHON_TOOLS)/mypy $$($(PYTHON_TOOLS)/ruff check --show-files)
 	$(PYTHON_TOOLS)/python audit/audit selftest
+	scripts/check-links .
 
 # Leaves out the tests with real processes, the models, the random seeds, and the slowest of the others.
 quick:
 	cargo test --workspace --exclude weir --exclude weir-model --locked --no-fail-fast --tests -- \
 	  $$(sed 's/^/--skip /' scripts/slow-tests.txt)
 
-# Writes the samples of this version's messages and formats. See docs/changing-formats.md first.
+# Writes the samples of this version's messages and formats. See docs/design/changing-formats.md first.
 samples:
 	WEIR_WRITE_SAMPLES=1 cargo test --quiet --workspace --lib -- formats_match_their_samples the_reference_page_lists
 

@@ -26,7 +26,7 @@ written since the gateway last looked. That is both stricter and less code: no r
 
 The 98 blocks were first written off as unavoidable, since the hang-up itself was late. But a late hang-up follows a silence, and comes
 within a retransmission of its data, so waiting 250 ms catches it. That also covers a client that returns to the same gateway, on any
-volume. [The rules, and what is left](../docs/abandoned-writes.md).
+volume. [The rules, and what is left](../docs/design/abandoned-writes.md).
 
 Each of the four rules was taken out in turn, and a scenario failed for each.
 

@@ -5,7 +5,7 @@ Independent audits therefore listed the promises, and tried to break them on rea
 This entry records each audit, the commit that it ran on, and what it found.
 
 **Problem.** Every test had been written by an author of the code that it tests. An independent audit listed
-[the promises](../docs/promises.md), and tried to break them with a checker that shares no code with Weir.
+[the promises](../docs/reference/promises.md), and tried to break them with a checker that shares no code with Weir.
 
 ## On one machine
 
@@ -252,7 +252,7 @@ Both were found by reading 38d8eec, and shown in the simulator.
 1. **A rollback can still cut a lease short, if most nodes were away as the gateway renewed.** "All domains that are up" may then be one or two, which a new term goes without.
    The witness need not be away afterwards, as the docs had it, only be heard a little after the others. With one witness among four nodes there were stale reads in 16 of 60 seeds,
    or in 1 if the controller stayed down for 3 s. Among seven nodes it was 3 of 60 with one witness, 1 with two, and none with three.
-   **Since narrowed** ([not closed](#repeated-at-56a8218)): no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/control-plane.md#detecting-a-rollback),
+   **Since narrowed** ([not closed](#repeated-at-56a8218)): no inherited lease ends in a term's first half second, and all those seeds pass. One that is slower is a [stated limit](../docs/design/control-plane.md#detecting-a-rollback),
    since that again takes a heartbeat's time for a heartbeat, and can add as much to the slowest failover. To ask for half of all nodes would stop reads when two large racks of four are down.
 2. **With every node's file system full, a gateway that had been silent never read again,** in 20 of 20 seeds. Such nodes serve reads but are not up, so there was no witness
    and its leases stayed at zero. **Fixed:** if no node is up, those that answer count.
@@ -352,7 +352,7 @@ On earlier builds it had found four things, all since fixed:
 
 Its checker at first took any acknowledged change by a new connection as the end of the old one's writes, and flagged 73 reads. In the three that were traced, that change was a zeroing of holes
 elsewhere, which logs nothing. The checker now waits for a logged write, or zeroes the very bytes. An independent review called that weaker than the document, so
-[the document](../docs/one-writer.md#connections) now states the case. Making such a zeroing wait for the log would close it.
+[the document](../docs/design/one-writer.md#connections) now states the case. Making such a zeroing wait for the log would close it.
 
 Three checks failed on speed or time: `encode-race` and `garbage-and-loss` on eight-core VMs, and one fill that had not reached a lasting refusal within 100 s, which has not been traced.
 It did not cover TLS, several cells, a slow or rolled-back store, clocks, packet loss, torn sectors, or links between separate machines.

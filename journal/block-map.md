@@ -36,7 +36,7 @@ then saves nothing. A large fragmented volume stores nearly a leaf for each writ
 
 ## Misses and replay
 
-On 1 TiB volumes, on a very busy machine ([`docs/scale.md`](../docs/scale.md)). Medians of a 4 KiB read:
+On 1 TiB volumes, on a very busy machine ([`docs/reference/scale.md`](../docs/reference/scale.md)). Medians of a 4 KiB read:
 
 | From | Nothing missing | The leaf | The leaf and its index page |
 |---|---|---|---|

@@ -33,7 +33,7 @@ These ran on 836052b6.
 | Seven nodes lose four, one after another, and the store is erased about when each repair begins | Writes went on down to four nodes, and reads with three |
 | Migrations that are aborted, repeated, completed or left, with restarts and erased stores between the steps | 130 s |
 
-Five nodes do wait after a blackout if the store and two copies are gone, as [the quorums](../docs/recorders.md) say. A few flipped bits are enough to lose a copy, and
+Five nodes do wait after a blackout if the store and two copies are gone, as [the quorums](../docs/design/recorders.md) say. A few flipped bits are enough to lose a copy, and
 `metadata recover` then says to start nodes that are running. After such a loss, `node forget` and `disk remove` answer that there is no such node until the store has been recovered.
 
 None of these trials had standby controllers or more than one etcd member. Blackouts killed processes, and dropped no unsynced writes.

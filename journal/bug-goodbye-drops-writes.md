@@ -6,7 +6,7 @@
 draw that conclusion for itself, so fewer writes could be dropped too, if the reader had not reached the goodbye yet.
 
 **The fix.** Only the connection's reader decides that a client has hung up (`gateway/front/nbd/goodbye`). While it waits for room, it notices a closed end,
-reads what is left in the socket, and goes on if a goodbye is among those requests. No [late write](../docs/abandoned-writes.md) depends on how soon a hang-up is seen.
+reads what is left in the socket, and goes on if a goodbye is among those requests. No [late write](../docs/design/abandoned-writes.md) depends on how soon a hang-up is seen.
 
 **Test.** `all_writes_before_a_goodbye_are_carried_out_however_many_there_are`.
 

@@ -8,7 +8,7 @@ The simulator's seeds excused a late write from any connection that had been cut
 
 **The fix.** Through the plain URI, a write is refused if another connection has written its bytes since its own was opened, and the connection is closed. The handshake learns the owner's
 write sequence, and the owner keeps the last writer of each range. Clients that overwrite each other's blocks get an attachment each, with one writer at a time among its connections.
-[The rules](../docs/abandoned-writes.md). The liveness check, the backlogs and the kept places are gone.
+[The rules](../docs/design/abandoned-writes.md). The liveness check, the backlogs and the kept places are gone.
 
 **The tests.** The first four in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/writers/late_writes.rs), the last four in [`sharing.rs`](../crates/testing/sim/tests/scenarios/writers/sharing.rs),
 `moves_between_threads_cost_the_plain_uri_no_connection_and_forget_no_write`, and `two_qemus_overwrite_each_other_s_blocks_through_attachments_until_one_is_detached`.

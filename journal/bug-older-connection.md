@@ -6,7 +6,7 @@ The abandoned write arrived, made its connection the writer, and replaced the ac
 **The cause.** The controller refused only a connection that was older than the writer. A newer one kept its right to take over for ever, since it looks just like the target of a migration.
 
 **The fix.** A connection takes over only if no other has written since it was opened. Its handshake tells the owner, whose writer must
-claim again before its next write. Each claim is recorded, and shuts out all other connections so far. [The rule](../docs/one-writer.md#how-weir-knows).
+claim again before its next write. Each claim is recorded, and shuts out all other connections so far. [The rule](../docs/design/one-writer.md#how-weir-knows).
 
 **The tests.** The two that begin `a_first_write` in [`late_writes.rs`](../crates/testing/sim/tests/scenarios/writers/late_writes.rs), and in [`one_writer.rs`](../crates/testing/sim/tests/scenarios/writers/one_writer.rs)
 `the_death_of_a_writer_s_gateway_does_not_hide_whether_it_wrote_after_a_connection_was_opened` and its two neighbours. The seeds' clients go back to older connections.

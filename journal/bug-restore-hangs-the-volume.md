@@ -21,7 +21,7 @@ and switches each extent that cannot be read to its stripe (`controller/state/fo
 - An extent that is open in the backup is switched only after `accept-loss`, since [a takeover may have moved its tail](bug-restore-serves-old-bytes.md#a-tail-that-a-takeover-has-moved).
 - `weir metadata finish-restore` spares such pieces for as long as their extent may need them.
 
-The tests are in [`found_stripes.rs`](../crates/testing/sim/tests/scenarios/metadata/found_stripes.rs). The older tests of a loss now clean their extents, since encoding no longer loses them.
+The tests are in `found_stripes.rs`. The older tests of a loss now clean their extents, since encoding no longer loses them.
 
 **What it cost.** Version 9 has a new call, a new field in `SealAndDelete`, and up to 18 more bytes in a piece's record. An encoding can cost each of its nodes one more commit, and a node keeps about 20 more bytes of memory for each piece.
 

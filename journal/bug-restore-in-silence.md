@@ -28,7 +28,7 @@ That is about 900 lines of product code. An extent that has been encoded since t
 
 ## With recorders
 
-A restored store now catches up from the [recorders](../docs/recorders.md), so the doubt is only the last resort. With the doubt alone, the checker's run gave no wrong answer,
+A restored store now catches up from the [recorders](../docs/design/recorders.md), so the doubt is only the last resort. With the doubt alone, the checker's run gave no wrong answer,
 and no block at all. After `accept-loss` for the six busy volumes, 11.5% of all blocks were older bytes.
 
 ## Wrong turns

@@ -56,7 +56,7 @@ It also found that a node could [fill the others](#a-node-could-fill-the-others)
 
 **How it showed.** A node changed a slot and put its checksum right. Gateways served it to the guest, and a repair or a move copied it to an honest node.
 
-**Fix.** With credentials, the controller gives each new extent a random key, and gateways [sign its slots](../docs/formats/volume.md#signatures). The key is in the extent's record, so snapshots, clones, backups
+**Fix.** With credentials, the controller gives each new extent a random key, and gateways [sign its slots](../docs/reference/formats/volume.md#signatures). The key is in the extent's record, so snapshots, clones, backups
 and restores carry it with no further rule, and an extent is either signed throughout or not at all. A gateway that meets a false slot asks every piece, and tries every way to make the slot from their answers (`gateway/fetch/signed`).
 
 A node writes the bitmap of a squeezed extent, and a false one made reads fail. So the controller signs the bitmap in the extent's record, and a false one is read around too.
@@ -70,7 +70,7 @@ or a liar's slots would pass for its own.
 **Cost.** Each extent takes 32 bytes more of a controller's memory. With credentials there are also:
 
 - 18 bytes in each record and 16 in each owner's table, and about 9 more for a squeezed extent.
-- An HMAC-SHA256, a copy and a second checksum for each slot that a gateway reads or writes. With the other fixes of that time, it [cost](../docs/performance.md#with-credentials) 11% of large reads, and perhaps 14% of small requests.
+- An HMAC-SHA256, a copy and a second checksum for each slot that a gateway reads or writes. With the other fixes of that time, it [cost](../docs/reference/performance.md#with-credentials) 11% of large reads, and perhaps 14% of small requests.
 - A replay reads whole slots from the first to the last partial block of each 2 MiB, so a takeover after many unaligned writes is slower.
 - A repair moves 3 pieces instead of 2 with three copies, and 6 instead of 5 under 4+2. The bound and the pace count that. A move reads k + 1 pieces instead of one.
 - An extent whose pieces disagree is not repaired until [a gateway has found the false one](bug-false-piece-believed.md), even if the cause is a fault and not a lie.

@@ -4,7 +4,7 @@ One controller cannot hold the extents of 1,000 nodes, and one failure should no
 A large cluster is therefore several cells, and a directory that records each call whole before it carries it out.
 The directory is not on the I/O path, and can be rebuilt from the cells.
 
-[`docs/scale.md`](../docs/scale.md) has the figures. One controller served 1,024 nodes on a tenth of a core, so
+[`docs/reference/scale.md`](../docs/reference/scale.md) has the figures. One controller served 1,024 nodes on a tenth of a core, so
 heartbeats were the wrong worry. Cells are needed for the number of extents, and to bound what one failure reaches.
 
 ## One name, two stores

@@ -2,7 +2,7 @@
 
 Each round's measurements were once kept in the documents, where they hid what is true now.
 These are the runs of the main job, of the comparisons with Ceph and the baseline, and of other loads, up to 4debd44.
-Most are from nodes that the page cache served, so they cannot be compared with [today's figures](../docs/performance.md).
+Most are from nodes that the page cache served, so they cannot be compared with [today's figures](../docs/reference/performance.md).
 
 ## Just after the node was rebuilt for direct I/O
 

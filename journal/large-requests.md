@@ -99,7 +99,7 @@ measured in one or two runs each, often beside builds:
    and 1 MiB 2,210 to 4,970. Sends of 256 KiB were worse than whole ones under BBR, at 1,550 to 2,320.
 
 Handing off a read showed a flaw: a connection took any pending read to mean that its socket was empty, and so that its
-[backlog](../docs/abandoned-writes.md) had been taken in. A read that had used up its ration already broke that.
+[backlog](../docs/design/abandoned-writes.md) had been taken in. A read that had used up its ration already broke that.
 
 ### What failed
 

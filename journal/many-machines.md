@@ -205,7 +205,7 @@ last summary is cut now, the four seeds pass with that too, and a unit test pins
 
 ## 64 machines, after the node was rebuilt
 
-On 531475d. [The figures](../docs/scale.md#harrowgate-on-64-machines) are far worse than any above. The load was the same, but the generator was unchanged this time: each machine ran one copy of it for each
+On 531475d. [The figures](../docs/reference/scale.md#harrowgate-on-64-machines) are far worse than any above. The load was the same, but the generator was unchanged this time: each machine ran one copy of it for each
 band of volumes whose rates lay within a factor of three. Controllers and etcd had their own VMs.
 
 - **The busiest volumes decided it.** Seven machines each had one volume of about 12,000 op/s beside a 48 TB node. With 3 copies, 84 to 100% of their reads were slow. Such a volume has one connection

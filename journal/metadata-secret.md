@@ -2,7 +2,7 @@
 
 ## The problem
 
-The [recorders](../docs/recorders.md) hold every record, and two things in those must not reach a node: an extent's key, with which it could sign false slots,
+The [recorders](../docs/design/recorders.md) hold every record, and two things in those must not reach a node: an extent's key, with which it could sign false slots,
 and an attachment's token. A node must also be unable to forge a copy, since a copy that looks newer replaces the store.
 So the controllers need a secret which outlives etcd. The controllers of a deployed cluster share nothing but etcd.
 

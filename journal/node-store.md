@@ -4,7 +4,7 @@ The old store relied on the page cache, rewrote sectors in place, and kept its o
 The new one writes whole pages directly, commits to a segmented journal that it compacts, and keeps each spindle's table on that spindle.
 It writes a lone 4 KiB append to flash about three times over, and a 48 TB node serves 1 s after a crash.
 
-The format is in [docs/formats/node.md](../docs/formats/node.md). This entry replaces [the earlier layout](node-disk-layout.md). Options without
+The format is in [docs/reference/formats/node.md](../docs/reference/formats/node.md). This entry replaces [the earlier layout](node-disk-layout.md). Options without
 numbers were rejected on paper, and not built.
 
 ## Slots of 4,112 bytes on pages of 4,096

@@ -8,13 +8,13 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
 | M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/metadata/wrong_store.rs) |
-| M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | [`the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted`](../crates/testing/sim/tests/scenarios/metadata/found_stripes.rs) |
+| M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | `the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted` |
 | P65 | Only a summary says where the pages of the map are, and only a bitmap says which slots a squeezed extent has. See [the rest](lost-slots.md#what-is-left). | [`a_lost_summary_of_a_closed_volume_costs_no_block`](../crates/testing/sim/tests/scenarios/redundancy/lost_slots.rs), [`a_lost_bitmap_does_not_stop_the_repair_of_a_squeezed_extent`](../crates/testing/sim/tests/scenarios/redundancy/lost_slots.rs) |
 | P49 | What is left of it: an empty extent looks like one that has been deleted, unless nodes vouch for it. They cannot after any deletion of a piece that they had, and speak only for the last restore. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | and 4 more there |
 | P49 | After a restore, restarted nodes [are believed only all together](bug-restore-serves-old-bytes.md#the-same-for-a-log-that-is-not-empty), since the others may have been rolled back. | [`trying_an_older_backup_does_not_wait_for_a_missing_copy_of_a_log_after_a_blackout`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
 | P49 | The cleaner deletes extents that a backup names, and nodes know of no backups. See [the rest](bug-restore-serves-old-bytes.md#what-is-left-of-p49). | [`a_volume_of_small_extents_that_was_last_written_just_before_the_backup_is_read_after_the_restore`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
 | P49 | A deletion [leaves extents open](bug-restore-serves-old-bytes.md#a-volume-that-was-deleted-just-before-an-orderly-stop) that an orderly stop does not seal. | [`restores_need_no_acceptance_for_a_volume_that_was_deleted_just_before_an_orderly_stop`](../crates/testing/sim/tests/scenarios/metadata/restores.rs) |
-| P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | [`a_second_node_on_a_new_file_system_takes_data_unasked`](../crates/testing/sim/tests/scenarios/disks/unmounted_nodes.rs) |
+| P25 | The fix for L3 lets one failure domain at a time use a new file system unasked. [Its entry](bug-late-disks.md#nodes-on-other-file-systems) shows why the data and this cannot both be kept. | `a_second_node_on_a_new_file_system_takes_data_unasked` |
 | P14 | What is left of it: appends that are in flight when a link turns slow [are abandoned once](bug-repeated-appends.md). | [`a_gateway_with_a_slow_link_does_not_waste_its_first_appends`](../crates/testing/sim/tests/scenarios/slowness/overload.rs) |
 | P20 | What is left of it: a loss can take the room that is kept for trims of shared blocks, and they could then have only that of overwrites, or the headroom. See [the rest](bug-trims-of-shared-blocks.md#what-is-left). | [`a_full_cell_takes_trims_of_shared_blocks_after_a_loss_that_leaves_it_little_but_its_headroom`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | P20 | The fix for L3 writes nothing to a disk that the next start would not find, so [it is no room](bug-last-spindle.md#writes-were-refused-while-paths-were-away-for-seconds). | [`writes_wait_for_the_headroom_of_spindles_whose_paths_are_away_for_minutes`](../crates/testing/sim/tests/scenarios/disks/single_disks.rs) |

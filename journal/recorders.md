@@ -17,7 +17,7 @@ None but the last was built.
 | Commit on the nodes, and drop etcd | It deletes the most. But a fault in new consensus code would then lose data by itself, and every cell would have to be moved |
 | **Commit in etcd, and then ship to a few nodes** | A fault in the new code loses nothing unless etcd is lost too. Two histories can fork, so it needs ballots and a joint change of members all the same |
 
-[The design page](../docs/recorders.md) has the rules.
+[The design page](../docs/design/recorders.md) has the rules.
 
 ## Smaller choices
 

@@ -48,7 +48,7 @@ otherwise. The pieces there are small, so 1.3 s was enough to rebuild them all, 
 
 Fewer jobs at once had been tried, and broke the bound when the spindles were saturated. Spacing each node's jobs would break it when one empty node
 is the target of most. So starts are spaced over the whole cell, as if each job took 0.2 s. That binds only when jobs are quick, and the most that it can
-add is a term of [the bound](../docs/repair.md#the-bound). It adds 6 to 9 s to the bounds of the scaled-down clusters.
+add is a term of [the bound](../docs/design/repair.md#the-bound). It adds 6 to 9 s to the bounds of the scaled-down clusters.
 
 ## Nothing else may hold up a repair
 

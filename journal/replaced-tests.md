@@ -42,9 +42,9 @@ Of 64 whose text changed, about half only follow a new field or argument, or ass
 | The fuzzer lets a second restore fail if a counter was forged near its limit | Sound: that refusal is [a fix](bug-fencing-token-overflow.md) |
 | `the_pieces_of_nodes_that_go_or_come_together_are_visited_in_slices`, which is newer than 6ad5a2e, allows status 5% since that samples | **Weaker**, and the price of [a leader that is not deposed](bug-long-steps.md). It now wants the exact figure once the visit is over, and a new test wants it at once in a small cell |
 | The simulated guests accept ENOSPC for some trims | **Weaker.** See [trims of shared blocks](bug-trims-of-shared-blocks.md). The other case is a cell with fewer failure domains left than copies, where a trim used to hang |
-| The history checker no longer excuses a late write whose hang-up was held up | Stricter, but for attachments that accept late writes: see [the rules](../docs/abandoned-writes.md) |
+| The history checker no longer excuses a late write whose hang-up was held up | Stricter, but for attachments that accept late writes: see [the rules](../docs/design/abandoned-writes.md) |
 | `a_dead_nodes_blocks_that_were_read_only_once_come_back_to_flash_too_if_it_has_room` has a heat that does not halve, and three seeds instead of one | It passed by luck. The counts are halved in turn, once a minute, so one of its single reads could be forgotten before the node died. It still fails if only hot blocks are rewarmed |
-| The seeds' trial write to a shared volume comes back to its attachment, instead of making a new one for each try | It has the same 15 s. Seeds 82000504 and 82100257 starved it: a turn is [kept for an attachment](../docs/abandoned-writes.md#which-uri-to-use-for-a-shared-volume), so each try gave up its turn, and then waited for that to lapse |
+| The seeds' trial write to a shared volume comes back to its attachment, instead of making a new one for each try | It has the same 15 s. Seeds 82000504 and 82100257 starved it: a turn is [kept for an attachment](../docs/design/abandoned-writes.md#which-uri-to-use-for-a-shared-volume), so each try gave up its turn, and then waited for that to lapse |
 
 ## Tests that the later fixes for disks and witnesses changed
 

@@ -30,4 +30,4 @@ wait too. So it lasts five minutes: a machine boots in that time, and guests wai
 *and* the absence of all its copies. Nodes that are given no pieces, being drained or in maintenance, are not waited for.
 
 Waiting for nodes that were lost before the term began would close the last gap, but two dead nodes that nobody had
-forgotten would then stop every attachment after each failover. [The docs](../docs/control-plane.md#detecting-a-rollback) state what is left.
+forgotten would then stop every attachment after each failover. [The docs](../docs/design/control-plane.md#detecting-a-rollback) state what is left.

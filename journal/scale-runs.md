@@ -2,7 +2,7 @@
 
 Scaled-down tests hide the amount of metadata at true size, and the number of machines.
 These are the figures of every run at true size and on many machines, most of them from builds before the node was rebuilt for direct I/O.
-[many-machines](many-machines.md) says how they were taken, and [docs/scale.md](../docs/scale.md) what holds now.
+[many-machines](many-machines.md) says how they were taken, and [docs/reference/scale.md](../docs/reference/scale.md) what holds now.
 
 ## Metadata at true size
 
@@ -130,7 +130,7 @@ No answer was wrong, no request failed, no extent had two pieces on one machine,
 
 ### Once more, with a dead link and a dead controller
 
-A build with that change and with [the jury](../docs/control-plane.md#before-weir-upgrade-finish), on 64 other VMs. One cluster took the same three cuts, at the same times. Then its active controller was killed, and left dead.
+A build with that change and with [the jury](../docs/design/control-plane.md#before-weir-upgrade-finish), on 64 other VMs. One cluster took the same three cuts, at the same times. Then its active controller was killed, and left dead.
 Last, the first machine's processes were frozen for 35 s, and a second into that the link between two other 48 TB machines was cut for as long. **Each row is one run at 300,000 op/s.**
 
 | Fault, and what that gateway carried | Reads over 10 ms (p99) before | From the fault | After that | Longest stall | The same, for that gateway's clients | Whole again | Stated bound | Cores | The echo's p99 |
@@ -258,6 +258,6 @@ No request failed, and none of 47,000 extents had two pieces on one machine, or 
 4. **Uniform random writes over a large map.** Each costs a page read, and nearly half a slot of checkpoint. The gateway
    spent about 50 µs on such a read, and 90 to 210 µs on such a write with its cleaning. See [the block map](block-map.md).
 5. **Sessions.** A gateway renews 2.5 times a second in each cell that it is in. It closes idle connections, and leaves a cell that its guests have left. But unless the
-   operator [keeps gateways to one cell](../docs/cells.md#keeping-each-gateway-to-one-cell), one with many guests still talks to every node. On 250 VMs, that is what broke first.
+   operator [keeps gateways to one cell](../docs/guide/cells.md#keeping-each-gateway-to-one-cell), one with many guests still talks to every node. On 250 VMs, that is what broke first.
 6. **The directory's volume list,** which lists all of a cell's names twice for each call that creates or deletes there.
 7. **Repair on a slow network.** It is paced by spindles, not by the network. On 64 VMs, 1 to 2% of reads were slow for as long as it ran, and more on slower ones, and at true size that is hours.

@@ -25,7 +25,7 @@ the cluster, its clients and its checkers.
 
 ## What it does not check
 
-- A write left in an abandoned connection may land late where [no gateway could tell](../docs/abandoned-writes.md).
+- A write left in an abandoned connection may land late where [no gateway could tell](../docs/design/abandoned-writes.md).
 - Nothing is limited by CPU or bandwidth. A store is rolled back only in a scenario. Several cells have seeds of
   their own (`--cells`), which leave the nodes alone.
 - Extents have 16 to 256 slots, so reserves are thinner and padding weighs more than in any real cell.

@@ -2,7 +2,7 @@
 
 The worst seconds of the main job were not misses. Writes waited for the journal, used up a volume's 128 requests in flight, and its reads then waited in the client.
 Destages are now chosen when a spindle is free, compaction no longer holds up heavy flows, and quiet volumes have a queue of their own at each spindle.
-About 1.1% of reads still miss, and six in ten of those are slow. `quarter-peak` failed here on a busy machine, and then [passed on a quiet one](../docs/performance.md).
+About 1.1% of reads still miss, and six in ten of those are slow. `quarter-peak` failed here on a busy machine, and then [passed on a quiet one](../docs/reference/performance.md).
 
 All figures are single runs on a shared, busy 32-core VM, with files in memory, at real-time priority. A temporary trace logged every access to a spindle, every
 miss and every append that was held. Most runs were of two smaller jobs, with the same load for each spindle:

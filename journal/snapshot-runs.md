@@ -2,7 +2,7 @@
 
 The goals were a snapshot of 1 TiB in under 1 s with no request waiting 50 ms, cheap clones, reads within 10% at any depth, and a main job that a snapshot does not disturb.
 A snapshot took 13 to 260 ms, 1,000 clones took 0.02 s, and deep or much snapshotted volumes read within 9% in op/s.
-On this shared machine the main job failed with snapshots and without. A later build [passed both ways on a quiet one](../docs/performance.md).
+On this shared machine the main job failed with snapshots and without. A later build [passed both ways on a quiet one](../docs/reference/performance.md).
 
 All runs were on one 32-core machine that others kept at a load of 15 to 80, with the nodes' disks on tmpfs. So single latencies are noisy, and we compare in turn.
 Unless it says otherwise, a cluster had seven unthrottled nodes and two gateways on 8 cores, and the load was fio's `nbd` engine.

@@ -1,4 +1,4 @@
-# Alerts for a job named "weir" that scrapes every process. See docs/monitoring.md.
+# Alerts for a job named "weir" that scrapes every process. See docs/guide/monitoring.md.
 #
 # A cell's figures move to another controller at a failover. Dropping `instance` keeps an alert's clock running.
 groups:

@@ -1,6 +1,6 @@
 //! Whatever has been done to its disks, a node starts, and returns no slot but the right one.
 //!
-//! The offsets are those of `docs/formats/node.md`.
+//! The offsets are those of `docs/reference/formats/node.md`.
 #![no_main]
 
 use std::time::Duration;

@@ -1,6 +1,6 @@
 //! Whatever has been done to its copy of the metadata, a node starts, and has the last copy or says that it has none.
 //!
-//! The offsets are those of `docs/formats/node.md`.
+//! The offsets are those of `docs/reference/formats/node.md`.
 #![no_main]
 
 use arbitrary::Arbitrary;

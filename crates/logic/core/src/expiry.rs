@@ -30,7 +30,7 @@ impl Expiry {
     pub fn warning(&self, others: &str) -> String {
         let also = if others.is_empty() { String::new() } else { format!(" Also due: {others}.") };
         let remedy = match self.holder.as_str() {
-            Self::AUTHORITY => "Change the authority, as docs/security.md describes",
+            Self::AUTHORITY => "Change the authority, as docs/guide/security.md describes",
             _ => {
                 "Renew with `weir ca issue --renew`, and copy the new files over the old. No process of Weir needs a restart"
             }

@@ -21,7 +21,7 @@ use weir_host::Host;
 use weir_host::tls::{Credentials, host_name};
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
-/// The flags that Weir needs on each etcd member. `docs/metadata-store.md` gives the reasons.
+/// The flags that Weir needs on each etcd member. `docs/design/metadata-store.md` gives the reasons.
 pub const ETCD_FLAGS: &[&str] = &[
     "--heartbeat-interval=50",
     "--election-timeout=1200",

@@ -1,7 +1,7 @@
 //! Mutual TLS around the host's streams, and the authority that issues its credentials.
 //!
 //! [`secure`] gives a host credentials. The roles do not change: calls and NBD ask their host whether it has
-//! any, and a host without them runs none of this code. `docs/security.md` says what is protected.
+//! any, and a host without them runs none of this code. `docs/guide/security.md` says what is protected.
 
 mod authority;
 mod certificate;

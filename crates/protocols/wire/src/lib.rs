@@ -1,7 +1,7 @@
 //! Every message that Weir's roles send to each other. This crate is the best place to start reading.
 //!
 //! [`rpc`] carries calls, and the other modules list them by who answers: [`node`] for nodes, [`forward`] for
-//! gateways, [`control`] and [`admin`] for controllers, and [`directory`] for the directory. `docs/glossary.md`
+//! gateways, [`control`] and [`admin`] for controllers, and [`directory`] for the directory. `docs/reference/glossary.md`
 //! explains the words.
 
 pub mod admin;

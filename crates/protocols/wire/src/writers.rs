@@ -1,6 +1,6 @@
 //! Which client connection may write to a volume, and what is reported about the clients.
 //!
-//! `docs/one-writer.md` has the rules. The controller enforces them, when a connection is about to write.
+//! `docs/design/one-writer.md` has the rules. The controller enforces them, when a connection is about to write.
 
 use std::fmt;
 use std::str::FromStr;

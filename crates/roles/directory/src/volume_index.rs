@@ -14,7 +14,7 @@
 //! The cells have the last word on what is `There`, so a directory that has lost its store learns it all again.
 //! Its store may also be an old one, so each term hears from every cell before it gives out a name, or from all but one
 //! if those [vouch](completeness) for the store.
-//! `docs/formats/metadata.md` has the layout.
+//! `docs/reference/formats/metadata.md` has the layout.
 
 mod cell_stores;
 mod completeness;

@@ -130,7 +130,7 @@ fn advice(version: u8) -> String {
         "A release that has version {version} could not work beside this one. Nothing in a released format may be removed, \
          reordered or given another type. To add something, {raise}make a field `Added<{newest}, T>`, or put a \
          `Gate<{newest}>` in a new call, record or last variant. Then run `make samples`. {otherwise} \
-         See docs/changing-formats.md."
+         See docs/design/changing-formats.md."
     )
 }
 

@@ -1,7 +1,7 @@
 //! A volume whose every block was written once, in random order. Any of its slots can be computed.
 //!
 //! Each extent holds 512 MiB of blocks, then its share of the leaves, then of the index pages, one to a slot.
-//! All are scattered by a permutation. One more extent holds the summary. See `docs/formats/volume.md`.
+//! All are scattered by a permutation. One more extent holds the summary. See `docs/reference/formats/volume.md`.
 
 use std::collections::BTreeMap;
 

@@ -1,4 +1,4 @@
-//! A cluster as `docs/deploying.md` builds it, on loop devices.
+//! A cluster as `docs/guide/deploying.md` builds it, on loop devices.
 //!
 //! Every process runs the command line of its unit in `deploy/systemd`, with the guide's own settings. Each machine is a
 //! loopback address and a directory. What needs a machine of its own is left out: users, udev and systemd itself.
@@ -15,7 +15,7 @@ use weir_core::size::MIB;
 
 use crate::support::{Cluster, Load, items, node, refuse, succeed};
 
-const GUIDE: &str = include_str!("../../../../docs/deploying.md");
+const GUIDE: &str = include_str!("../../../../docs/guide/deploying.md");
 /// The guide says: "Five will do for 3 copies alone."
 const STORAGE: [&str; 5] = ["s1", "s2", "s3", "s4", "s5"];
 const CONTROLLERS: usize = 3;

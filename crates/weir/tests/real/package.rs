@@ -10,7 +10,7 @@ use tempfile::TempDir;
 
 use crate::support::{refuse, succeed, unpacked};
 
-const GUIDE: &str = include_str!("../../../../docs/deploying.md");
+const GUIDE: &str = include_str!("../../../../docs/guide/deploying.md");
 /// The names, owners, times and contents of all that a machine stores.
 const LIST_DATA: &str =
     "find /srv/weir /var/lib/weir-etcd /dev/disk -printf '%p %u %m %T@\\n' -type f -exec cat {} +";
@@ -74,6 +74,9 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     root.run(&format!("apt-get install -y {old}"));
     assert_eq!(root.enabled_units(), "", "nothing runs until the machine joins");
     root.run("cd /usr/share; ls man/man1/weir-snapshot-create.1.gz bash-completion/completions/weir");
+    let check_links = concat!(env!("CARGO_MANIFEST_DIR"), "/../../scripts/check-links");
+    assert!(root.path("usr/share/doc/weir/README.md").exists());
+    succeed(Command::new(check_links).arg(root.path("usr/share/doc/weir")));
 
     root.write_settings();
     root.run("weir ca create ca; weir ca bundle s1 etcd controller node gateway --ca ca; weir ca bundle s2 node --ca ca");

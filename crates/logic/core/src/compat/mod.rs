@@ -1,4 +1,4 @@
-//! Compatibility between each release and the one before it. `docs/changing-formats.md` has the recipes.
+//! Compatibility between each release and the one before it. `docs/design/changing-formats.md` has the recipes.
 //!
 //! One number, the **version**, covers every message and every stored format. A release has the newest that it knows.
 //! A cell has a [`ClusterVersion`], which is the newest that may be used, and which only an operator raises.

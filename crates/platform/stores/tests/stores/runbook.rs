@@ -15,7 +15,7 @@ use weir_stores::EtcdStore;
 
 use crate::contract::{lead, run};
 
-const RUNBOOK: &str = include_str!("../../../../../docs/runbook.md");
+const RUNBOOK: &str = include_str!("../../../../../docs/guide/runbook.md");
 const UNIT: &str = include_str!("../../../../../deploy/systemd/weir-etcd.service");
 
 /// Every script begins with this. `$M` is the machine that it runs on.

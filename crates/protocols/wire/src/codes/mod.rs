@@ -1,7 +1,7 @@
 //! Refusals and warnings. Each has a stable code for programs, the names of what it is about, and a message for people.
 //!
 //! To add one, list it in `errors.rs` or `warnings.rs`, make it with [`refusal!`](crate::refusal) or
-//! [`warning!`](crate::warning), and run `make samples`, which writes `docs/codes.md`. That needs no new version: codes
+//! [`warning!`](crate::warning), and run `make samples`, which writes `docs/reference/codes.md`. That needs no new version: codes
 //! travel as text, and a release passes on those that it does not know.
 
 mod about;
@@ -33,7 +33,7 @@ pub trait Code: Copy + Eq + fmt::Debug + 'static {
 
     fn name(self) -> &'static str;
     fn class(self) -> Self::Class;
-    /// Returns the code's description in `docs/codes.md`.
+    /// Returns the code's description in `docs/reference/codes.md`.
     fn meaning(self) -> &'static str;
     /// Returns the fields that a class adds in JSON.
     fn facts(class: Self::Class) -> impl Serialize;

@@ -72,7 +72,7 @@ fn rows<C: Code>(class: impl Fn(C) -> String) -> String {
 fn the_reference_page_lists_every_code_and_no_other() {
     const ERRORS: &str = "## Error codes\n\n| Code | Class | Meaning |\n|---|---|---|\n";
     const WARNINGS: &str = "\n## Warning codes\n\n| Code | Meaning |\n|---|---|\n";
-    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/codes.md");
+    let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/reference/codes.md");
     let page = fs::read_to_string(path).unwrap();
     let (introduction, _) = page.split_once(ERRORS).unwrap();
     let errors = rows(|code: ErrorCode| format!(" `{}` |", json!(code.class()).as_str().unwrap()));
@@ -80,5 +80,5 @@ fn the_reference_page_lists_every_code_and_no_other() {
     if std::env::var_os("WEIR_WRITE_SAMPLES").is_some() {
         return fs::write(path, expected).unwrap();
     }
-    assert!(page == expected, "docs/codes.md does not match the code: run `make samples`");
+    assert!(page == expected, "docs/reference/codes.md does not match the code: run `make samples`");
 }

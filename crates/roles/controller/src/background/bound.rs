@@ -1,4 +1,4 @@
-//! Works out the bound, which is the time by which status promises that nothing will be degraded. `docs/repair.md`
+//! Works out the bound, which is the time by which status promises that nothing will be degraded. `docs/design/repair.md`
 //! explains each of its terms.
 
 use std::time::Duration;

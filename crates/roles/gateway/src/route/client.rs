@@ -14,7 +14,7 @@ use crate::volume::Caller;
 /// Serves a client that has been taken off one thread, given its volume's route on another.
 pub type Resume = Box<dyn FnOnce(Rc<Route>) + Send>;
 
-/// No write lands late, however late a transport learns of a hang-up (`docs/abandoned-writes.md`).
+/// No write lands late, however late a transport learns of a hang-up (`docs/design/abandoned-writes.md`).
 pub trait Client: Caller + Any {
     /// Names the client for an operator.
     fn name(&self) -> String;

@@ -1,7 +1,7 @@
 //! What must be done before the handshake of a connection that may write ends.
 //!
 //! Its client sends nothing sooner. So if the client gives up on a write, and writes again over another connection,
-//! that second write comes after all of this, however long the first is held up. `docs/abandoned-writes.md` has the
+//! that second write comes after all of this, however long the first is held up. `docs/design/abandoned-writes.md` has the
 //! argument.
 
 use std::pin::pin;

@@ -1,5 +1,5 @@
 //! Orders the writes to a shared volume, so that a write whose client has gone cannot land on what that client wrote
-//! next. `docs/abandoned-writes.md` has the argument.
+//! next. `docs/design/abandoned-writes.md` has the argument.
 //!
 //! Nothing tells when a write was sent, except that it was after its connection was opened. So a write is refused if
 //! another connection has written any of its bytes since then, unless its attachment accepts late writes. A write for an

@@ -1,4 +1,4 @@
-//! Encodes and decodes the bytes on a node's devices, as `docs/formats/node.md` describes them. It does no
+//! Encodes and decodes the bytes on a node's devices, as `docs/reference/formats/node.md` describes them. It does no
 //! I/O.
 
 pub mod copy;

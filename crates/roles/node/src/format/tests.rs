@@ -1,4 +1,4 @@
-//! Holds the format to the bytes that `docs/formats/node.md` describes.
+//! Holds the format to the bytes that `docs/reference/formats/node.md` describes.
 
 use weir_core::size::{GIB, KIB, MIB};
 use weir_core::{DiskId, PieceId, checksum, slot};

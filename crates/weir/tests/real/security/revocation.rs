@@ -206,7 +206,7 @@ fn credentials_that_are_saved_over_a_newer_list_leave_it_in_place() {
     assert!(!opens(&cluster, &red, "red"), "the revoked key gets in again");
 }
 
-/// This follows `docs/security.md`. It must make do with one list, since etcd reads no second.
+/// This follows `docs/guide/security.md`. It must make do with one list, since etcd reads no second.
 #[test]
 fn no_revoked_key_gets_into_etcd_or_a_gateway_while_the_authority_is_changed() {
     let cluster = secured("metadata = \"etcd\"");

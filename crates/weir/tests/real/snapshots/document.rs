@@ -1,4 +1,4 @@
-//! The lines of `docs/snapshots.md`, exactly as they are written there.
+//! The lines of `docs/guide/snapshots.md`, exactly as they are written there.
 
 use std::path::Path;
 use std::process::Command;
@@ -9,7 +9,7 @@ use weir_core::size::MIB;
 use super::start;
 use crate::support::{Cluster, items, succeed};
 
-const DOCUMENT: &str = include_str!("../../../../../docs/snapshots.md");
+const DOCUMENT: &str = include_str!("../../../../../docs/guide/snapshots.md");
 
 #[track_caller]
 fn run(cluster: &Cluster, script: &str) {

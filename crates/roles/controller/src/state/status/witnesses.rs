@@ -21,7 +21,7 @@ impl ControllerState {
             warnings.push(warning!(
                 StoreMustBeKept,
                 "This store had been validated before that, and may hold the only record of newer writes. \
-                 Keep it, and read docs/metadata-store.md before you put in another."
+                 Keep it, and read docs/design/metadata-store.md before you put in another."
             ));
         }
         if self.nodes.has_recorders() {

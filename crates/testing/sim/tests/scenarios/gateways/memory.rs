@@ -1,4 +1,4 @@
-//! A gateway's memory stays within the bounds of `docs/security.md`, whatever its clients do.
+//! A gateway's memory stays within the bounds of `docs/guide/security.md`, whatever its clients do.
 
 use std::num::NonZeroU64;
 use std::rc::Rc;
