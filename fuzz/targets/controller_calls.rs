@@ -53,12 +53,7 @@ fuzz_target!(|steps: Vec<Step>| {
     let extent = ExtentId { volume, number };
     let (volumes, dying) = (vec![(volume, garbage)], vec![extent]);
     let cursor = Some(Cursor { term: weir_core::Term(1), notifications: 0, nodes: 0 });
-    let attachment = Attachment {
-        id: AttachmentId(1),
-        gateway: "g".into(),
-        address: String::new(),
-        accepts_late_writes: Default::default(),
-    };
+    let attachment = Attachment::at(AttachmentId(1), "g".into(), String::new(), false);
     let holding = Holding::default();
     let commit = Commit {
         volume,
@@ -83,6 +78,7 @@ fuzz_target!(|steps: Vec<Step>| {
         }),
         model(&Renew {
             hot_extents: Default::default(),
+            portal: Default::default(),
             late_nodes: Default::default(),
             session,
             seen: None,

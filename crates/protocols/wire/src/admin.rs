@@ -49,6 +49,7 @@ crate::service! {
         480: ChangePolicy by Operator => Outcome<()>,
         417: ChangeAttachments by Operator => Outcome<Fence>,
         418: FindGateway by Operator => Answer<Option<String>>,
+        1000: FindPortal by Operator => Answer<Option<Portal>>,
         420: ThrottleNode by Operator => Outcome<()>,
         421: DrainNode by Operator => Outcome<()>,
         422: ForgetNode by Operator => Outcome<()>,
@@ -244,6 +245,22 @@ pub struct EvictClients {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct FindGateway {
     pub name: String,
+}
+
+/// Asks where a gateway serves NVMe/TCP. There is `None` unless it has a session in the cell.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindPortal {
+    pub gate: Gate<10>,
+    pub gateway: String,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Portal {
+    /// Its next renewal will say.
+    #[default]
+    Unreported,
+    Off,
+    At(String),
 }
 
 /// Changes who may write to a volume. The caller repeats the call until the reply is [`Fence::Complete`].

@@ -280,6 +280,8 @@ pub struct Renew {
     pub late_nodes: Added<10, Vec<NodeId>>,
     /// For extents with a piece on a node that has gone away, the recent reads of that piece. Each read is reported once.
     pub hot_extents: Added<10, Vec<(ExtentId, u32)>>,
+    /// Where it serves NVMe/TCP, if it does. A [`Join`] cannot say, since it is sent before the cell's version is known.
+    pub portal: Added<10, Option<String>>,
 }
 
 impl Renew {
@@ -301,6 +303,7 @@ impl Renew {
             unreached_nodes: Added::default(),
             late_nodes: Added::default(),
             hot_extents: Added::default(),
+            portal: Added::default(),
         }
     }
 }

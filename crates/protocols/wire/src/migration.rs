@@ -11,7 +11,7 @@ use crate::writers::{Attachment, Attachments, ClientList, OpenClient};
 fn may_use((gateway, client): &(String, OpenClient), attachment: Option<&Attachment>) -> bool {
     match client.attachment.get() {
         Some(&used) => used == attachment.map(|attachment| attachment.id),
-        None => attachment.is_none_or(|attachment| attachment.gateway == *gateway),
+        None => attachment.is_none_or(|attachment| attachment.rank_of(gateway).is_some()),
     }
 }
 
@@ -36,10 +36,8 @@ impl Attachments {
     /// Returns the oldest migration that has no client, if the guest is seen on another attachment.
     pub fn oldest_deserted(&self, list: &ClientList) -> Option<&Attachment> {
         let is_guest_seen = self.all().any(|attachment| list.is_any_on(attachment));
-        let oldest = self
-            .successors
-            .iter()
-            .find(|target| !list.is_any_on(target) && !list.silent_gateways.contains(&target.gateway))?;
+        let is_unheard = |target: &Attachment| target.gateways().any(|it| list.silent_gateways.contains(it));
+        let oldest = self.successors.iter().find(|target| !list.is_any_on(target) && !is_unheard(target))?;
         (is_guest_seen || self.is_source_connected(oldest, list)).then_some(oldest)
     }
 }
@@ -54,12 +52,7 @@ mod tests {
 
     /// Attachment 0 is the holder, and 1 and 2 are migrations. Each is at the gateway of its number.
     fn attachments() -> Attachments {
-        let at = |nth| Attachment {
-            id: AttachmentId(nth),
-            gateway: format!("g{nth}"),
-            address: String::new(),
-            accepts_late_writes: Added::default(),
-        };
+        let at = |nth| Attachment::at(AttachmentId(nth), format!("g{nth}"), String::new(), false);
         Attachments { holder: Some(at(0)), successors: vec![at(1), at(2)], ..Attachments::default() }
     }
 

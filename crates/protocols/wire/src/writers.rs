@@ -6,13 +6,38 @@ use std::fmt;
 use std::str::FromStr;
 use std::time::Duration;
 
+use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
+use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
 use weir_core::{FencingToken, VolumeId};
+
+use crate::{AdminError, refusal};
 
 /// Identifies an attachment. It is drawn at random, so that none is used twice, even by a store that was restored.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct AttachmentId(pub u64);
+
+impl AttachmentId {
+    const NQN_PREFIX: &str = "nqn.2027-01.weir:";
+
+    /// Names the attachment's NVMe subsystem. It holds the token, so no controller of an earlier attachment can join it.
+    pub fn nqn(self) -> String {
+        format!("{}{self}", Self::NQN_PREFIX)
+    }
+
+    /// Takes only the one spelling, since a host would take any other for a second subsystem.
+    pub fn from_nqn(nqn: &str) -> Option<Self> {
+        nqn.strip_prefix(Self::NQN_PREFIX)?.parse().ok().filter(|id: &Self| id.nqn() == nqn)
+    }
+
+    /// Identifies the attachment's NVMe namespace, and does not give the token away. It is not the volume's, because Linux
+    /// ignores a namespace whose UUID another subsystem has.
+    pub fn namespace_uuid(self) -> Uuid {
+        let hash = digest(&SHA256, self.nqn().as_bytes());
+        Uuid::new_v8(*hash.as_ref().first_chunk().expect("the hash has 32 bytes"))
+    }
+}
 
 impl fmt::Display for AttachmentId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
@@ -28,10 +53,11 @@ impl FromStr for AttachmentId {
     }
 }
 
-/// The right to write to a volume through one gateway, which an operator has given to one VM.
+/// The right to write to a volume through certain gateways, which an operator has given to one VM.
 #[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub struct Attachment {
     pub id: AttachmentId,
+    /// The gateway that clients should prefer.
     pub gateway: String,
     /// Where clients reach that gateway. It is kept only to show the attachment's URI.
     pub address: String,
@@ -39,9 +65,61 @@ pub struct Attachment {
     /// its client has given up on may land on that. One from before version 9 has no choice on record, and then only
     /// the target of a migration does.
     pub accepts_late_writes: Added<9, bool>,
+    /// The gateways that clients may use when the first fails.
+    pub standbys: Added<10, Vec<String>>,
+    /// Where its gateways served NVMe/TCP when it was made, in their order. It is kept only to be shown.
+    pub portals: Added<10, Vec<String>>,
 }
 
 impl Attachment {
+    /// A host keeps several connections to each, and every lookup carries their names.
+    pub const MAX_GATEWAYS: usize = 4;
+
+    pub fn at(id: AttachmentId, gateway: String, address: String, accepts_late_writes: bool) -> Self {
+        let (standbys, portals) = Default::default();
+        Self {
+            id,
+            gateway,
+            address,
+            accepts_late_writes: Added::always(accepts_late_writes),
+            standbys,
+            portals,
+        }
+    }
+
+    /// The preferred one comes first.
+    pub fn gateways(&self) -> impl Iterator<Item = &String> {
+        [&self.gateway].into_iter().chain(self.standbys.get().into_iter().flatten())
+    }
+
+    /// Returns the place of `gateway` among [its gateways](Self::gateways).
+    pub fn rank_of(&self, gateway: &str) -> Option<usize> {
+        self.gateways().position(|own| own == gateway)
+    }
+
+    pub fn check(&self) -> Result<(), AdminError> {
+        let count = self.gateways().count();
+        if count.max(self.portals.get().map_or(0, Vec::len)) > Self::MAX_GATEWAYS {
+            return Err(refusal!(
+                InvalidRequest,
+                "an attachment has at most {} gateways",
+                Self::MAX_GATEWAYS
+            ));
+        }
+        if let Some((_, twice)) = self.gateways().enumerate().find(|(nth, it)| self.rank_of(it) != Some(*nth))
+        {
+            return Err(refusal!(InvalidRequest, "gateway '{twice}' is named twice").gateway(twice));
+        }
+        // Its connections are then kept from overtaking each other only by the gateway that has them all.
+        if count > 1 && self.accepts_late_writes() {
+            return Err(refusal!(
+                InvalidRequest,
+                "an attachment that accepts late writes has only one gateway"
+            ));
+        }
+        Ok(())
+    }
+
     pub fn accepts_late_writes(&self) -> bool {
         self.accepts_late_writes.get() == Some(&true)
     }
@@ -102,7 +180,7 @@ impl Attachments {
                 .map_or(Ok(()), |holder| Err(WriteRefusal::Attached(holder.gateway.clone())));
         };
         match self.all().find(|attachment| attachment.id == id) {
-            Some(attachment) if attachment.gateway == gateway => Ok(()),
+            Some(attachment) if attachment.rank_of(gateway).is_some() => Ok(()),
             Some(attachment) => Err(WriteRefusal::Attached(attachment.gateway.clone())),
             None => Err(WriteRefusal::AttachmentEnded),
         }

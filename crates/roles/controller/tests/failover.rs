@@ -53,6 +53,7 @@ fn renew(session: SessionId) -> Renew {
         unreached_nodes: Default::default(),
         late_nodes: Default::default(),
         hot_extents: Default::default(),
+        portal: Default::default(),
     }
 }
 

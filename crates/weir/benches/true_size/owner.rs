@@ -56,6 +56,7 @@ impl Session {
                     unreached_nodes: Default::default(),
                     late_nodes: Default::default(),
                     hot_extents: Default::default(),
+                    portal: Default::default(),
                 };
                 let started = renewing.host.now();
                 cursor = renewing.controllers.call(&renew).await.ok().map(|renewal| renewal.cursor);

@@ -24,6 +24,26 @@ impl Cluster {
 }
 
 #[test]
+fn an_attachment_is_written_through_each_of_its_gateways_and_no_other() {
+    let cluster = Cluster::start(&spec("gateways = 3", &[128; 4]));
+    cluster.run("volume create disk --size 4MiB");
+    for (flags, why) in [
+        ("--gateway g0 --gateway g0", "named twice"),
+        ("--gateway g0 --gateway g9", "no gateway 'g9'"),
+        ("--gateway g0 --gateway g1 --accept-late-writes", "only one gateway"),
+    ] {
+        assert!(refuse(&mut cluster.command(&format!("volume attach disk {flags}"))).contains(why));
+    }
+    let export = cluster.make_attachment("disk", "--gateway g0 --gateway g1");
+    for (byte, gateway, other) in [(1, "g0", "g1"), (2, "g1", "g0")] {
+        cluster.write_block(gateway, &export, byte).unwrap();
+        assert_eq!(cluster.first_byte(other, &export), byte);
+    }
+    assert!(matches!(cluster.write_block("g2", &export, 9), Err(ClientError::Refused(_))));
+    assert_eq!(cluster.json("volume show disk")["attachment"]["standbys"][0], "g1");
+}
+
+#[test]
 fn an_attachment_that_was_ended_by_force_stays_fenced_through_a_restart_of_everything() {
     for (settings, flags) in [("", ""), ("cells = 2\ntls = true", "--cell 1 --tenant red")] {
         let cluster = Cluster::start(&spec(&format!("gateways = 2\n{settings}"), &[128; 8]));

@@ -3,14 +3,14 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Gate;
 use weir_wire::admin::{
     AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, GetStatus, VolumeReport,
 };
 use weir_wire::writers::{Attachment, AttachmentId};
 use weir_wire::{AdminError, refusal};
 
-use super::migration;
+use super::{NvmeTarget, migration};
 use crate::{Client, Named, RequestId, Result};
 
 /// This is far longer than it takes to wait out the lease of a gateway that does not answer, with a failover on top.
@@ -20,8 +20,9 @@ const BETWEEN_TRIES: Duration = Duration::from_millis(50);
 #[derive(Clone, Debug)]
 pub struct Attach {
     pub volume: Named,
-    pub gateway: String,
-    /// Where clients reach the gateway. By default it is what the gateway says.
+    /// Clients should prefer the first. Several need version 10.
+    pub gateways: Vec<String>,
+    /// Where NBD clients reach the first gateway. By default it is what the gateway says.
     pub address: Option<String>,
     pub mode: AttachMode,
     pub accepts_late_writes: bool,
@@ -37,6 +38,8 @@ pub struct Attached {
     pub uri: String,
     pub export: String,
     pub gateway: String,
+    pub standbys: Vec<String>,
+    pub nvme: Option<NvmeTarget>,
 }
 
 #[derive(Clone, Debug)]
@@ -68,11 +71,13 @@ pub struct Detached {
 
 impl Client {
     pub async fn attach(&self, request: &RequestId, attach: Attach) -> Result<Attached> {
-        let Attach { volume, gateway, address, mode, accepts_late_writes, revision } = attach;
+        let Attach { volume, gateways, address, mode, accepts_late_writes, revision } = attach;
+        let gateway =
+            gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
         let (cell, mut volume) = self.describe(&volume).await?;
         // An attachment's identifier is this plus the revision at which it is made. So a repeat finds its own, and once
         // that has ended, gets another: the URI of an attachment that has ended must never write again.
-        let base = request.number("attach", (volume.info.id, &gateway, &address, mode, accepts_late_writes));
+        let base = request.number("attach", (volume.info.id, &gateways, &address, mode, accepts_late_writes));
         let is_own = |it: &&Attachment| it.id.0.wrapping_sub(base) <= volume.attachments.revision;
         let own = volume.attachments.all().find(is_own).cloned();
         volume.attachments.revision = revision.unwrap_or(volume.attachments.revision);
@@ -81,22 +86,26 @@ impl Client {
             None => {
                 let address = match address {
                     Some(address) => address,
-                    None => self.address_of(cell, &gateway).await?,
+                    None => self.address_of(cell, gateway).await?,
                 };
+                let mut new =
+                    Attachment::at(AttachmentId(base), gateway.clone(), address, accepts_late_writes);
+                self.add_paths(cell, &mut new, &gateways[1..]).await?;
                 if mode == AttachMode::Migrate
                     && let Some(old) = migration::in_the_way(cell, &volume).await?
                 {
                     change(cell, &volume, AttachmentChange::DetachOne(Gate::ALWAYS, old)).await?;
                     volume = cell.describe_again(&volume.info).await.map_err(AdminError::in_part)?;
                 }
-                let id = AttachmentId(base.wrapping_add(volume.attachments.revision));
-                Attachment { id, gateway, address, accepts_late_writes: Added::always(accepts_late_writes) }
+                Attachment { id: AttachmentId(base.wrapping_add(volume.attachments.revision)), ..new }
             }
         };
         change(cell, &volume, AttachmentChange::Attach(attachment.clone(), mode)).await?;
         let export = attachment.export_name(&volume.info.name);
         let uri = self.nbd_uri(&attachment.address, &export);
-        Ok(Attached { id: attachment.id, uri, export, gateway: attachment.gateway })
+        let (standbys, nvme) =
+            (attachment.gateways().skip(1).cloned().collect(), NvmeTarget::of(&attachment));
+        Ok(Attached { id: attachment.id, uri, export, gateway: attachment.gateway, standbys, nvme })
     }
 
     /// Returns once the attachments that have ended can write no more.
@@ -132,7 +141,7 @@ impl Client {
     }
 
     /// A gateway joins a cell only once it needs that cell, so the other cells are asked too.
-    async fn address_of(&self, cell: &Client, gateway: &str) -> Result<String> {
+    pub(super) async fn address_of(&self, cell: &Client, gateway: &str) -> Result<String> {
         let find = FindGateway { name: gateway.into() };
         let mut address = self.nbd_address_of(gateway);
         if address.is_none() {

@@ -6,13 +6,16 @@ use weir_wire::admin::{ListClients, ListVolumes, VolumeReport};
 use weir_wire::usage::Caps;
 use weir_wire::writers;
 
+use super::NvmeTarget;
 use crate::request::as_text;
 use crate::{Client, Listing, Named, Result};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Attachment {
     pub gateway: String,
+    pub standbys: Vec<String>,
     pub uri: String,
+    pub nvme: Option<NvmeTarget>,
     pub accepts_late_writes: bool,
 }
 
@@ -75,6 +78,8 @@ impl Volume {
     fn new(client: &Client, report: VolumeReport) -> Self {
         let with_uri = |attachment: &writers::Attachment| Attachment {
             gateway: attachment.gateway.clone(),
+            standbys: attachment.gateways().skip(1).cloned().collect(),
+            nvme: NvmeTarget::of(attachment),
             accepts_late_writes: attachment.accepts_late_writes(),
             uri: client.nbd_uri(&attachment.address, &attachment.export_name(&report.info.name)),
         };

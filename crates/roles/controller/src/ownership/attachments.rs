@@ -5,7 +5,7 @@
 //! the change is complete.
 
 use weir_core::VolumeId;
-use weir_wire::admin::ChangeAttachments;
+use weir_wire::admin::{AttachmentChange, ChangeAttachments};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::writers::ChangeRefusal;
@@ -22,6 +22,9 @@ impl Volumes {
         call: &ChangeAttachments,
     ) -> Result<(), AdminError> {
         cell.check_store(cx.now)?;
+        if let AttachmentChange::Attach(new, _) = &call.change {
+            new.check()?;
+        }
         let (id, next_fencing_token) = (call.volume, self.issue_fencing_token(cx));
         let owner = self.owner_of(sessions, id);
         let record =

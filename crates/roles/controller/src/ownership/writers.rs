@@ -263,12 +263,7 @@ mod tests {
 
     fn attach_with(id: u64, mode: AttachMode, accepts_late_writes: bool) -> AttachmentChange {
         AttachmentChange::Attach(
-            Attachment {
-                id: AttachmentId(id),
-                gateway: "g0".into(),
-                address: "".into(),
-                accepts_late_writes: Added::always(accepts_late_writes),
-            },
+            Attachment::at(AttachmentId(id), "g0".into(), "".into(), accepts_late_writes),
             mode,
         )
     }
@@ -307,6 +302,16 @@ mod tests {
         let writers = after(&[attach(1, AttachMode::Exclusive)]);
         let taken_over = writers.taken_over_by(connection, "g1", FencingToken(12));
         assert_eq!(taken_over, Err(WriteRefusal::Attached("g0".into())));
+    }
+
+    #[test]
+    fn an_attachment_writes_through_its_standbys_too() {
+        let mut attachment = Attachment::at(AttachmentId(1), "g0".into(), "".into(), false);
+        attachment.standbys = Added::new(Gate::early(), vec!["g1".into()]);
+        let writers = after(&[AttachmentChange::Attach(attachment, AttachMode::Exclusive)]);
+        let connection = ConnectionId { fencing_token: FencingToken(11), attachment: Some(AttachmentId(1)) };
+        let may_write = |gateway| writers.taken_over_by(connection, gateway, FencingToken(12)).is_ok();
+        assert_eq!(["g0", "g1", "g2"].map(may_write), [true, true, false]);
     }
 
     #[test]

@@ -52,6 +52,7 @@ impl Dispatcher {
                 unreached_nodes: _,
                 late_nodes: _,
                 hot_extents: _,
+                portal: _,
             } = part;
             renew.garbage.extend(garbage);
             renew.dying.extend(dying);
@@ -68,6 +69,7 @@ impl Dispatcher {
             renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
             renew.late_nodes = Added::if_switched_on(settings.cluster_version, Vec::from_iter(late_nodes));
             renew.hot_extents = Added::if_switched_on(settings.cluster_version, hot_extents);
+            renew.portal = Added::if_switched_on(settings.cluster_version, None);
         }
         renew.in_use = Added::always(in_use);
         renew.unreached_nodes = Added::always(Vec::from_iter(unreached_nodes));

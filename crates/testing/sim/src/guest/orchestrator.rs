@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::{Added, Gate};
+use weir_core::compat::Gate;
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
@@ -49,12 +49,8 @@ impl Orchestrator {
         mode: AttachMode,
         accepts_late_writes: bool,
     ) -> Option<Uri> {
-        let attachment = Attachment {
-            id: AttachmentId(self.host.random()),
-            gateway: Machine::Gateway(gateway).to_string(),
-            address: String::new(),
-            accepts_late_writes: Added::always(accepts_late_writes),
-        };
+        let (id, gateway_name) = (AttachmentId(self.host.random()), Machine::Gateway(gateway).to_string());
+        let attachment = Attachment::at(id, gateway_name, String::new(), accepts_late_writes);
         let export = attachment.export_name(&self.volume.name);
         let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;
         if mode != AttachMode::Migrate && !self.volume.shared {

@@ -13,9 +13,9 @@ use crate::terminal::{Output, print_error};
 pub struct Attach {
     #[arg(value_parser = volume_name)]
     name: String,
-    /// The gateway on the VM's hypervisor
-    #[arg(long, value_name = "NAME")]
-    gateway: String,
+    /// The gateway on the VM's hypervisor. Repeat it to give a host with NVMe multipath others to fail over to
+    #[arg(long, value_name = "NAME", required = true)]
+    gateway: Vec<String>,
     // It lets a VM move with no I/O error, a gain that has not been measured. It is off because a second attachment
     // is otherwise a mistake, which would end the first. Turn it on for the target of a live migration. See
     // journal/one-writer.md.
@@ -37,7 +37,7 @@ pub struct Attach {
     /// Never make the target of a migration, or a VM of a shared volume, connect again because another has written. A write that it gives up on may then replace that one's
     #[arg(long)]
     accept_late_writes: bool,
-    /// Where clients reach that gateway, as HOST:PORT or a socket's path [default: what the gateway says]
+    /// Where NBD clients reach the first gateway, as HOST:PORT or a socket's path [default: what the gateway says]
     #[arg(long)]
     address: Option<String>,
 }
@@ -53,14 +53,14 @@ pub struct Detach {
     #[arg(long)]
     complete_migration: bool,
     /// The migration that is meant. By itself, end only this attachment of a shared volume or a migration, whoever uses
-    /// it. Give its URI, or what follows the last slash in that
+    /// it. Give its URI or NQN, or the token with which these end
     #[arg(long, value_name = "URI", value_parser = attachment_id)]
     attachment: Option<AttachmentId>,
 }
 
 fn attachment_id(uri: &str) -> Result<AttachmentId, &'static str> {
     let path = uri.split_once('?').map_or(uri, |(path, _)| path);
-    let id = path.rsplit_once('/').map_or(path, |(_, id)| id);
+    let id = path.rsplit_once(['/', ':']).map_or(path, |(_, id)| id);
     id.parse().ok().filter(|_| id.len() == 16).ok_or("it names no attachment. `weir volume show` lists them")
 }
 
@@ -73,7 +73,7 @@ impl Attach {
         };
         let attach = volumes::Attach {
             volume: self.name.into(),
-            gateway: self.gateway,
+            gateways: self.gateway,
             address: self.address,
             mode,
             accepts_late_writes: self.accept_late_writes,

@@ -61,7 +61,12 @@ fn attached_at(volume: &Volume) -> Option<String> {
 
 fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
     let raw = format!("{}, of which {} is garbage", Size(volume.raw_bytes), Size(volume.garbage_bytes));
-    let place = |attachment: &Attachment| format!("at {}, as {}", attachment.gateway, attachment.uri);
+    let place = |Attachment { gateway, standbys, uri, nvme, .. }: &Attachment| {
+        let standbys = String::from_iter(standbys.iter().map(|standby| format!(" or {standby}")));
+        let nvme =
+            nvme.as_ref().map(|nvme| format!(", and as {} at {}", nvme.nqn, nvme.portals.join(" or ")));
+        format!("at {gateway}{standbys}, as {uri}{}", nvme.unwrap_or_default())
+    };
     let facts = [
         ("size", Size(volume.size_bytes).to_string()),
         ("policy", protection(volume)),

@@ -448,6 +448,7 @@ impl Rig {
             unreached_nodes: Default::default(),
             late_nodes: Default::default(),
             hot_extents: Default::default(),
+            portal: Default::default(),
         }
     }
 

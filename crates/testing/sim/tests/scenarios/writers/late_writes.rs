@@ -226,8 +226,10 @@ fn the_first_write_of_a_migration_that_was_prepared_before_an_upgrade_succeeds()
     let uri =
         cluster.wait("an attachment", cluster.orchestrator_of(&volume).attach(0, AttachMode::Exclusive));
     let (id, gateway) = (AttachmentId(7), "g1".into());
-    let attachment =
-        Attachment { id, gateway, address: String::new(), accepts_late_writes: Default::default() };
+    let attachment = Attachment {
+        accepts_late_writes: Default::default(),
+        ..Attachment::at(id, gateway, String::new(), false)
+    };
     let (export, report) = (attachment.export_name(&volume.name), cluster.report_on(&volume));
     let (revision, change) =
         (report.attachments.revision, AttachmentChange::Attach(attachment, AttachMode::Migrate));
