@@ -215,3 +215,9 @@ band of volumes whose rates lay within a factor of three. Controllers and etcd h
 - Repair kept its bound, and a rebuild added about a third to the slow reads.
 
 **We do not know how much of this is the build.** The older one was not run on the same VMs, and that is the next thing to do. An earlier attempt in this round was interrupted, and left no figures.
+
+## Is one late machine still what decides a run?
+
+Logs and reads now go around a late node within milliseconds, which was shown only with processes that we stopped on one machine.
+Real machines are late in ways that we cannot imitate there: a tunnel that is short of processor time, a host that withholds a core, a round trip of over a millisecond.
+The question is whether the main job now holds on them, beside 21f389c9 on the same ones. The smallest cluster that can answer it has 16 machines, at 75,000 op/s with the busiest volumes at 12,000.
