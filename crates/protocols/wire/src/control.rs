@@ -6,7 +6,6 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
-use aws_lc_rs::hmac;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{
@@ -17,6 +16,7 @@ use weir_core::{
 
 use crate::Warning;
 use crate::disk::Disks;
+pub use crate::extent_key::{ExtentKey, SigningMethod};
 use crate::latency::Latencies;
 use crate::loss::ReportLoss;
 use crate::lost_slots::{Losses, Survey, Surveyed};
@@ -685,25 +685,6 @@ pub struct Extent {
     /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
     pub bitmap_signature: Added<9, NonZeroU64>,
     pub losses: Added<10, Box<Losses>>,
-}
-
-/// The secret of one extent, which no node may learn. It is never all zeros.
-#[derive(Clone, Copy, PartialEq, Eq, Serialize, Deserialize)]
-pub struct ExtentKey(pub [u8; 16]);
-
-impl ExtentKey {
-    /// Signs the slots that a squeeze puts first. They are whole slots, unlike what the signature of a slot is made of.
-    pub fn sign_bitmap(&self, slots: &[u8]) -> NonZeroU64 {
-        let signature = hmac::sign(&hmac::Key::new(hmac::HMAC_SHA256, &self.0), slots);
-        let start = u64::from_le_bytes(*signature.as_ref().first_chunk().expect("it has 32 bytes"));
-        NonZeroU64::new(start).unwrap_or(NonZeroU64::MIN)
-    }
-}
-
-impl std::fmt::Debug for ExtentKey {
-    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
-        f.write_str("ExtentKey")
-    }
 }
 
 /// Which part of a gateway wrote an extent.

@@ -11,6 +11,7 @@ pub mod control;
 mod controllers;
 pub mod directory;
 pub mod disk;
+pub mod extent_key;
 pub mod forward;
 pub mod health_report;
 pub mod latency;

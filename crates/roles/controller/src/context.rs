@@ -5,9 +5,10 @@ use std::time::Duration;
 use rand::Rng;
 use rand::rngs::{SmallRng, StdRng};
 use serde::Serialize;
+use weir_core::compat::{Added, ClusterVersion};
 use weir_core::{ExtentId, MetadataVersion, NodeId, Term};
 use weir_host::Instant;
-use weir_wire::control::ExtentKey;
+use weir_wire::control::{ExtentKey, SigningMethod};
 use weir_wire::disk::DiskCommand;
 use weir_wire::node::{Build, CheckParity, DigestPiece, DryRun, Fence, Ping, Scrub};
 
@@ -87,8 +88,9 @@ impl Context {
         }
     }
 
-    pub fn new_extent_key(&mut self) -> Option<ExtentKey> {
-        Some(ExtentKey(self.secrets.as_mut()?.random::<u128>().max(1).to_le_bytes()))
+    pub fn new_extent_key(&mut self, cluster_version: ClusterVersion) -> Option<ExtentKey> {
+        let secret = self.secrets.as_mut()?.random::<u128>().max(1).to_le_bytes();
+        Some(ExtentKey(secret, Added::if_switched_on(cluster_version, SigningMethod::AesGcmSiv)))
     }
 
     pub fn put(&mut self, key: Key, record: &impl Serialize) {

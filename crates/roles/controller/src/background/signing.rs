@@ -151,7 +151,8 @@ impl Rewrites {
         let limits = env.space.conversion_limits(env.volumes, policy, true);
         let targets =
             env.space.place_rewrite(env.cx, env.extents, &limits, id, scheme, slots(extent)).ok()?;
-        let (key, new_layout) = (env.cx.new_extent_key()?, env.space.new_layout(scheme, &targets));
+        let key = env.cx.new_extent_key(env.cell.cluster_version())?;
+        let new_layout = env.space.new_layout(scheme, &targets);
         self.charge_optional_rewrite(env, repairs, id, &new_layout);
         let job = env.jobs.enter_signing(env.space, id, extent, key, new_layout.clone());
         let order = Order { job, first_piece: new_layout.pieces()[0].id, given_at: env.cx.now };

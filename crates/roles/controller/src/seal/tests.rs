@@ -38,7 +38,7 @@ fn extent() -> Vec<u8> {
         version: 0,
         layout: Layout::new(Scheme::Copies(2), pieces).unwrap(),
         squeezed_from: None,
-        key: Added::always(ExtentKey(KEY)),
+        key: Added::always(ExtentKey(KEY, Added::default())),
         losses: Added::default(),
         bitmap_signature: Added::default(),
     })

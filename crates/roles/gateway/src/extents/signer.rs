@@ -1,7 +1,7 @@
 //! Signs the slots of an extent, so that no node can pass off other bytes for them.
 //!
 //! The controller gives each extent a key of its own, which nodes never see. In a signed slot, the last four bytes of
-//! the tag do not name the volume. They are the start of the HMAC-SHA256 of the slot's number and all that comes before
+//! the tag do not name the volume. They are the start of a signature of the slot's number and all that comes before
 //! them. So a slot is good in one place only, and an older version of its block cannot pass for it. A node cannot
 //! try a guess by itself, and each wrong one is logged.
 //!
@@ -11,10 +11,10 @@
 
 use std::ops::Range;
 
-use aws_lc_rs::hmac;
 use weir_core::VolumeId;
 use weir_core::slot::{self, BLOCK_BYTES, BODY_BYTES, SLOT_BYTES, TAG_BYTES, Tag};
 use weir_wire::control::{Extent, ExtentKey};
+use weir_wire::extent_key::ExpandedKey;
 
 const SIGNED_BYTES: usize = BODY_BYTES - 4;
 /// These are places in a tag.
@@ -25,12 +25,11 @@ const KINDS_WITHOUT_ARGUMENT: [u8; 3] = [1, 3, 4];
 /// Its block is all zeros.
 const KIND_OF_TRIM: u8 = 2;
 
-/// The key is boxed, since it has over a kibibyte.
-pub struct Signer(Box<hmac::Key>);
+pub struct Signer(ExpandedKey);
 
 impl Signer {
     pub fn new(key: ExtentKey) -> Self {
-        Self(Box::new(hmac::Key::new(hmac::HMAC_SHA256, &key.0)))
+        Self(key.expanded())
     }
 
     /// Returns `None` if the extent's slots are plain.
@@ -45,7 +44,7 @@ impl Signer {
             if let Some(signature) = self.signature_of_tag(number, tag) {
                 tag[ARGUMENT].copy_from_slice(&signature);
             }
-            let signature: [u8; 4] = self.signature(number, &slot[..SIGNED_BYTES]);
+            let signature: [u8; 4] = self.0.sign_slot(number, &slot[..SIGNED_BYTES]);
             slot[SIGNED_BYTES..BODY_BYTES].copy_from_slice(&signature);
             slot::finish(slot);
         }
@@ -55,7 +54,7 @@ impl Signer {
     pub fn has_signed(&self, first: u32, slots: &[u8]) -> bool {
         let is_signed = |(number, slot): (u32, &[u8])| {
             slot.len() == SLOT_BYTES
-                && slot[SIGNED_BYTES..BODY_BYTES] == self.signature::<4>(number, &slot[..SIGNED_BYTES])
+                && slot[SIGNED_BYTES..BODY_BYTES] == self.0.sign_slot::<4>(number, &slot[..SIGNED_BYTES])
         };
         (first..).zip(slots.chunks(SLOT_BYTES)).all(is_signed)
     }
@@ -70,7 +69,14 @@ impl Signer {
         is_signed
     }
 
-    /// Does the same for a tag alone. That of a partial block cannot be checked without its bytes, and always fails.
+    /// Returns the plain tag of one slot, if the slot was signed for this place.
+    pub fn plain_tag_of(&self, number: u32, creator: VolumeId, slot: &[u8]) -> Option<Tag> {
+        let mut tag = *slot::tag_of(slot).filter(|_| self.has_signed(number, slot))?;
+        remove_signatures(&mut tag, creator);
+        Some(tag)
+    }
+
+    /// Makes a tag plain without its slot. That of a partial block cannot be checked without its bytes, and always fails.
     pub fn make_tag_plain(&self, number: u32, creator: VolumeId, tag: &mut Tag) -> bool {
         let is_signed = match self.signature_of_tag(number, tag) {
             Some(signature) => tag[ARGUMENT] == signature,
@@ -86,14 +92,9 @@ impl Signer {
     }
 
     fn signature_of_tag(&self, number: u32, tag: &[u8]) -> Option<[u8; 3]> {
-        KINDS_WITHOUT_ARGUMENT.contains(&kind_of(tag)).then(|| self.signature(number, &tag[..ARGUMENT.start]))
-    }
-
-    fn signature<const BYTES: usize>(&self, number: u32, bytes: &[u8]) -> [u8; BYTES] {
-        let mut context = hmac::Context::with_key(&self.0);
-        context.update(&number.to_le_bytes());
-        context.update(bytes);
-        *context.sign().as_ref().first_chunk().expect("it has 32 bytes")
+        KINDS_WITHOUT_ARGUMENT
+            .contains(&kind_of(tag))
+            .then(|| self.0.sign_slot(number, &tag[..ARGUMENT.start]))
     }
 }
 
@@ -111,13 +112,23 @@ fn remove_signatures(tag: &mut [u8], creator: VolumeId) {
 #[cfg(test)]
 mod tests {
     use bytes::BytesMut;
+    use weir_core::compat::{Added, Gate};
+    use weir_wire::control::SigningMethod;
 
     use super::*;
 
+    fn keys() -> [ExtentKey; 2] {
+        [Added::default(), Added::new(Gate::early(), SigningMethod::AesGcmSiv)]
+            .map(|method| ExtentKey([1; 16], method))
+    }
+
     #[test]
     fn a_signed_slot_is_good_only_unchanged_and_in_its_own_place() {
-        let (signer, volume) =
-            (Signer::new(ExtentKey([1; 16])), VolumeId { serial: 7, ..Default::default() });
+        keys().into_iter().for_each(check_slots);
+    }
+
+    fn check_slots(key: ExtentKey) {
+        let (signer, volume) = (Signer::new(key), VolumeId { serial: 7, ..Default::default() });
         let mut plain = BytesMut::new();
         slot::push(&mut plain, b"data", [1, 0, 0, 0, 0, 0, 0, 0, 7, 0, 0, 0]);
         let mut signed = plain.clone();
@@ -125,21 +136,26 @@ mod tests {
         assert!(slot::is_intact(&signed) && signer.has_signed(9, &signed));
 
         assert!(!signer.has_signed(9, &plain) && !signer.has_signed(8, &signed));
-        assert!(!Signer::new(ExtentKey([2; 16])).has_signed(9, &signed));
+        assert!(!Signer::new(ExtentKey([2; 16], key.1)).has_signed(9, &signed));
         for at in 0..BODY_BYTES {
             let mut changed = signed.clone();
             changed[at] ^= 1;
             slot::finish(&mut changed);
             assert!(!signer.make_plain(9, volume, &mut changed), "byte {at}");
+            assert_eq!(signer.plain_tag_of(9, volume, &changed), None, "byte {at}");
         }
+        assert_eq!(signer.plain_tag_of(9, volume, &signed).as_ref(), slot::tag_of(&plain));
         assert!(signer.make_plain(9, volume, &mut signed));
         assert_eq!(signed, plain);
     }
 
     #[test]
     fn a_tag_is_checked_without_its_block_unless_it_is_of_a_partial_one() {
-        let (signer, volume) =
-            (Signer::new(ExtentKey([1; 16])), VolumeId { serial: 7, ..Default::default() });
+        keys().into_iter().for_each(check_tags);
+    }
+
+    fn check_tags(key: ExtentKey) {
+        let (signer, volume) = (Signer::new(key), VolumeId { serial: 7, ..Default::default() });
         for (kind, argument, block) in
             [(1, 0, "data"), (2, 9, ""), (3, 0, "pages"), (4, 0, "sum"), (5, 9, "part")]
         {

@@ -7,9 +7,10 @@
 use std::num::NonZeroU64;
 use std::time::Duration;
 
+use weir_core::compat::{Added, Gate};
 use weir_core::{ExtentNumber, Layout, NodeId, Piece, PieceId, Scheme, SlotBitmap, Stripe};
 use weir_host::Instant;
-use weir_wire::control::{ExtentKey, Origin};
+use weir_wire::control::{ExtentKey, Origin, SigningMethod};
 
 use crate::packed::{Row, Table};
 
@@ -18,7 +19,7 @@ const MAX_PIECES: usize = Stripe::MAX_WIDTH;
 const TIME_UNIT: u64 = Duration::from_millis(1).as_nanos() as u64;
 
 // These are the columns. Those of an entry come first.
-const FIRST_PIECE: usize = 12;
+const FIRST_PIECE: usize = 13;
 /// The halves of the signing key are in this column and the next.
 const KEY: usize = 9;
 /// This has a bit for each piece that is an exception.
@@ -189,6 +190,10 @@ impl Entry {
             key as u64,
             (key >> 64) as u64,
             self.bitmap_signature.map_or(0, NonZeroU64::get),
+            match self.key.and_then(|key| key.1.get().copied()) {
+                None => 0,
+                Some(SigningMethod::AesGcmSiv) => 1,
+            },
         ]
     }
 
@@ -206,8 +211,12 @@ impl Entry {
             low,
             high,
             bitmap,
+            method,
         ] = std::array::from_fn(|column| row.get(column));
         let key = u128::from(high) << 64 | u128::from(low);
+        // The gate was open when the controller chose the method.
+        let method =
+            if method == 1 { Added::new(Gate::early(), SigningMethod::AesGcmSiv) } else { Added::default() };
         let stripe = || Stripe::new(data as u8, (width - data) as u8).expect("it was a stripe");
         Self {
             number: ExtentNumber(number),
@@ -218,7 +227,7 @@ impl Entry {
             version: version as u32,
             scheme: if data == 1 { Scheme::Copies(width as u8) } else { Scheme::Stripe(stripe()) },
             written_at: Instant(written_at * TIME_UNIT),
-            key: (key != 0).then(|| ExtentKey(key.to_le_bytes())),
+            key: (key != 0).then(|| ExtentKey(key.to_le_bytes(), method)),
             bitmap_signature: NonZeroU64::new(bitmap),
         }
     }
@@ -267,7 +276,9 @@ mod tests {
             let number = rng.random_range(1..1000);
             let (entry, layout) = old_extent(rng, number, scheme, 0.3);
             let entry = Entry { squeezed_from: rng.random::<bool>().then_some(entry.slots + 9), ..entry };
-            let entry = Entry { key: rng.random::<bool>().then(|| ExtentKey(rng.random())), ..entry };
+            let method =
+                [Added::default(), Added::new(Gate::early(), SigningMethod::AesGcmSiv)][number as usize % 2];
+            let entry = Entry { key: rng.random::<bool>().then(|| ExtentKey(rng.random(), method)), ..entry };
             table.put(entry, &layout);
             model.insert(entry.number, (entry, layout));
         }

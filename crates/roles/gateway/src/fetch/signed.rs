@@ -12,6 +12,7 @@ use futures::stream::{self, FuturesUnordered};
 use futures::{StreamExt, TryStreamExt};
 use weir_core::slot::{self, SLOT_BYTES, Tag};
 use weir_core::{ExtentNumber, Scheme};
+use weir_wire::control::ExtentKey;
 use weir_wire::node::Class;
 
 use super::{ExtentReader, Failure, PieceRead, ReadOptions};
@@ -29,6 +30,10 @@ type Answers = Vec<(usize, Bytes)>;
 impl ExtentReader {
     pub fn is_signed(&self, extent: ExtentNumber) -> bool {
         self.extents.all().has_key(extent)
+    }
+
+    pub fn signing_key(&self, extent: ExtentNumber) -> Option<ExtentKey> {
+        self.extents.all().entry(extent)?.key
     }
 
     /// Takes intact slots of a signed extent, which should be those with these `numbers`. Returns the true ones, plain.
@@ -85,7 +90,7 @@ impl ExtentReader {
     }
 
     fn signer_of(&self, extent: ExtentNumber) -> Result<Signer, Failure> {
-        self.extents.all().entry(extent).and_then(|entry| entry.key).map(Signer::new).ok_or(Failure::Gone)
+        self.signing_key(extent).map(Signer::new).ok_or(Failure::Gone)
     }
 
     async fn find_true_slot(&self, at: Location, class: Class) -> Result<BytesMut, Failure> {

@@ -1,14 +1,17 @@
 //! Sends an append to every copy of an open extent, and gathers their answers.
 
+use std::pin::Pin;
 use std::rc::Rc;
+use std::sync::Arc;
 use std::task::{Context, Poll};
 use std::time::Duration;
 
 use bytes::{Bytes, BytesMut};
 use futures::FutureExt;
+use futures::future::{LocalBoxFuture, MaybeDone, maybe_done};
 use smallvec::SmallVec;
 use weir_core::{Heat, MetadataVersion, NodeId};
-use weir_host::Instant;
+use weir_host::{Host, Instant, MAX_INLINE_BYTES};
 use weir_wire::control::ExtentState;
 use weir_wire::node::{Append, Flow, Probe};
 
@@ -29,7 +32,9 @@ pub struct Replicas {
     avoided: Vec<NodeId>,
     /// This goes with the first append, so that no store from before the extent can pass for the current one.
     metadata_version: Option<MetadataVersion>,
-    signer: Option<Signer>,
+    signer: Option<Arc<Signer>>,
+    /// Each append that is [`Unsent`] holds a clone. Later ones must not pass it.
+    unsent: Rc<()>,
 }
 
 impl Copies for Replicas {
@@ -61,7 +66,8 @@ impl OpenExtent<Replicas> {
                 copies,
                 avoided,
                 metadata_version: Some(metadata_version),
-                signer: Signer::of(&extent),
+                signer: Signer::of(&extent).map(Arc::new),
+                unsent: Rc::default(),
             },
             now,
         )
@@ -88,13 +94,13 @@ impl OpenExtent<Replicas> {
         })
     }
 
-    /// Sends consecutive entries as one append.
-    pub fn send(&mut self, entries: &[Sent], flow: Flow) -> Answers {
-        let slots = slots_of(entries, self.copies.signer.as_ref());
+    /// Sends consecutive entries as one append. A large one is first signed on another thread. It leaves only when its
+    /// answers are [polled](Answers::poll_sent), as do those behind it.
+    pub fn send(&mut self, host: &Host, entries: &[Sent], flow: Flow) -> Answers {
         let (opened, copies) = (self.copies.metadata_version.take(), &self.copies.copies);
         // Only the copy that this gateway will read from is told what is hot.
         let reader = copies.iter().enumerate().min_by_key(|(_, copy)| copy.node.rank()).map(|(at, _)| at);
-        let append = |(index, copy): (usize, &OpenCopy)| {
+        let calls = copies.iter().enumerate().map(|(index, copy)| {
             let call = Append {
                 piece: copy.piece,
                 flow,
@@ -105,27 +111,50 @@ impl OpenExtent<Replicas> {
                 opened,
                 heat: if Some(index) == reader { heat_of(entries) } else { Vec::new() },
             };
-            copy.node.append(self.lane(), &call, slots.clone())
-        };
+            (copy.node.clone(), call)
+        });
+        let (first, parts) = (entries[0].first.slot(), entries.iter().map(|sent| sent.entry.slots.clone()));
+        let (lane, bytes) = (self.lane(), entries.iter().map(|sent| sent.entry.slots.len()).sum());
+        let Replicas { signer, unsent, .. } = &self.copies;
+        let (unanswered, unsent) =
+            if signer.is_some() && (bytes > MAX_INLINE_BYTES || Rc::strong_count(unsent) > 1) {
+                let (host, signer, parts) = (host.clone(), signer.clone(), Vec::from_iter(parts));
+                let sign = move || joined(parts.into_iter(), bytes, signer.as_deref(), first);
+                let slots = maybe_done(async move { host.offload_if_large(bytes, sign).await }.boxed_local());
+                (
+                    SmallVec::new(),
+                    Some(Box::new(Unsent { slots, calls: calls.collect(), lane, _turn: unsent.clone() })),
+                )
+            } else {
+                let slots = joined(parts, bytes, signer.as_deref(), first);
+                (calls.map(|(node, call)| node.append(lane, &call, slots.clone())).collect(), None)
+            };
         Answers {
             entries: entries.len(),
-            unanswered: copies.iter().enumerate().map(append).collect(),
+            unsent,
+            unanswered,
             longest_at_node: Duration::ZERO,
             sent_at: entries[0].sent_at,
-            is_small: self.lane() == Lane::Urgent,
+            is_small: lane == Lane::Urgent,
             others_answered_at: None,
         }
     }
 }
 
-fn slots_of(entries: &[Sent], signer: Option<&Signer>) -> Bytes {
-    if let ([only], None) = (entries, signer) {
-        return only.entry.slots.clone();
+/// Returns the slots of an append, of which the first has the number `first`.
+fn joined(
+    mut parts: impl ExactSizeIterator<Item = Bytes>,
+    bytes: usize,
+    signer: Option<&Signer>,
+    first: u32,
+) -> Bytes {
+    if parts.len() == 1 && signer.is_none() {
+        return parts.next().expect("there is one");
     }
-    let mut slots = BytesMut::with_capacity(entries.iter().map(|sent| sent.entry.slots.len()).sum());
-    entries.iter().for_each(|sent| slots.extend_from_slice(&sent.entry.slots));
+    let mut slots = BytesMut::with_capacity(bytes);
+    parts.for_each(|part| slots.extend_from_slice(&part));
     if let Some(signer) = signer {
-        signer.sign(entries[0].first.slot(), &mut slots);
+        signer.sign(first, &mut slots);
     }
     slots.freeze()
 }
@@ -143,10 +172,19 @@ fn heat_of(entries: &[Sent]) -> Vec<Heat> {
     heat
 }
 
+/// An append that is being signed, or is behind one that is.
+struct Unsent {
+    slots: MaybeDone<LocalBoxFuture<'static, Bytes>>,
+    calls: Vec<(Rc<Node>, Append)>,
+    lane: Lane,
+    _turn: Rc<()>,
+}
+
 /// The answers that every copy owes for one append.
 pub struct Answers {
     /// How many of the log's entries the append carries.
     pub entries: usize,
+    unsent: Option<Box<Unsent>>,
     unanswered: SmallVec<[Appending; 3]>,
     longest_at_node: Duration,
     sent_at: Instant,
@@ -157,8 +195,25 @@ pub struct Answers {
 }
 
 impl Answers {
-    /// Yields the longest time that a node took once every copy has the append, or else a node that has refused it.
+    /// Has the append signed, and sends it once that is done and all earlier ones have left. Returns whether it has left.
+    pub fn poll_sent(&mut self, cx: &mut Context<'_>, have_earlier_left: bool) -> bool {
+        let Some(unsent) = &mut self.unsent else { return have_earlier_left };
+        if unsent.slots.poll_unpin(cx).is_pending() || !have_earlier_left {
+            return false;
+        }
+        let slots = Pin::new(&mut unsent.slots).take_output().expect("it is ready");
+        self.unanswered =
+            unsent.calls.iter().map(|(node, call)| node.append(unsent.lane, call, slots.clone())).collect();
+        self.unsent = None;
+        true
+    }
+
+    /// Yields the longest time that a node took once every copy has the append, or else a node that has refused it. All
+    /// earlier appends must have left.
     pub fn poll(&mut self, cx: &mut Context<'_>, now: Instant) -> Poll<Result<Duration, NodeId>> {
+        if !self.poll_sent(cx, true) {
+            return Poll::Pending;
+        }
         let mut refused = None;
         self.unanswered.retain(|Appending { node, answer, .. }| {
             match answer.poll_unpin(cx) {
@@ -206,6 +261,10 @@ impl Answers {
     /// Returns for how long only one copy has owed its answer.
     pub fn gap(&self, now: Instant) -> Duration {
         now - self.others_answered_at.unwrap_or(now)
+    }
+
+    pub fn has_left(&self) -> bool {
+        self.unsent.is_none()
     }
 
     pub fn stragglers(&self) -> impl Iterator<Item = &Rc<Node>> {

@@ -14,12 +14,13 @@ use futures::future::{LocalBoxFuture, Shared, select, try_join_all};
 use futures::{FutureExt, StreamExt, TryStreamExt, stream};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{Geometry, VolumeId};
+use weir_wire::control::ExtentKey;
 use weir_wire::node::Gather;
 
 use super::harvest::{BrokenOff, Harvest};
 use super::{Caching, Reader, Run};
 use crate::cell::Node;
-use crate::extents::Location;
+use crate::extents::{Location, Signer};
 use crate::fetch::{Failure, LATE_AFTER, PieceRead, ReadOptions};
 use crate::log::Record;
 use crate::stopwatch;
@@ -34,7 +35,7 @@ struct RunRead {
     first: Location,
     options: ReadOptions,
     piece_read: PieceRead,
-    is_signed: bool,
+    key: Option<ExtentKey>,
 }
 
 struct Batch {
@@ -95,14 +96,8 @@ impl Reader {
             .piece_read(first, run.count, options)
             .ok()
             .filter(|piece_read| !piece_read.starts_elsewhere())?;
-        let is_signed = self.extent_reader.is_signed(first.extent());
-        Some(RunRead {
-            run: Run { count: piece_read.read.count, ..run },
-            first,
-            options,
-            piece_read,
-            is_signed,
-        })
+        let key = self.extent_reader.signing_key(first.extent());
+        Some(RunRead { run: Run { count: piece_read.read.count, ..run }, first, options, piece_read, key })
     }
 
     async fn read_batch(
@@ -115,18 +110,17 @@ impl Reader {
         let call = Gather { reads: run_reads.iter().map(|run_read| run_read.piece_read.read).collect() };
         let (reply, host) =
             (node.call_in(self.ownership.lane_for(slots), &call, Bytes::new()), self.ownership.host.clone());
-        let describe = |read: &RunRead| (self.extent_reader.creator_of(read.first), read.run.blocks());
-        let wanted: Vec<_> = run_reads.iter().map(describe).collect();
-        // Signed slots are checked run by run, below.
-        let are_plain = run_reads.iter().all(|run_read| !run_read.is_signed);
-        let is_sound = move |all: &[u8]| match are_plain {
-            true => are_blocks(all, slots, wanted),
-            false => slot::are_intact(all, slots),
+        let describe = |&RunRead { run, first, key, .. }: &RunRead| Wanted {
+            blocks: run.blocks(),
+            first_slot: first.slot(),
+            creator: self.extent_reader.creator_of(first),
+            key,
         };
+        let wanted: Vec<_> = run_reads.iter().map(describe).collect();
         let checked = async move {
             let Ok((Ok(served), all)) = reply.await else { return None };
             stopwatch::lap_for_read(&host, served);
-            host.offload_if_large(all.len(), move || is_sound(&all).then_some(all)).await
+            host.offload_if_large(all.len(), move || are_blocks(&all, slots, &wanted).then_some(all)).await
         };
         let answer: Answer = checked.boxed_local().shared();
         let host = &self.ownership.host;
@@ -134,9 +128,7 @@ impl Reader {
             let has_stopped = pin!(node.found_frozen_or_unresponsive());
             drop(host.timeout(patience, select(answer.clone(), has_stopped)).await);
         }
-        if let Some(Some(all)) = answer.peek()
-            && are_plain
-        {
+        if let Some(Some(all)) = answer.peek() {
             let mut blocks = (0..all.len()).step_by(SLOT_BYTES).map(|at| all.slice(at..at + BLOCK_BYTES));
             return run_reads.iter().try_for_each(|&RunRead { run, .. }| {
                 harvest.borrow_mut().note(run, Ok(blocks.by_ref().take(run.count as usize).collect()))
@@ -152,7 +144,7 @@ impl Reader {
         try_join_all(run_reads.iter().zip(starts).map(retry_run)).await.map(drop)
     }
 
-    /// Reads one run of a batch that is signed, is late or has failed. While the call is only late it is not made again, which
+    /// Reads one run of a batch that is late or has failed. While the call is only late it is not made again, which
     /// would add to the load of a busy disk.
     async fn retry_run(&self, run_read: &RunRead, start: u32, answer: &Answer) -> Result<Bytes, Failure> {
         if answer.peek().is_none() {
@@ -172,8 +164,8 @@ impl Reader {
     }
 
     async fn made_plain(&self, run_read: &RunRead, slots: Bytes) -> Result<Bytes, Failure> {
-        let RunRead { run, first, options, is_signed, .. } = *run_read;
-        if !is_signed {
+        let RunRead { run, first, options, key, .. } = *run_read;
+        if key.is_none() {
             // If it has been given signatures during the read, the slots may be from either layout.
             return if self.extent_reader.is_signed(first.extent()) { Err(Failure::Gone) } else { Ok(slots) };
         }
@@ -182,14 +174,29 @@ impl Reader {
     }
 }
 
-/// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks of their creators. It is one
-/// pass, so that each tag is read while it is in the processor's cache.
-fn are_blocks(all: &[u8], count: u32, wanted: Vec<(VolumeId, Range<u64>)>) -> bool {
-    let is_block = |(slot, (creator, block))| {
-        slot::is_intact(slot) && Record::of(slot, creator) == Some(Record::Block(block))
+/// What the slots of one run must be.
+struct Wanted {
+    blocks: Range<u64>,
+    first_slot: u32,
+    creator: VolumeId,
+    key: Option<ExtentKey>,
+}
+
+/// Whether `all` is `count` intact slots, which say that they are the `wanted` blocks, and are signed if they should be.
+/// It is one pass, so that each slot is brought into the processor's cache once.
+fn are_blocks(all: &[u8], count: u32, wanted: &[Wanted]) -> bool {
+    let mut slots = all.chunks(SLOT_BYTES);
+    let is_run = |Wanted { blocks, first_slot, creator, key }: &Wanted| {
+        let signer = key.map(Signer::new);
+        blocks.clone().zip(*first_slot..).zip(&mut slots).all(|((block, number), slot)| {
+            let record = || match &signer {
+                None => Record::of(slot, *creator),
+                Some(signer) => Record::tagged(&signer.plain_tag_of(number, *creator, slot)?, *creator),
+            };
+            slot::is_intact(slot) && record() == Some(Record::Block(block))
+        })
     };
-    let wanted = wanted.into_iter().flat_map(|(creator, blocks)| blocks.map(move |block| (creator, block)));
-    all.len() == count as usize * SLOT_BYTES && all.chunks(SLOT_BYTES).zip(wanted).all(is_block)
+    all.len() == count as usize * SLOT_BYTES && wanted.iter().all(is_run)
 }
 
 impl RunRead {

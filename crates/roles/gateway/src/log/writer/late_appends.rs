@@ -132,7 +132,8 @@ impl Writer {
 
     /// Probes the copies that owe the oldest answer, and decides by what their probes have shown so far.
     fn judge(&self, waited: Duration, timeout_factor: u32) -> Verdict {
-        let (Some((extent, since)), Some(answers)) = (self.state.awaited(), self.answers.front()) else {
+        let answers = self.answers.front().filter(|answers| answers.has_left());
+        let (Some((extent, since)), Some(answers)) = (self.state.awaited(), answers) else {
             return Verdict::Wait;
         };
         let describe = |node: &Rc<Node>| {

@@ -154,6 +154,8 @@ impl Writer {
     }
 
     fn take_answers(&mut self, cx: &mut Context<'_>, queue: &mut Queue, now: Instant) {
+        let mut have_left = true;
+        self.answers.iter_mut().for_each(|answers| have_left = answers.poll_sent(cx, have_left));
         while let Some(Poll::Ready(answer)) = self.answers.front_mut().map(|answers| answers.poll(cx, now)) {
             let longest_at_node = match answer {
                 Ok(took) => took,
@@ -253,7 +255,7 @@ impl Writer {
             for Sent { entry, .. } in entries {
                 self.log.rate.borrow_mut().note(now, entry.count(), entry.need == Need::NewBlocks);
             }
-            self.answers.push_back(extent.send(entries, flow));
+            self.answers.push_back(extent.send(&self.ownership.host, entries, flow));
         });
         self.answers.len() > before
     }
