@@ -73,6 +73,17 @@ pub trait Stream {
         self.poll_write(cx, &slices_of(parts))
     }
 
+    /// Returns a helper, if so much has arrived that reading it on another thread is worth a hand-off. It is for a layer
+    /// above this stream, which reads nothing itself until the helper's job is done.
+    fn helper_to_read(&self) -> Option<&dyn Helper> {
+        None
+    }
+
+    /// Does the same for writing. All earlier writes must have been reported.
+    fn helper_to_write(&self) -> Option<&dyn Helper> {
+        None
+    }
+
     /// Fails if the peer may no longer use the stream. Otherwise the writing task is woken if that comes about, even
     /// though it has nothing to write.
     fn check_permitted(&self, _: &Context<'_>) -> io::Result<()> {
@@ -97,6 +108,21 @@ pub trait Stream {
     fn peer(&self) -> Option<&Identity> {
         None
     }
+}
+
+/// Lets another thread use a stream, so that bytes are worked on and moved while they are in one processor's cache.
+pub trait Helper {
+    fn run(&self, job: HelperJob);
+}
+
+pub type HelperJob = Box<dyn FnOnce(&dyn Transfers) + Send>;
+
+/// A stream as a helper's job sees it. Nothing waits, and `Pending` promises no wake-up: the job is to return, and leave
+/// the waiting to the stream's own thread.
+pub trait Transfers {
+    /// Fills some of the spare capacity of `into`, of which there must be some.
+    fn try_read(&self, into: &mut BytesMut) -> Poll<io::Result<usize>>;
+    fn try_write(&self, bytes: &[u8]) -> Poll<io::Result<usize>>;
 }
 
 pub fn slices_of(parts: &[Bytes]) -> SmallVec<[IoSlice<'_>; 32]> {

@@ -19,6 +19,9 @@ pub trait Tls {
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
 
+    /// Answers as [`Tls::answer`] does, but also in TLS 1.2, which the NBD protocol asks of a server.
+    fn answer_nbd_client(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>>;
+
     /// Takes this list in place of [`Credentials::revocations`], and closes the streams whose peers are in it.
     /// Returns how many those were.
     fn revoke(&self, list: &str) -> io::Result<usize>;

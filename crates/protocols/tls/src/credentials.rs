@@ -8,6 +8,7 @@ use rustls::crypto::aws_lc_rs::{self, cipher_suite};
 use rustls::pki_types::pem::{self, PemObject};
 use rustls::pki_types::{CertificateDer, PrivateKeyDer, UnixTime};
 use rustls::server::{NoServerSessionStorage, VerifierBuilderError, WebPkiClientVerifier};
+use rustls::version::{TLS12, TLS13};
 use rustls::{ClientConfig, RootCertStore, ServerConfig};
 use weir_core::{Expiry, Identity};
 use weir_host::tls::Credentials;
@@ -59,6 +60,7 @@ pub struct HandshakeConfigs {
     pub revocations: Arc<Revocations>,
     pub client: Arc<ClientConfig>,
     pub server: Arc<ServerConfig>,
+    pub nbd_server: Arc<ServerConfig>,
 }
 
 impl Parsed {
@@ -106,28 +108,37 @@ impl Parsed {
             .with_crls(lists)
             .allow_unknown_revocation_status();
         let mut client = ClientConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
+            .with_protocol_versions(&[&TLS13])?
             .with_webpki_verifier(of_servers.build()?)
             .with_client_auth_cert(vec![certificate.clone()], key.clone_key())?;
         client.resumption = Resumption::disabled();
-        let mut server = ServerConfig::builder_with_provider(provider.clone())
-            .with_protocol_versions(&[&rustls::version::TLS13])?
-            .with_client_cert_verifier(of_clients.build()?)
-            .with_single_cert(vec![certificate.clone()], key.clone_key())?;
-        (client.enable_secret_extraction, server.enable_secret_extraction) = (true, true);
-        server.ignore_client_order = true;
-        server.send_tls13_tickets = 0;
-        server.session_storage = Arc::new(NoServerSessionStorage {});
-        Ok(HandshakeConfigs { revocations, client: client.into(), server: server.into() })
+        client.enable_secret_extraction = true;
+        let of_clients = of_clients.build()?;
+        let server = |versions| {
+            let mut server = ServerConfig::builder_with_provider(provider.clone())
+                .with_protocol_versions(versions)?
+                .with_client_cert_verifier(of_clients.clone())
+                .with_single_cert(vec![certificate.clone()], key.clone_key())?;
+            server.enable_secret_extraction = true;
+            server.ignore_client_order = true;
+            server.require_ems = true;
+            server.send_tls13_tickets = 0;
+            server.session_storage = Arc::new(NoServerSessionStorage {});
+            Ok::<_, CredentialsError>(Arc::new(server))
+        };
+        let versions = [&TLS13, &TLS12];
+        let (server, nbd_server) = (server(&versions[..1])?, server(&versions)?);
+        Ok(HandshakeConfigs { revocations, client: client.into(), server, nbd_server })
     }
 }
 
-/// Returns a provider that offers only TLS 1.3, with its fastest cipher first.
+/// Returns a provider that offers the ciphers which [`record`](crate::record) has, with the fastest first.
 fn provider() -> CryptoProvider {
     let cipher_suites = vec![
         cipher_suite::TLS13_AES_128_GCM_SHA256,
         cipher_suite::TLS13_AES_256_GCM_SHA384,
         cipher_suite::TLS13_CHACHA20_POLY1305_SHA256,
+        cipher_suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
     ];
     CryptoProvider { cipher_suites, ..aws_lc_rs::default_provider() }
 }

@@ -8,6 +8,7 @@ use std::sync::{Arc, Mutex, MutexGuard, Weak};
 use std::time::Duration;
 
 use futures::future::LocalBoxFuture;
+use rustls::ServerConfig;
 use rustls::client::UnbufferedClientConnection;
 use rustls::pki_types::ServerName;
 use rustls::server::UnbufferedServerConnection;
@@ -132,6 +133,25 @@ impl Endpoint {
         Ok(Rc::new(stream))
     }
 
+    async fn answer_with(
+        &self,
+        config: Arc<ServerConfig>,
+        stream: Rc<dyn Stream>,
+    ) -> io::Result<Rc<dyn Stream>> {
+        let session = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
+        let mut secured = Handshake::new(stream.clone(), session);
+        // A connection that sends nothing does not wait in the queue of handshakes.
+        secured.read_more().await?;
+        let turn = self.turn.lock().await;
+        self.host.sleep(BETWEEN_HANDSHAKES).await;
+        drop(turn);
+        self.finish_handshake(secured).await.inspect_err(|error| {
+            if error.kind() == io::ErrorKind::PermissionDenied {
+                self.note_refusal(&*stream, error);
+            }
+        })
+    }
+
     /// Logs a refusal. After the first hundred only a few are logged, so that a stranger cannot fill the log.
     fn note_refusal(&self, stream: &dyn Stream, error: &io::Error) {
         let refusals = self.refusals.get() + 1;
@@ -154,21 +174,11 @@ impl Tls for Endpoint {
     }
 
     fn answer(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
-        Box::pin(async move {
-            let config = self.trust().configs.server.clone();
-            let session = UnbufferedServerConnection::new(config).map_err(io::Error::other)?;
-            let mut secured = Handshake::new(stream.clone(), session);
-            // A connection that sends nothing does not wait in the queue of handshakes.
-            secured.read_more().await?;
-            let turn = self.turn.lock().await;
-            self.host.sleep(BETWEEN_HANDSHAKES).await;
-            drop(turn);
-            self.finish_handshake(secured).await.inspect_err(|error| {
-                if error.kind() == io::ErrorKind::PermissionDenied {
-                    self.note_refusal(&*stream, error);
-                }
-            })
-        })
+        Box::pin(self.answer_with(self.trust().configs.server.clone(), stream))
+    }
+
+    fn answer_nbd_client(&self, stream: Rc<dyn Stream>) -> LocalBoxFuture<'_, io::Result<Rc<dyn Stream>>> {
+        Box::pin(self.answer_with(self.trust().configs.nbd_server.clone(), stream))
     }
 
     fn revoke(&self, list: &str) -> io::Result<usize> {

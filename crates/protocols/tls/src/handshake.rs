@@ -8,10 +8,10 @@ use bytes::{Buf, BytesMut};
 use rustls::client::{ClientConnectionData, UnbufferedClientConnection};
 use rustls::server::{ServerConnectionData, UnbufferedServerConnection};
 use rustls::unbuffered::{ConnectionState, EncodeTlsData, UnbufferedStatus};
-use rustls::{CommonState, Error};
+use rustls::{CommonState, Error, ProtocolVersion};
 use weir_host::net::Stream;
 
-use crate::record;
+use crate::record::{self, Version};
 use crate::refusal::{denied, explain};
 use crate::revocation::Peer;
 use crate::session::Session;
@@ -43,8 +43,10 @@ macro_rules! side {
             }
 
             fn into_session(self) -> Result<Session, Error> {
+                let is_old = self.protocol_version() == Some(ProtocolVersion::TLSv1_2);
+                let version = if is_old { Version::Tls12 } else { Version::Tls13 };
                 let (secrets, schedule) = self.dangerous_into_kernel_connection()?;
-                Session::new(secrets, Box::new(schedule))
+                Session::new(version, secrets, Box::new(schedule))
             }
         }
     };

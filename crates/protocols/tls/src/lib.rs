@@ -4,16 +4,20 @@
 //! any, and a host without them runs none of this code. `docs/guide/security.md` says what is protected.
 
 mod authority;
+mod buffer;
 mod certificate;
 mod credentials;
 mod endpoint;
 mod handshake;
+mod incoming;
+mod lendable;
 mod metadata_secrets;
-mod record;
+mod outgoing;
+pub mod record;
 mod refusal;
 mod revocation;
 mod secured;
-mod session;
+pub mod session;
 mod stream;
 mod validity;
 

@@ -1,11 +1,12 @@
-//! TLS 1.3's record protection (RFC 8446, section 5), under keys that rustls has agreed on.
+//! The record protection of TLS 1.3 (RFC 8446, section 5) and 1.2 (RFC 7905), under keys that rustls has agreed on.
 //!
 //! Each interface that rustls has for records allocates and copies every byte two or three times, which costs several
 //! times what the cipher does. So it hands over its keys after the handshake, as it would to a kernel, and records are
 //! sealed and opened in place here. `journal/security.md` has the figures.
 //!
 //! ```text
-//! | 23 | 3 | 3 | length of the rest (16 bits) | encrypted: content, its type, any zeros | tag (16 bytes) |
+//! 1.3  | 23   | 3 | 3 | length of the rest (16 bits) | encrypted: content, its type, any zeros | tag (16 bytes) |
+//! 1.2  | type | 3 | 3 | length of the rest (16 bits) | encrypted: content                      | tag (16 bytes) |
 //! ```
 
 use aws_lc_rs::aead::{self, Aad, LessSafeKey, NONCE_LEN, Nonce, UnboundKey};
@@ -17,10 +18,17 @@ pub const MAX_CONTENT_BYTES: usize = 1 << 14;
 const MAX_BODY_BYTES: usize = MAX_CONTENT_BYTES + 256;
 pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES;
 const TAG_BYTES: usize = 16;
-/// Every protected record is labelled as application data of TLS 1.2.
+/// In TLS 1.3, every protected record is labelled as application data of TLS 1.2.
 const HEADER_START: [u8; 3] = [23, 3, 3];
 /// AES-GCM is safe for 2^24.5 records under one key (section 5.5), and the other ciphers for longer.
 const RECORDS_PER_KEY: u64 = 1 << 23;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Version {
+    /// It cannot change its keys. So it is spoken only with ChaCha20-Poly1305, which one key serves for ever.
+    Tls12,
+    Tls13,
+}
 
 /// Returns the size of the record at the front of `records`, header included, once its header has arrived.
 pub fn announced_bytes(records: &[u8]) -> Option<usize> {
@@ -39,22 +47,32 @@ pub struct Opened {
 
 /// Protects the records of one direction. No nonce is used twice, because only this type counts them.
 pub struct TrafficKey {
+    version: Version,
     key: LessSafeKey,
     iv: [u8; NONCE_LEN],
     sequence: u64,
 }
 
 impl TrafficKey {
-    pub fn new((sequence, secrets): (u64, ConnectionTrafficSecrets)) -> Result<Self, Error> {
+    pub fn new(
+        version: Version,
+        (sequence, secrets): (u64, ConnectionTrafficSecrets),
+    ) -> Result<Self, Error> {
         let unsupported = || Error::General("the cipher is not supported".into());
-        let (algorithm, key, iv) = match secrets {
-            ConnectionTrafficSecrets::Aes128Gcm { key, iv } => (&aead::AES_128_GCM, key, iv),
-            ConnectionTrafficSecrets::Aes256Gcm { key, iv } => (&aead::AES_256_GCM, key, iv),
-            ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv } => (&aead::CHACHA20_POLY1305, key, iv),
+        let (algorithm, key, iv) = match (secrets, version) {
+            (ConnectionTrafficSecrets::Aes128Gcm { key, iv }, Version::Tls13) => {
+                (&aead::AES_128_GCM, key, iv)
+            }
+            (ConnectionTrafficSecrets::Aes256Gcm { key, iv }, Version::Tls13) => {
+                (&aead::AES_256_GCM, key, iv)
+            }
+            (ConnectionTrafficSecrets::Chacha20Poly1305 { key, iv }, _) => {
+                (&aead::CHACHA20_POLY1305, key, iv)
+            }
             _ => return Err(unsupported()),
         };
         let key = LessSafeKey::new(UnboundKey::new(algorithm, key.as_ref()).map_err(|_| unsupported())?);
-        Ok(Self { key, iv: iv.as_ref().try_into().map_err(|_| unsupported())?, sequence })
+        Ok(Self { version, key, iv: iv.as_ref().try_into().map_err(|_| unsupported())?, sequence })
     }
 
     pub fn needs_update(&self) -> bool {
@@ -66,36 +84,66 @@ impl TrafficKey {
         let start = out.len();
         out.put_bytes(0, HEADER_BYTES);
         write(out);
-        out.put_u8(kind.into());
+        assert!(
+            out.len() - start - HEADER_BYTES <= MAX_CONTENT_BYTES,
+            "the content does not fit in a record"
+        );
+        out[start..][..3].copy_from_slice(&HEADER_START);
+        match self.version {
+            Version::Tls12 => out[start] = kind.into(),
+            Version::Tls13 => out.put_u8(kind.into()),
+        }
         let (header, inner) = out[start..].split_at_mut(HEADER_BYTES);
-        assert!(inner.len() <= MAX_CONTENT_BYTES + 1, "the content does not fit in a record");
-        header[..3].copy_from_slice(&HEADER_START);
         header[3..].copy_from_slice(&((inner.len() + TAG_BYTES) as u16).to_be_bytes());
-        let nonce = self.next_nonce();
-        let tag = self.key.seal_in_place_separate_tag(nonce, Aad::from(header), inner);
+        let mut room = [0; 13];
+        let (associated, nonce) = (self.associated_data(header, inner.len(), &mut room), self.next_nonce());
+        let tag = self.key.seal_in_place_separate_tag(nonce, associated, inner);
         out.put_slice(tag.expect("only gigabytes are too much to seal").as_ref());
     }
 
     /// Decrypts the record at the front of `records`, if all of it has arrived. Any error must end the connection.
     pub fn open(&mut self, records: &mut [u8]) -> Result<Option<Opened>, Error> {
         let Some(record_bytes) = announced_bytes(records) else { return Ok(None) };
-        if records[0] != HEADER_START[0] {
+        if self.version == Version::Tls13 && records[0] != HEADER_START[0] {
             return Err(InvalidMessage::InvalidContentType.into());
         }
         if record_bytes > MAX_RECORD_BYTES {
             return Err(Error::PeerSentOversizedRecord);
         }
         let Some(record) = records.get_mut(..record_bytes) else { return Ok(None) };
-        let ((header, body), nonce) = (record.split_at_mut(HEADER_BYTES), self.next_nonce());
-        let inner =
-            self.key.open_in_place(nonce, Aad::from(header), body).map_err(|_| Error::DecryptError)?;
-        if inner.len() > MAX_CONTENT_BYTES + 1 {
+        let ((header, body), mut room) = (record.split_at_mut(HEADER_BYTES), [0; 13]);
+        let associated = self.associated_data(header, body.len().saturating_sub(TAG_BYTES), &mut room);
+        let nonce = self.next_nonce();
+        let inner = self.key.open_in_place(nonce, associated, body).map_err(|_| Error::DecryptError)?;
+        if inner.len() > MAX_CONTENT_BYTES + usize::from(self.version == Version::Tls13) {
             return Err(Error::PeerSentOversizedRecord);
         }
-        let content_bytes =
-            inner.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
+        let (content_bytes, kind) = match self.version {
+            Version::Tls12 => (inner.len(), header[0]),
+            Version::Tls13 => {
+                let end =
+                    inner.iter().rposition(|&byte| byte != 0).ok_or(InvalidMessage::InvalidContentType)?;
+                (end, inner[end])
+            }
+        };
         let trailer_bytes = record_bytes - HEADER_BYTES - content_bytes;
-        Ok(Some(Opened { kind: inner[content_bytes].into(), content_bytes, trailer_bytes }))
+        Ok(Some(Opened { kind: kind.into(), content_bytes, trailer_bytes }))
+    }
+
+    /// Returns what the next record's tag covers besides the `inner_bytes` that are encrypted.
+    fn associated_data<'a>(
+        &self,
+        header: &'a [u8],
+        inner_bytes: usize,
+        room: &'a mut [u8; 13],
+    ) -> Aad<&'a [u8]> {
+        if self.version == Version::Tls13 {
+            return Aad::from(header);
+        }
+        room[..8].copy_from_slice(&self.sequence.to_be_bytes());
+        room[8..11].copy_from_slice(&header[..3]);
+        room[11..].copy_from_slice(&(inner_bytes as u16).to_be_bytes());
+        Aad::from(room)
     }
 
     fn next_nonce(&mut self) -> Nonce {
@@ -112,7 +160,7 @@ mod tests {
 
     fn key() -> TrafficKey {
         let secrets = ConnectionTrafficSecrets::Aes256Gcm { key: [7; 32].into(), iv: [9; NONCE_LEN].into() };
-        TrafficKey::new((0, secrets)).unwrap()
+        TrafficKey::new(Version::Tls13, (0, secrets)).unwrap()
     }
 
     fn sealed(contents: &[&[u8]]) -> BytesMut {

@@ -1,12 +1,14 @@
 //! A session after its handshake: data, alerts and changes of key, in both directions. Nothing here does I/O.
 
 use std::io::IoSlice;
+use std::sync::atomic::{AtomicBool, Ordering};
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use bytes::{Buf, BufMut, BytesMut};
 use rustls::kernel::KernelConnection;
 use rustls::{AlertDescription, ContentType, Error, ExtractedSecrets, InvalidMessage};
 
-use crate::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opened, TrafficKey};
+use crate::record::{HEADER_BYTES, MAX_CONTENT_BYTES, Opened, TrafficKey, Version};
 
 /// These are the two whole `KeyUpdate` messages. The second asks the peer to change its key too.
 const KEY_UPDATE: [u8; 5] = [24, 0, 0, 1, 0];
@@ -28,19 +30,40 @@ pub trait KeySchedule: Send {
 
 impl<Side: Send> KeySchedule for KernelConnection<Side> {
     fn next_sending_key(&mut self) -> Result<TrafficKey, Error> {
-        TrafficKey::new(self.update_tx_secret()?)
+        TrafficKey::new(Version::Tls13, self.update_tx_secret()?)
     }
 
     fn next_receiving_key(&mut self) -> Result<TrafficKey, Error> {
-        TrafficKey::new(self.update_rx_secret()?)
+        TrafficKey::new(Version::Tls13, self.update_rx_secret()?)
     }
 }
 
+/// The two directions. Each can move to another thread by itself, and neither can be copied.
 pub struct Session {
-    sending: TrafficKey,
-    receiving: TrafficKey,
-    schedule: Box<dyn KeySchedule>,
-    is_key_update_requested: bool,
+    pub sending: Sending,
+    pub receiving: Receiving,
+}
+
+/// What the directions share in TLS 1.3. TLS 1.2 never changes its keys.
+struct KeyUpdates {
+    schedule: Mutex<Box<dyn KeySchedule>>,
+    is_requested: AtomicBool,
+}
+
+impl KeyUpdates {
+    fn schedule(&self) -> MutexGuard<'_, Box<dyn KeySchedule>> {
+        self.schedule.lock().expect("nothing that holds the lock panics")
+    }
+}
+
+pub struct Sending {
+    key: TrafficKey,
+    updates: Option<Arc<KeyUpdates>>,
+}
+
+pub struct Receiving {
+    key: TrafficKey,
+    updates: Option<Arc<KeyUpdates>>,
     credit_bytes: usize,
     /// The records begin with this much data that has been decrypted, and then with the trailer of its record.
     data_bytes: usize,
@@ -50,19 +73,28 @@ pub struct Session {
 }
 
 impl Session {
-    pub fn new(secrets: ExtractedSecrets, schedule: Box<dyn KeySchedule>) -> Result<Self, Error> {
+    pub fn new(
+        version: Version,
+        secrets: ExtractedSecrets,
+        schedule: Box<dyn KeySchedule>,
+    ) -> Result<Self, Error> {
+        let updates = (version == Version::Tls13)
+            .then(|| Arc::new(KeyUpdates { schedule: schedule.into(), is_requested: false.into() }));
         Ok(Self {
-            sending: TrafficKey::new(secrets.tx)?,
-            receiving: TrafficKey::new(secrets.rx)?,
-            schedule,
-            is_key_update_requested: false,
-            credit_bytes: MAX_CREDIT_BYTES,
-            data_bytes: 0,
-            trailer_bytes: 0,
-            end: None,
+            sending: Sending { key: TrafficKey::new(version, secrets.tx)?, updates: updates.clone() },
+            receiving: Receiving {
+                key: TrafficKey::new(version, secrets.rx)?,
+                updates,
+                credit_bytes: MAX_CREDIT_BYTES,
+                data_bytes: 0,
+                trailer_bytes: 0,
+                end: None,
+            },
         })
     }
+}
 
+impl Sending {
     /// Encrypts the first `most_bytes` of `parts` into `records`. Returns how many there were.
     pub fn encrypt(
         &mut self,
@@ -70,14 +102,16 @@ impl Session {
         most_bytes: usize,
         records: &mut BytesMut,
     ) -> Result<usize, Error> {
-        if std::mem::take(&mut self.is_key_update_requested) || self.sending.needs_update() {
-            self.sending.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
-            self.sending = self.schedule.next_sending_key()?;
+        if let Some(updates) = &self.updates
+            && (updates.is_requested.swap(false, Ordering::Relaxed) || self.key.needs_update())
+        {
+            self.key.seal(ContentType::Handshake, records, |out| out.put_slice(&KEY_UPDATE));
+            self.key = updates.schedule().next_sending_key()?;
         }
         let all_bytes = parts.iter().map(|part| part.len()).sum::<usize>().min(most_bytes);
         let (mut parts, mut part) = (parts.iter(), &[][..]);
         for start in (0..all_bytes).step_by(MAX_CONTENT_BYTES) {
-            self.sending.seal(ContentType::ApplicationData, records, |out| {
+            self.key.seal(ContentType::ApplicationData, records, |out| {
                 let end = out.len() + MAX_CONTENT_BYTES.min(all_bytes - start);
                 while out.len() < end {
                     if part.is_empty() {
@@ -92,19 +126,21 @@ impl Session {
         Ok(all_bytes)
     }
 
-    /// Adds the alert that ends the session. It is an error alert if the peer has sent something wrong, and
-    /// otherwise `close_notify`.
-    pub fn send_close_alert(&mut self, records: &mut BytesMut) {
-        let (level, description) = match self.end {
+    /// Adds the alert that ends the session. It is an error alert if the other direction's [`end`](Receiving::end) says
+    /// that the peer has sent something wrong, and otherwise `close_notify`.
+    pub fn send_close_alert(&mut self, end: Option<&Result<(), Error>>, records: &mut BytesMut) {
+        let (level, description) = match end {
             Some(Err(Error::AlertReceived(_))) => return,
             Some(Err(Error::DecryptError)) => (FATAL, AlertDescription::BadRecordMac),
             Some(Err(Error::PeerSentOversizedRecord)) => (FATAL, AlertDescription::RecordOverflow),
             Some(Err(_)) => (FATAL, AlertDescription::UnexpectedMessage),
             Some(Ok(())) | None => (WARNING, AlertDescription::CloseNotify),
         };
-        self.sending.seal(ContentType::Alert, records, |out| out.put_slice(&[level, description.into()]));
+        self.key.seal(ContentType::Alert, records, |out| out.put_slice(&[level, description.into()]));
     }
+}
 
+impl Receiving {
     /// Decrypts until `records` begins with data, and returns that. It is empty if more must arrive first, or if the
     /// session has [ended](Self::end).
     pub fn next_data<'a>(&mut self, records: &'a mut BytesMut) -> &'a [u8] {
@@ -131,7 +167,7 @@ impl Session {
 
     /// Decrypts the next record, and returns whether all of it had arrived.
     fn open_record(&mut self, records: &mut BytesMut) -> Result<bool, Error> {
-        let Some(Opened { kind, content_bytes, trailer_bytes }) = self.receiving.open(records)? else {
+        let Some(Opened { kind, content_bytes, trailer_bytes }) = self.key.open(records)? else {
             return Ok(false);
         };
         records.advance(HEADER_BYTES);
@@ -152,13 +188,16 @@ impl Session {
             let credit_bytes = self.credit_bytes.checked_sub(MESSAGE_COST_BYTES);
             self.credit_bytes = credit_bytes.ok_or(Error::General("too many records without data".into()))?;
         }
-        match (kind, content) {
-            (ContentType::ApplicationData, []) | (ContentType::Handshake, [NEW_SESSION_TICKET, ..]) => {}
-            (ContentType::Handshake, _) if content == KEY_UPDATE || content == KEY_UPDATE_WITH_REQUEST => {
-                self.receiving = self.schedule.next_receiving_key()?;
-                self.is_key_update_requested |= content == KEY_UPDATE_WITH_REQUEST;
+        match (kind, content, &self.updates) {
+            (ContentType::ApplicationData, [], _)
+            | (ContentType::Handshake, [NEW_SESSION_TICKET, ..], Some(_)) => {}
+            (ContentType::Handshake, _, Some(updates))
+                if content == KEY_UPDATE || content == KEY_UPDATE_WITH_REQUEST =>
+            {
+                self.key = updates.schedule().next_receiving_key()?;
+                updates.is_requested.fetch_or(content == KEY_UPDATE_WITH_REQUEST, Ordering::Relaxed);
             }
-            (ContentType::Alert, &[_, description]) => match description.into() {
+            (ContentType::Alert, &[_, description], _) => match description.into() {
                 AlertDescription::CloseNotify => self.end = Some(Ok(())),
                 AlertDescription::UserCanceled => {}
                 complaint => return Err(Error::AlertReceived(complaint)),

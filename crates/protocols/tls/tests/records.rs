@@ -68,6 +68,15 @@ impl Client {
 
 /// The client sends `early` together with the end of its handshake, which it cuts into many small records.
 fn connect(world: &World, suite: SupportedCipherSuite, early: &[u8]) -> (Client, Rc<dyn Stream>) {
+    try_to_connect(world, suite, early, true).unwrap()
+}
+
+fn try_to_connect(
+    world: &World,
+    suite: SupportedCipherSuite,
+    early: &[u8],
+    is_nbd: bool,
+) -> Result<(Client, Rc<dyn Stream>), Error> {
     let authority = Authority::create(DAY).unwrap();
     let [own, node] = [Role::Gateway, Role::Node]
         .map(|role| authority.issue(&Identity::new(role, "a").unwrap(), &[], DAY).unwrap());
@@ -77,7 +86,7 @@ fn connect(world: &World, suite: SupportedCipherSuite, early: &[u8]) -> (Client,
     let provider = CryptoProvider { cipher_suites: vec![suite], ..aws_lc_rs::default_provider() };
     let key = PrivateKeyDer::from_pem_slice(own.key.as_bytes()).unwrap();
     let mut config = ClientConfig::builder_with_provider(provider.into())
-        .with_protocol_versions(&[&rustls::version::TLS13])
+        .with_protocol_versions(&[suite.version()])
         .unwrap()
         .with_root_certificates(roots)
         .with_client_auth_cert(vec![certificate(&own.certificate)], key)
@@ -93,19 +102,28 @@ fn connect(world: &World, suite: SupportedCipherSuite, early: &[u8]) -> (Client,
         let mut client = Client { session, stream: world.host().connect("test:1").await.unwrap() };
         while client.session.is_handshaking() {
             client.flush().await;
-            client.receive().await.unwrap();
+            client.receive().await?;
         }
         client.flush().await;
-        client
+        Ok::<_, Error>(client)
     };
-    let answer = async { server.tls().unwrap().answer(listener.accept().await.unwrap()).await.unwrap() };
-    world.block_on(join(call, answer))
+    let answer = async {
+        let (tls, stream) = (server.tls().unwrap(), listener.accept().await.unwrap());
+        if is_nbd { tls.answer_nbd_client(stream).await } else { tls.answer(stream).await }
+    };
+    let (client, server) = world.block_on(join(call, answer));
+    Ok((client?, server.unwrap()))
 }
 
 #[test]
 fn data_passes_both_ways_with_every_cipher_and_through_changes_of_key() {
     use aws_lc_rs::cipher_suite::*;
-    for suite in [TLS13_AES_128_GCM_SHA256, TLS13_AES_256_GCM_SHA384, TLS13_CHACHA20_POLY1305_SHA256] {
+    for suite in [
+        TLS13_AES_128_GCM_SHA256,
+        TLS13_AES_256_GCM_SHA384,
+        TLS13_CHACHA20_POLY1305_SHA256,
+        TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256,
+    ] {
         let world = World::new(1);
         let (mut client, server) = connect(&world, suite, b"early");
         let mut inbox = Inbox::new(server.clone());
@@ -113,7 +131,9 @@ fn data_passes_both_ways_with_every_cipher_and_through_changes_of_key() {
             assert_eq!(inbox.take(5).await.unwrap(), b"early"[..]);
             for bytes in [1, 199, 4096, 16_384, 16_385, 40_000] {
                 let data: Vec<u8> = (0..bytes).map(|at| (at % 3) as u8).collect();
-                client.session.refresh_traffic_keys().unwrap();
+                if suite.tls13().is_some() {
+                    client.session.refresh_traffic_keys().unwrap();
+                }
                 client.session.writer().write_all(&data).unwrap();
                 assert!(join(client.flush(), inbox.take(bytes)).await.1.unwrap() == data);
                 assert!(join(write_all(&*server, &data), client.read(bytes)).await.1 == data);
@@ -123,6 +143,14 @@ fn data_passes_both_ways_with_every_cipher_and_through_changes_of_key() {
             assert_eq!(client.session.reader().read(&mut [0]).unwrap(), 0, "the goodbye was not understood");
         });
     }
+}
+
+#[test]
+fn tls_1_2_is_taken_from_nbd_clients_and_from_nobody_else() {
+    let suite = aws_lc_rs::cipher_suite::TLS_ECDHE_ECDSA_WITH_CHACHA20_POLY1305_SHA256;
+    let failure = |is_nbd| try_to_connect(&World::new(1), suite, b"", is_nbd).err();
+    assert_eq!(failure(true), None);
+    assert_eq!(failure(false), Some(Error::AlertReceived(AlertDescription::ProtocolVersion)));
 }
 
 #[test]

@@ -165,7 +165,7 @@ pub async fn negotiate<C: Catalog>(
             Step::StartTls(tls) => {
                 sent?;
                 drop(inbox);
-                stream = tls.answer(stream).await?;
+                stream = tls.answer_nbd_client(stream).await?;
                 inbox = Inbox::new(stream.clone());
                 (negotiation.pending_tls, negotiation.client) = (None, stream.peer().cloned());
             }
