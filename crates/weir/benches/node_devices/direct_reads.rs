@@ -9,12 +9,14 @@ use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
 use futures::future::try_join_all;
+use weir_core::Role;
 use weir_core::size::Size;
 use weir_host::Host;
+use weir_tls::Authority;
 use weir_wire::node::Class;
 use weir_wire::rpc::Link;
 
-use crate::rig::{Rig, read_anywhere};
+use crate::rig::{Rig, VALID_FOR, host_for, read_anywhere};
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,6 +33,12 @@ pub struct Args {
     connections: usize,
     #[arg(long, default_value_t = 5)]
     seconds: u64,
+    /// Connect to the node with TLS
+    #[arg(long)]
+    tls: bool,
+    /// Measure only the node
+    #[arg(long)]
+    without_fio: bool,
     /// More flags for the node
     #[arg(last = true)]
     node_flags: Vec<String>,
@@ -42,11 +50,24 @@ impl Args {
         let scratch = tempfile::tempdir_in(&self.under)?;
         let (slow, flash) = (scratch.path().join("slow"), scratch.path().join("flash"));
         let size_bytes = self.data.0 + self.data.0 / 8 + (16 << 20);
-        let mut rig =
-            Rig::start(host, &format!("{}={size_bytes}", slow.display()), &flash, &self.node_flags).await?;
+        let authority = self.tls.then(|| Authority::create(VALID_FOR)).transpose()?;
+        let mut rig = Rig::start(
+            host,
+            authority.as_ref(),
+            &format!("{}={size_bytes}", slow.display()),
+            &flash,
+            &self.node_flags,
+        )
+        .await?;
+        let host = &host_for(host, authority.as_ref(), Role::Gateway)?;
         rig.fill(host, self.data.0).await?;
         // fio gets a file of its own, because it would read the holes of the node's without going to the disk.
-        run_fio(&["--rw=write", "--bs=1M", &format!("--size={}", self.data.0)], &slow.with_extension("fio"))?;
+        if !self.without_fio {
+            run_fio(
+                &["--rw=write", "--bs=1M", &format!("--size={}", self.data.0)],
+                &slow.with_extension("fio"),
+            )?;
+        }
 
         println!("depth  fio pages/s  fio pairs/s  node op/s  processor/op  main thread's  cores");
         for &depth in &self.depths {
@@ -91,6 +112,9 @@ impl Args {
 
     /// Returns fio's better rate: with one job, or with as many as the node has connections.
     fn fio_rate(&self, file: &Path, depth: usize, bytes: &str) -> Result<f64> {
+        if self.without_fio {
+            return Ok(f64::NAN);
+        }
         let rate_with = |jobs: usize| {
             let shape = [
                 format!("--numjobs={jobs}"),

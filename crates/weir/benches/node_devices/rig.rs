@@ -1,6 +1,7 @@
 //! A node's process, a controller that only answers its heartbeats, and the pieces that it is given.
 
-use std::path::Path;
+use std::io::Write;
+use std::path::{Path, PathBuf};
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
@@ -10,13 +11,15 @@ use futures::{StreamExt, TryStreamExt, stream};
 use rand::Rng;
 use weir_core::compat::ClusterVersion;
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES};
-use weir_core::{MetadataVersion, PieceId, StoreId, TermNonce};
+use weir_core::{Identity, MetadataVersion, PieceId, Role, StoreId, TermNonce};
 use weir_host::{Host, Task};
+use weir_tls::Authority;
 use weir_wire::control::{ControlCall, HeartbeatReply, Settings};
 use weir_wire::node::{Class, MAX_CALL_SLOTS, Put, Read};
 use weir_wire::rpc::{self, Link};
 
 pub const PIECE_SLOTS: u32 = MAX_CALL_SLOTS;
+pub const VALID_FOR: Duration = Duration::from_secs(365 * 24 * 3600);
 const PUTS_AT_ONCE: usize = 4;
 
 /// A process that is killed when this is dropped.
@@ -37,8 +40,14 @@ pub struct Rig {
 }
 
 impl Rig {
-    /// `slow` and `flash` are as `weir node` takes them.
-    pub async fn start(host: &Host, slow: &str, flash: &Path, more_flags: &[String]) -> Result<Self> {
+    /// `slow` and `flash` are as `weir node` takes them. With an `authority`, all connections have TLS.
+    pub async fn start(
+        host: &Host,
+        authority: Option<&Authority>,
+        slow: &str,
+        flash: &Path,
+        more_flags: &[String],
+    ) -> Result<Self> {
         let [a, b, ..] = host.random().to_le_bytes();
         let [address, controller] = [7100, 7000].map(|port| format!("127.77.{a}.{b}:{port}"));
         let heartbeat_reply = |call, _| {
@@ -65,6 +74,9 @@ impl Rig {
                 })));
             }
         };
+        let host = &host_for(host, authority, Role::Controller)?;
+        let credentials =
+            authority.map(|authority| save_for_node(authority, &flash.with_extension("tls"))).transpose()?;
         let serving = host.spawn_scoped(rpc::serve(host.clone(), host.listen(&controller)?, heartbeat_reply));
         let node = Command::new(env!("CARGO_BIN_EXE_weir"))
             .args([
@@ -79,6 +91,7 @@ impl Rig {
                 slow,
             ])
             .arg(format!("--flash-disk={}=64MiB", flash.display()))
+            .args(credentials.map(|directory| format!("--credentials={}", directory.display())))
             .args(more_flags)
             .stdout(Stdio::null())
             .spawn()?;
@@ -105,6 +118,24 @@ impl Rig {
         let pid = self.node.0.id();
         Ok([seconds_in(format!("/proc/{pid}/stat"))?, seconds_in(format!("/proc/{pid}/task/{pid}/stat"))?])
     }
+}
+
+/// Returns a host with the credentials of this role, if there is an authority.
+pub fn host_for(host: &Host, authority: Option<&Authority>, role: Role) -> Result<Host> {
+    let Some(authority) = authority else { return Ok(host.clone()) };
+    Ok(weir_tls::secure(host, authority.issue(&Identity::new(role, "bench")?, &[], VALID_FOR)?)?)
+}
+
+fn save_for_node(authority: &Authority, directory: &Path) -> Result<PathBuf> {
+    let issued = authority.issue(&Identity::new(Role::Node, "n0")?, &[], VALID_FOR)?;
+    std::fs::create_dir(directory)?;
+    for (name, pem) in
+        [("ca-cert", issued.authorities), ("client-cert", issued.certificate), ("client-key", issued.key)]
+    {
+        weir_host::private_file::open(&directory.join(name).with_extension("pem"))?
+            .write_all(pem.as_bytes())?;
+    }
+    Ok(directory.to_owned())
 }
 
 /// Every block starts with its own address.

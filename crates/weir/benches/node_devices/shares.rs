@@ -49,7 +49,7 @@ impl Args {
         let _mount = Mount::slow_device(host, scratch.path(), &self.delay, self.spindles).await?;
         let device = scratch.path().join("mount/disk");
         let mut rig =
-            Rig::start(host, &device.display().to_string(), &scratch.path().join("flash"), &[]).await?;
+            Rig::start(host, None, &device.display().to_string(), &scratch.path().join("flash"), &[]).await?;
         rig.fill(host, DATA_BYTES).await?;
 
         println!("{:42} reads/s  p50 ms  p99 ms  repair MB/s", "");
