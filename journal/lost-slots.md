@@ -58,4 +58,4 @@ Two kinds of slot still cost more than their own blocks, until the lost node ret
 
 Nor is an extent salvaged whose lost slots form more than 4,096 runs, since its record would be too large.
 
-The ordinary random seeds do not count a node that is away for longer than `rebuild_after` as a failure. If the only other copy has rotted, a read now gets EIO until that node returns, where it used to wait, and such a seed fails.
+If the only other copy has rotted, a read gets EIO while a node is lost, where it used to wait. The random seeds [count that absence as a failure](simulator.md).

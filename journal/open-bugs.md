@@ -6,7 +6,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | | Cause | Tests |
 |---|---|---|
 | L3 | What is left of it: a start learns of [added disks](bug-late-disks.md) only from those that its flags name. | [`an_added_disk_that_the_next_start_would_not_find_is_not_active_again_once_the_others_have_been_removed`](../crates/roles/node/tests/node/late_disks.rs) |
-| M3 | What is left of it: a small cell that goes on without a node cannot know whether the others have gone back. See [why](bug-late-witnesses.md#what-cannot-be-fixed). | [`a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
 | M9 | What is left of it: whoever comes late with a version that nothing relied on looks like the last witness of a real loss. See [the rest](bug-right-store-refused.md#what-is-left). | [`the_right_store_is_accepted_though_only_one_late_node_knew_better_than_the_old_one`](../crates/testing/sim/tests/scenarios/metadata/wrong_store.rs) |
 | M12 | What is left of it: a checkpoint that has been cleaned is on no disk, and a map that is rebuilt from the extents' tags gives older bytes. See [the rest](bug-restore-hangs-the-volume.md#what-is-left). | `the_older_blocks_of_a_volume_whose_checkpoint_is_gone_are_read_once_the_loss_is_accepted` |
 | P65 | Only a summary says where the pages of the map are, and only a bitmap says which slots a squeezed extent has. See [the rest](lost-slots.md#what-is-left). | [`a_lost_summary_of_a_closed_volume_costs_no_block`](../crates/testing/sim/tests/scenarios/redundancy/lost_slots.rs), [`a_lost_bitmap_does_not_stop_the_repair_of_a_squeezed_extent`](../crates/testing/sim/tests/scenarios/redundancy/lost_slots.rs) |
@@ -27,9 +26,6 @@ Each test asserts the right behaviour, and is marked `should_panic` under a comm
 | P20 | Cleaning the pages of a sparse map [makes as much garbage as it frees](bug-sparse-volume-on-a-full-cell.md). | [`a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf`](../crates/testing/sim/tests/scenarios/space/full_cells.rs) |
 | P16 | For a few seconds after a disk is given up, a node's disks do not say whether a copy was written before or after a loss. See [why no fix is safe](bug-guessed-log-end.md#a-power-cut-during-an-upgrade). | [`a_copy_that_was_written_after_a_spindle_was_given_up_is_intact_although_the_node_had_not_recorded_that`](../crates/roles/node/tests/node/disks.rs) |
 | H1 | What is left of it: the start of a term, a grant, and some checks before commands still take one step. See [the rest](bug-long-steps.md). | [`a_large_volume_is_granted_in_slices`](../crates/roles/controller/src/state/tests/long_steps.rs) |
-| M3 | The fix for M3 waits for the nodes that alone may know of the last extent. [The wait cannot be dropped](bug-late-witnesses.md#what-cannot-be-fixed) while writes go on without a quorum. | [`a_volume_is_read_after_a_failover_while_two_nodes_that_have_none_of_it_are_away`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
-| M3 | After a blackout, [a small cell waits](bug-late-witnesses.md#small-cells) for a node that alone may know of the last extent. | [`a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_in_a_cell_that_has_shrunk_to_three`](../crates/roles/controller/src/state/tests/ownership.rs) |
-| M3 | Beyond a policy's tolerance, writes [wait for witnesses](bug-unsaved-extents.md) even where they could be placed. | [`three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs), [`writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost`](../crates/testing/sim/tests/scenarios/metadata/late_witnesses.rs) |
 | P20 | [Another backup may need any piece](bug-trying-a-backup.md), and keeping the data comes first. | [`a_full_cell_takes_every_overwrite_before_the_word_is_given`](../crates/testing/sim/tests/scenarios/metadata/finished_restores.rs) |
 
 **What the tests do not show.** That of H1 counts the work in one step at a small size.

@@ -77,3 +77,28 @@ Twelve nodes in four racks served nothing while two empty nodes stayed away, bec
 A cell of three nodes cannot be helped. After a blackout, two answers look the same whether nothing happened, or the third node saved a change with one of them whose disk has since gone back. The same holds for two of five.
 A blank node used to be excused from that, which served older bytes. It now counts as silent, so such a cell needs one command where it used to need none.
 At first `weir node rejoin` counted as that command. But every emptied node gets that one, whatever has happened to the store, and the older bytes came back. So it takes `weir metadata dismiss`.
+
+## A false start (M18)
+
+An erased store and blank nodes look just like a new cell. Blank nodes that called first joined the empty store, and were turned away after the recovery. With three of them and a `volume create`, the store was never recovered.
+
+| Option | Verdict |
+|---|---|
+| A new command creates the cell | It is the only cure that needs nothing to survive. But every script that starts the roles by hand and then creates a volume would stop, and about ten of the reviews' scripts do. It was designed, and not built |
+| A flag on the controller's first start | It stays in the unit's file, and is then there on the day that it does harm |
+| Nodes keep nothing until the first volume | Commands before that, such as quotas, would have no witness, and the directory's calls count as commands |
+| A node erases itself when a cell with volumes refuses it | An empty recorder of another cluster, started with the wrong flag, would lose its copy unasked |
+| **Controllers remember the store that has had volumes** | The first `volume create` is already a command that creates the cell. What was missing was a record of it that outlives the store. systemd gives the directory, so the package did not change |
+| **Unused disks of another store count as blank** | For when the controllers have forgotten too. The node is on record with other disks, so it needs `node rejoin` in any case, and that word covers formatting disks without a piece |
+
+Both of the last two were built. The first also keeps a node from formatting the empty directory beneath a late mount, which an erased store used to allow.
+What is left takes an erased store, an erased controller, blank nodes in three domains, every other node and gateway away, and then a command. Nothing that runs could tell it from a new cell.
+
+## The rest of M3
+
+- **One recorder of three no longer carries reads.** That was meant for 3 copies in a cell that has shrunk to three. But the other two are a quorum, and could be serving a second store. It now waits, and the overlap is asserted for every roster.
+- **Two old disks with an old store** cannot be cured by waiting. The leader hears four of five recorders, which all agree with its store. So it does after a blackout that has destroyed one node, and must serve. The same holds for forgotten recorders.
+  Asking the operator after every blackout with a node missing would end it, at the price of every such blackout. It is a limit, and the tests assert that the late node exposes it.
+- **The two waits** are the other side of the same arithmetic, and are limits too.
+
+`recover --without` went on waiting if the store had no roster, since witnesses are not copies. It now says to forget the nodes. Commands about a node no longer deny it while the store is not trusted.

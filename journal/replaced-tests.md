@@ -248,6 +248,20 @@ These tests came with 8c4ff347, and relied on copying that was [taken out](layou
 | a scattered volume is put in order though a snapshot keeps it and so is the next snapshot | **Narrower**: in `a_scattered_volume_is_put_in_order_and_so_is_the_next_snapshot`, the first snapshot precedes the overwrites. The assertions are the same |
 | `writes_trims_snapshots_and_crashes_at_any_step_of_arranging_lose_and_revive_nothing` | **Narrower** in the same way, so the snapshot that it deletes no longer holds the blocks that are being moved |
 
+## When M3 became limits
+
+Nobody but their author has checked these yet.
+
+| Expected failure | Its replacement asserts |
+|---|---|
+| `a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late`, `disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten` | After the same faults, no old data is served if the late node is in time. Otherwise the cell serves, and stops when that node returns |
+| `a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive` | It waits, status names the node, and it serves when that returns |
+| `nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_in_a_cell_that_has_shrunk_to_three` | The grant waits |
+| `three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent`, `writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost` | The write waits, status names the nodes, and it is done when one returns. The nodes now lose power, where they were cut off |
+| `blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one` | The same, and that they come up after `node rejoin`. Its controllers now lose their disks too, or no blank node would join |
+
+The random seeds now excuse an I/O error if rot and lost nodes together exceed the policy, which is **weaker** in just that case. The unit test of the quorums expects reads without one of three domains, and no longer without two.
+
 ## Verdicts on the changes since 21f389c9
 
 An independent review read every changed or deleted part of the tests, the models, and the simulator's checkers and nemesis, up to 1fcdbbd0. It ran none of them.

@@ -74,10 +74,9 @@ impl<M: Clone + Ord> Panel<M> {
         majority(all).max(all.saturating_sub(MOST_FAILURES * self.per_domain()))
     }
 
-    /// Returns how many must know that a leader runs ahead. So many are left after any loss that a policy survives.
+    /// Returns how many must know that a leader runs ahead. The others are then too few to save for another store's leader.
     fn warned(&self) -> usize {
-        let all = self.members.len();
-        (all + 1 - self.savers()).min(all.saturating_sub(MOST_FAILURES * self.per_domain()).max(1))
+        self.members.len() + 1 - self.savers()
     }
 
     /// Returns how many may have gone back unnoticed, without harm.
@@ -190,6 +189,7 @@ mod tests {
             assert!(least_overlap(&savers, &heard(Hearing::AfterRestart)) > gone_back, "{roster:?}");
 
             let warned = groups(&|group| roster.may_run_ahead(among(group)));
+            assert!(least_overlap(&warned, &savers) > 0, "{roster:?}");
             assert!(
                 least_overlap(&warned, &groups(&|group| roster.rules_out_running_ahead(among(group)))) > 0
             );
@@ -203,7 +203,7 @@ mod tests {
             // A policy needs a domain more than it has copies.
             let lost = (domains - 2).min(2);
             assert!(roster.has_heard_enough(heard_if(without(lost), Hearing::Certain)), "{roster:?}");
-            assert!(roster.may_run_ahead(without(2)), "{roster:?}");
+            assert!(roster.may_run_ahead(without(lost)), "{roster:?}");
             assert!(roster.is_saved(without(if domains < 5 { 1 } else { 2 })), "{roster:?}");
         }
     }

@@ -86,6 +86,9 @@ pub enum Refusal {
     Invalid(String),
     #[error("its disks are not the ones that are on record for it")]
     OtherDisks(Gate<10>),
+    /// The disks count as blank ones, which the node formats again once it has leave to rejoin.
+    #[error("its disks have joined another metadata store, and hold no data")]
+    FalseStart(Gate<10>),
 }
 
 impl Refusal {

@@ -63,5 +63,14 @@ impl Client {
 
 pub fn find_node<'a>(status: &'a Status, name: &str) -> Result<&'a NodeReport> {
     let found = status.nodes.iter().find(|node| node.name == name);
-    found.ok_or_else(|| refusal!(NoSuchNode, "there is no node '{name}'").node(name))
+    found.ok_or_else(|| unknown_node([status], name))
+}
+
+/// A store that is not trusted may have lost the node.
+pub(crate) fn unknown_node<'a>(statuses: impl IntoIterator<Item = &'a Status>, name: &str) -> AdminError {
+    let doubts = [WarningCode::StoreRecovering, WarningCode::StoreRolledBack, WarningCode::WrongStore];
+    match statuses.into_iter().flat_map(|status| &status.warnings).find(|it| doubts.contains(&it.code)) {
+        Some(why) => refusal!(StoreRefused, "{why}"),
+        None => refusal!(NoSuchNode, "there is no node '{name}'").node(name),
+    }
 }

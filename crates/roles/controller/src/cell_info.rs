@@ -40,6 +40,8 @@ pub struct CellInfo {
     has_given_up_pieces: bool,
     /// How far the recovery has come, if a node has a copy with something that this store lacks.
     recovery: Option<Recovery>,
+    /// Another store that this controller has known to have volumes, and the controller's name, while this one has had none.
+    former_store: Option<(StoreId, String)>,
     /// The last caller that knew another store, and when it called.
     foreign_caller: Option<(Instant, String)>,
     /// That store, as an operator would name it to dismiss the word of all who know it.
@@ -66,6 +68,7 @@ impl CellInfo {
         stored: Option<CellRecord>,
         history: History,
         backup: Option<MetadataVersion>,
+        former_store: Option<StoreId>,
     ) -> Self {
         let is_new = stored.is_none();
         let mut record = stored.unwrap_or(CellRecord {
@@ -78,7 +81,10 @@ impl CellInfo {
         record.next_session += cx.metadata_version.term_nonce.0 % (1 << 32);
         // Later on, a change may be known only from the recorders' copies, and not from any version that a node shows.
         let has_witnesses = Gate::<10>::open(record.cluster_version).is_err();
+        let former_store =
+            former_store.filter(|&it| it != cx.metadata_version.store && record.next_volume == 0);
         let mut cell = Self {
+            former_store: former_store.map(|store| (store, cx.config.name.clone())),
             backup: backup.filter(|_| record.has_unfinished_restore() && has_witnesses),
             record,
             history,
@@ -247,7 +253,8 @@ impl CellInfo {
     pub fn dismiss(&mut self, cx: &mut Context, name: &str) -> bool {
         let is_store =
             self.foreign_caller.is_some() && !self.is_known_to_a_member && self.foreign_store == name;
-        let is_objector = is_store || self.objectors().any(|objector| objector == name);
+        let is_former_store = self.former_store().is_some_and(|(store, _)| store == name);
+        let is_objector = is_store || is_former_store || self.objectors().any(|objector| objector == name);
         if !is_objector && name != self.name_of_former_self() {
             return false;
         }
@@ -286,6 +293,14 @@ impl CellInfo {
         stray.into_iter().chain(dismissed)
     }
 
+    /// Returns the name of the store that this controller remembers in place of this one, and its own.
+    fn former_store(&self) -> Option<(String, &String)> {
+        let is_given_up =
+            |store| self.is_store_dismissed(store) || self.is_dismissed(&self.name_of_former_self());
+        let former = self.former_store.as_ref().filter(|(store, _)| !is_given_up(*store));
+        former.map(|(store, controller)| (name_of(*store), controller))
+    }
+
     /// Returns why the store is not trusted and what would help, or None if it is trusted.
     pub fn stale_store(&self, now: Instant) -> Option<Warning> {
         const STOPPED: &str = "Nothing is granted, repaired or deleted.";
@@ -307,13 +322,14 @@ impl CellInfo {
                  Start the nodes that have a copy of it, bring back the newer store, or see `weir metadata recover`. {doubt}"
             ));
         }
-        recent(&self.foreign_caller, now).filter(|_| !self.is_known_to_a_member).map(|caller| {
+        let caller = recent(&self.foreign_caller, now).filter(|_| !self.is_known_to_a_member);
+        let known = caller.map(|caller| (self.foreign_store.clone(), caller)).or_else(|| self.former_store());
+        known.map(|(store, caller)| {
             warning!(
                 WrongStore,
                 "The metadata store is empty, or not the one that {caller} knows. {STOPPED} \
                  Start the nodes that have a copy of it, bring back the right store or restore a backup, or stop {caller} if it belongs elsewhere. \
-                 If that store is gone for good with all its nodes, run `weir metadata dismiss {}`.",
-                self.foreign_store
+                 If that store is gone for good with all its nodes, run `weir metadata dismiss {store}`."
             )
         })
     }

@@ -157,7 +157,10 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
                     tracing::error!(%refusal, "the controller refuses this node");
                     node.last_heartbeat.borrow_mut().refusal = Some(refusal.clone());
                 }
-                if let Refusal::OtherDisks(_) = refusal {
+                let has_made_a_false_start =
+                    matches!(refusal, Refusal::FalseStart(_)) && store.holds_nothing();
+                if has_made_a_false_start || matches!(refusal, Refusal::OtherDisks(_)) {
+                    node.unused_disks.set(has_made_a_false_start.then_some(store.disk));
                     node.is_turned_away.set(true);
                     return node.store().stop();
                 }

@@ -37,6 +37,8 @@ pub struct Search {
     /// The devices that have been tried since then. They had no list of members, or the controller turned them away.
     tried: BTreeSet<DeviceId>,
     has_warned: bool,
+    /// The identity of disks that have joined an erased store, and have never been used.
+    unused: Option<DiskId>,
 }
 
 /// What the paths lead to.
@@ -71,7 +73,23 @@ impl Found {
 impl Search {
     pub fn new(host: &Host, config: &Config) -> Self {
         let (fresh, tried) = (DiskId(host.random()), BTreeSet::new());
-        Self { host: host.clone(), config: config.clone(), fresh, recorded: None, tried, has_warned: false }
+        Self {
+            host: host.clone(),
+            config: config.clone(),
+            fresh,
+            recorded: None,
+            tried,
+            has_warned: false,
+            unused: None,
+        }
+    }
+
+    /// Lets the disks with this identity be formatted again, once the node has leave to rejoin.
+    pub fn count_as_blank(&mut self, unused: Option<DiskId>) {
+        if unused.is_some() {
+            self.fresh = DiskId(self.host.random());
+        }
+        self.unused = unused;
     }
 
     /// Returns once there is a store to offer the controller, however long that takes. Call it again if that one is turned away.
@@ -114,8 +132,9 @@ impl Search {
         // Spare flash holds nothing, and must not lend its identity to blank spindles.
         let spindle = found.labels.iter().find(|label| label.tier == Tier::Slow);
         let other = spindle.map_or(self.fresh, |label| label.node);
+        let applicant = if Some(other) == self.unused { self.fresh } else { other };
         let (name, address) = (self.config.name.clone(), self.config.advertise.clone());
-        let question = WhichDisks { gate: Gate::early(), name, address, found: other };
+        let question = WhichDisks { gate: Gate::early(), name, address, found: applicant };
         let recorded = match self.host.timeout(ANSWERED_WITHIN, controllers.call(&question)).await {
             Ok(recorded) => recorded,
             Err(_) if self.may_be_led_by_version_9().await => None,
@@ -129,7 +148,7 @@ impl Search {
                     self.tried.clear();
                 }
             }
-            Some(RecordedDisks { leave: Some(_), .. }) => return Ok(Some((other, Founding::WithAny))),
+            Some(RecordedDisks { leave: Some(_), .. }) => return Ok(Some((applicant, Founding::WithAny))),
             Some(_) => {
                 if !std::mem::replace(&mut self.has_warned, true) {
                     let name = &self.config.name;
@@ -165,7 +184,9 @@ impl Search {
     ) -> Result<Rc<Store>, DiskError> {
         let leave = self.recorded.as_ref().and_then(|it| it.leave);
         let format_foreign = self.config.format_foreign || leave.is_some_and(|it| it.overwrite);
-        let mut store = Store::open(&self.host, devices, Opening { node, founding, format_foreign }).await?;
+        let mut store =
+            Store::open(&self.host, devices, Opening { node, founding, format_foreign, unused: self.unused })
+                .await?;
         // This comes before the controller hears of the node, or it would begin to rebuild what is on the missing disks.
         disks.look_for_missing(&store).await;
         while store.is_stopped() {
@@ -190,6 +211,7 @@ impl Search {
         let opening = Opening {
             node: stopped.disk,
             founding: Founding::Never,
+            unused: None,
             format_foreign: self.config.format_foreign,
         };
         loop {

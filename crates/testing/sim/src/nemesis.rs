@@ -3,6 +3,7 @@
 //! A failure domain that may have lost data counts as harmed until the cluster has been healed, scrubbed and seen to
 //! have its full redundancy. Only `tolerance` domains are ever harmed at once.
 
+mod absences;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -183,6 +184,7 @@ pub struct Nemesis<'a> {
     old_stores: Vec<Image>,
     /// How the store has lost something, until it is known to have been recovered.
     store_loss: Option<stores::Loss>,
+    absences: Option<absences::Absences>,
     _operator: weir_host::Task,
     dead_links: Vec<DeadLink>,
     /// What will undo the faults, each with the time at which it is due.
@@ -217,6 +219,7 @@ impl<'a> Nemesis<'a> {
             old_images,
             old_stores: Vec::new(),
             store_loss: None,
+            absences: None,
             _operator: cluster.keep_dismissing_lost_copies(),
             dead_links: Vec::new(),
             heals,
@@ -244,7 +247,8 @@ impl<'a> Nemesis<'a> {
         tracing::info!("the faults are over");
         self.heals.clear();
         (self.rolled_back, self.store_loss) = (None, None);
-        for node in std::mem::take(&mut self.harmed) {
+        let harmed = std::mem::take(&mut self.harmed);
+        for &node in &harmed {
             // Damage to what a node reads only at its start must show now, so the node is restarted.
             self.cluster.process(Machine::Node(node)).lose_power();
         }
@@ -265,6 +269,7 @@ impl<'a> Nemesis<'a> {
             })
         });
         self.cluster.timeline.fewest_domains.set(None);
+        self.judge_io_errors(&harmed);
     }
 
     /// Tells the guests how few failure domains a cell may have once the harmed ones are gone.
@@ -650,6 +655,7 @@ impl<'a> Nemesis<'a> {
                 return Heal::Disks(node);
             }
             Fault::FlippedBits => {
+                self.watch_absences();
                 drives.iter().cycle().take(self.rng.one_of([1, 10, 100])).for_each(Drive::flip_random_bit)
             }
             _ => {

@@ -61,6 +61,7 @@ impl Line {
             "cell",
             manifest.cell_of(member).filter(|_| spec.cells.get() > 1).map(|cell| cell.to_string()),
         );
+        self.flag("state-dir", manifest.root().join(format!("state/{member}")));
         self.flags("rebuild-after", spec.rebuild_after.map(text));
         self.flags("encode-after", spec.encode_after.map(text));
         self.flags("failure-domain", spec.failure_domain.map(|level| level.name()));

@@ -1,19 +1,21 @@
 //! `weir controller` runs a controller. All that it has told anyone is in its store, so any signal may simply end it.
 
-use std::path::PathBuf;
+use std::cell::Cell;
+use std::io::ErrorKind;
+use std::path::{Path, PathBuf};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use weir_controller::{Config, FailureDomain};
-use weir_core::{CellId, Role};
+use weir_controller::{Config, FailureDomain, Memory};
+use weir_core::{CellId, Role, StoreId};
 use weir_host::Host;
 use weir_observe::Dashboard;
 
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};
-use crate::signals;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
+use crate::{files, signals};
 
 #[derive(clap::Args)]
 pub struct Controller {
@@ -24,6 +26,9 @@ pub struct Controller {
     /// Which cell this is, from 0, in a cluster that has a directory
     #[arg(long, value_name = "NUMBER")]
     cell: Option<u16>,
+    /// Where to remember which store has the cell's volumes, so that an erased one is never taken for a new cell's. Keep it apart from the store
+    #[arg(long, env = "STATE_DIRECTORY", value_name = "DIR")]
+    state_dir: Option<PathBuf>,
     /// How long a node may be away before its pieces are rebuilt [default: 10m]
     #[arg(long, value_name = "DURATION", value_parser = humantime::parse_duration)]
     rebuild_after: Option<Duration>,
@@ -73,6 +78,26 @@ impl Controller {
         };
         let store = location.open(&host).await?;
         let seal = super::kept_secrets::start(&host, store.clone(), kept_in, cell)?;
-        match weir_controller::run_monitored(host, config, store, seal, monitor).await? {}
+        let memory = self.state_dir.map_or(Ok(Memory::passing()), |directory| memory_in(&directory, cell))?;
+        match weir_controller::run_monitored(host, config, store, seal, memory, monitor).await? {}
     }
+}
+
+fn memory_in(directory: &Path, cell: CellId) -> Result<Memory> {
+    files::create_directory(&std::path::absolute(directory)?)?;
+    let file = directory.join(format!("store-of-cell-{cell}"));
+    let unusable =
+        || format!("cannot use {}: remove it, or put another controller's in its place", file.display());
+    let kept = match std::fs::read_to_string(&file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => None,
+        text => Some(StoreId(text.with_context(unusable)?.trim().parse().with_context(unusable)?)),
+    };
+    let has_failed = Cell::new(false);
+    Ok(Memory::new(kept, move |store| {
+        let error = files::replace(&file, format!("{}\n", store.0).as_bytes()).err();
+        if let Some(error) = error.as_ref().filter(|_| !has_failed.replace(true)) {
+            tracing::warn!("cannot remember the metadata store: {error:#}");
+        }
+        error.is_none()
+    }))
 }

@@ -92,6 +92,7 @@ impl Replica {
             let round = match caught_up.await {
                 Ok(head) => {
                     check(follower)?;
+                    head.iter().for_each(|head| follower.has_caught_up(head.metadata_version.store));
                     self.round(head, &reader, &mut watch, follower).await
                 }
                 Err(error) => Err(error),

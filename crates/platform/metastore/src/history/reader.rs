@@ -18,6 +18,9 @@ pub trait Follower {
     /// Sets a key, or deletes it. A key that is deleted may never have been set.
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>);
 
+    /// Says whose whole state it has been given.
+    fn has_caught_up(&self, _store: weir_core::StoreId) {}
+
     /// Returns how well this standby would do in place of the leader of `term`.
     fn fitness(&self, _term: Term) -> Fitness {
         Fitness::Equal

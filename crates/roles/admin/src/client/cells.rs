@@ -16,6 +16,7 @@ use weir_wire::{AdminError, Warning, refusal, warning};
 
 use super::{Client, Peer};
 use crate::Result;
+use crate::nodes::unknown_node;
 use crate::sighting::no_such_volume;
 
 const LOOKUPS_AT_ONCE: usize = 64;
@@ -131,10 +132,7 @@ impl Client {
                 "cells {one} and {other} both have a node '{name}': give one's controllers as --cluster"
             )
             .node(name)),
-            [] => {
-                answers.into_iter().try_for_each(|answer| answer.map(drop))?;
-                Err(refusal!(NoSuchNode, "there is no node '{name}'").node(name))
-            }
+            [] => Err(unknown_node(&answers.into_iter().collect::<Result<Vec<_>>>()?, name)),
         }
     }
 

@@ -46,9 +46,12 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());
             to.reply(());
         }
-        ControlCall::WhichDisks(call, to) => {
-            dispatcher.answer(to, |leader| leader.confirmed(leader.decide(|state| state.which_disks(&call))))
-        }
+        ControlCall::WhichDisks(call, to) => dispatcher.answer(to, |leader| {
+            let name = call.name.clone();
+            let tell =
+                move |leader: Rc<Leader>| leader.confirmed(leader.decide(|state| state.which_disks(&call)));
+            once(leader, move |state| state.can_tell_disks_of(&name), tell)
+        }),
         ControlCall::Heartbeat(call, to) => {
             let is_relayed = to.is_relayed();
             dispatcher.callers.borrow_mut().note_heartbeat(&call.profile.name, dispatcher.host.now());

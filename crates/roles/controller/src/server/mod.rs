@@ -20,7 +20,7 @@ use std::io;
 use std::rc::Rc;
 
 use futures::future::Either;
-use weir_core::{CellId, Term};
+use weir_core::{CellId, StoreId, Term};
 use weir_host::Host;
 use weir_metastore::{Fitness, Follower, Replica, Seal, Store, Unsealed};
 use weir_wire::admin::AdminCall;
@@ -36,7 +36,7 @@ use self::reach::Callers;
 use crate::records::RecordError;
 use crate::standby_state::StandbyState;
 use crate::state::ControllerState;
-use crate::{Config, failure_domain};
+use crate::{Config, Memory, failure_domain};
 
 /// Beyond this many calls waiting for the store, callers are sent away to try again.
 const MAX_CALLS_HELD: usize = 65_536;
@@ -53,7 +53,7 @@ pub enum StartError {
 
 /// Stands by, leads when it should, and stands by again.
 pub async fn run(host: Host, config: Config, store: Rc<dyn Store>) -> Result<Infallible, StartError> {
-    run_monitored(host, config, store, Rc::new(Unsealed), Monitor::default()).await
+    run_monitored(host, config, store, Rc::new(Unsealed), Memory::passing(), Monitor::default()).await
 }
 
 pub async fn run_monitored(
@@ -61,6 +61,7 @@ pub async fn run_monitored(
     config: Config,
     store: Rc<dyn Store>,
     seal: Rc<dyn Seal>,
+    memory: Memory,
     monitor: Monitor,
 ) -> Result<Infallible, StartError> {
     let listener = host
@@ -85,19 +86,21 @@ pub async fn run_monitored(
     let monitored = (dispatcher.clone(), replica.clone());
     monitor.attach(move || health_report(&monitored.0, &monitored.1));
     seal.until_ready().await;
+    let memory = Rc::new(memory);
     loop {
         let mut standby = Standby {
             dispatcher: &dispatcher,
             config: &config,
+            memory: &memory,
             standby_state: StandbyState::new(config.failure_domain.unwrap_or_default()),
             trouble: None,
         };
         let leadership = replica.campaign_while(&mut standby, Standby::check_readable).await?;
         let standby_state = standby.into_state(config.cell)?;
         tracing::info!(term = %leadership.term(), extents = standby_state.records.extents.len(), "now the active controller");
-        let leader = Leader::new(&host, config.clone(), standby_state, leadership, seal.clone());
+        let leader = Leader::new(&host, config.clone(), standby_state, leadership, seal.clone(), &memory);
         dispatcher.leader.replace(Some(leader.clone()));
-        leader.run(dispatcher.callers.clone()).await;
+        leader.run(dispatcher.callers.clone(), memory.clone()).await;
         dispatcher.leader.replace(None);
     }
 }
@@ -119,6 +122,7 @@ fn health_report(dispatcher: &Dispatcher, replica: &Replica) -> HealthReport {
 struct Standby<'a> {
     dispatcher: &'a Dispatcher,
     config: &'a Config,
+    memory: &'a Memory,
     standby_state: StandbyState,
     trouble: Option<RecordError>,
 }
@@ -131,6 +135,13 @@ impl Follower for Standby<'_> {
     fn apply(&mut self, key: &[u8], value: Option<&[u8]>) {
         if let Err(error) = self.standby_state.apply(key, value) {
             self.trouble.get_or_insert(error);
+        }
+    }
+
+    fn has_caught_up(&self, store: StoreId) {
+        let cell = self.standby_state.records.cell.as_ref();
+        if cell.is_some_and(|cell| cell.id == self.config.cell && cell.next_volume > 0) {
+            self.memory.note(store);
         }
     }
 

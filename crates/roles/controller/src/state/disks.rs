@@ -10,6 +10,11 @@ use super::ControllerState;
 use crate::membership::Rejoining;
 
 impl ControllerState {
+    /// A store that may be an erased one must not have a node format the blank disks beneath a late mount.
+    pub fn can_tell_disks_of(&self, name: &str) -> bool {
+        self.nodes.named(name).is_ok() || self.check_store().is_ok()
+    }
+
     pub fn which_disks(&mut self, call: &WhichDisks) -> Option<RecordedDisks> {
         self.nodes.which_disks(self.cx.now, call)
     }
@@ -25,7 +30,8 @@ impl ControllerState {
 
     /// Returns the node to pass the command to.
     pub fn admit_disk_command(&mut self, call: &CommandDisk) -> Result<NodeId, AdminError> {
-        let node = &self.nodes[self.nodes.named(&call.node)?];
+        let id = self.nodes.named(&call.node).or_else(|unknown| self.check_store().and(Err(unknown)))?;
+        let node = &self.nodes[id];
         if call.even_with_last_copies.get().is_none() && node.disk_given_up_by(&call.command).is_some() {
             self.check_has_no_lost_slot(&call.node)?;
         }

@@ -37,7 +37,7 @@ use recovery::RecoveryState;
 pub use recovery::Replacement;
 use status::Expiries;
 pub use validation::WriteTicket;
-use weir_core::{MetadataVersion, Term, VolumeId};
+use weir_core::{MetadataVersion, StoreId, Term, VolumeId};
 use weir_host::Instant;
 use weir_wire::Warning;
 use weir_wire::latency::Latencies;
@@ -65,6 +65,8 @@ pub struct TermStart {
     pub backup: Option<MetadataVersion>,
     /// Works like `history`, but takes no version on trust after a restore.
     pub sure_history: History,
+    /// The store that this controller has last known to have had volumes.
+    pub former_store: Option<StoreId>,
     /// For how long, at least, the last term had committed and confirmed nothing.
     pub leaderless_interval: Duration,
     /// The source of extents' keys, if they are to get any.
@@ -119,8 +121,16 @@ impl ControllerState {
         rng: SmallRng,
     ) -> Self {
         let StandbyState { records, space_map, pieces, .. } = standby_state;
-        let TermStart { term, metadata_version, history, sure_history, backup, leaderless_interval, secrets } =
-            start;
+        let TermStart {
+            term,
+            metadata_version,
+            history,
+            sure_history,
+            backup,
+            former_store,
+            leaderless_interval,
+            secrets,
+        } = start;
         let (failure_domain, failure_domain_warning) =
             failure_domain::choose(&config, &records, space_map.widest());
         let mut cx = Context::new(config, failure_domain, term, now, metadata_version, rng);
@@ -129,7 +139,7 @@ impl ControllerState {
         let piece_ids = PieceIds::new(records.issued, piece_floor, &mut cx.rng);
         let nodes = records.nodes.into_values().zip(pieces);
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
-        let cell = CellInfo::new(&mut cx, records.cell, history, backup);
+        let cell = CellInfo::new(&mut cx, records.cell, history, backup, former_store);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
         let mut state = Self {
             cell,

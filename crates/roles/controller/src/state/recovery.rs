@@ -72,7 +72,18 @@ impl ControllerState {
                 "{objector} has seen changes that no copy has so far. Start the other nodes, or give those changes up \
                  with --without {objector}"
             )),
-            (None, None) => Recovery::WaitingFor(self.unheard_recorders()),
+            (None, None) => {
+                let unheard = self.unheard_recorders();
+                let is_in_vain =
+                    |name: &&String| !self.nodes.has_recorders() && self.left_out().contains(name);
+                match unheard.iter().find(is_in_vain) {
+                    Some(name) => Recovery::Impossible(format!(
+                        "the store is from before the cell had recorders, so it waits for the nodes themselves and not for \
+                         their copies. If {name} is gone for good, run `weir node forget {name}`"
+                    )),
+                    None => Recovery::WaitingFor(unheard),
+                }
+            }
         }
     }
 

@@ -55,6 +55,10 @@ impl ControllerState {
         !self.cell.has_never_had_volumes() || domains() > 2
     }
 
+    pub fn has_had_volumes(&self) -> bool {
+        !self.cell.has_never_had_volumes()
+    }
+
     pub fn has_nodes(&self) -> bool {
         self.nodes.ids().next().is_some()
     }

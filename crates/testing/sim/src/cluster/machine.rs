@@ -1,11 +1,14 @@
 //! The machines of a cluster, and how each starts its role.
 
 use std::fmt;
+use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::channel::oneshot;
+use weir_controller::Memory;
 use weir_core::{CellId, Labels};
+use weir_metastore::Unsealed;
 use weir_node::{DiskError, StartError};
 use weir_wire::control::{RunId, Succession};
 use weir_world::Process;
@@ -81,7 +84,13 @@ impl Cluster {
             ..weir_controller::Config::new(process.name(), &machine.address())
         };
         let store = self.stores[cell].connect(&process.host(), process.name());
-        let running = weir_controller::run(process.host(), config, store);
+        let (memories, kept) = (self.memories.clone(), self.memories.borrow().get(&number).copied());
+        let memory = Memory::new(kept, move |store| {
+            memories.borrow_mut().insert(number, store);
+            true
+        });
+        let (seal, monitor) = (Rc::new(Unsealed), Default::default());
+        let running = weir_controller::run_monitored(process.host(), config, store, seal, memory, monitor);
         process.spawn(async move {
             let Err(error) = running.await;
             panic!("{machine} gave up: {error}");

@@ -43,6 +43,8 @@ pub struct Cluster {
     guises: RefCell<guises::Guises>,
     /// The nodes whose disks have been replaced and that have yet to rejoin, each with whether all that it had is gone.
     replaced: Rc<RefCell<BTreeMap<usize, bool>>>,
+    /// What each controller keeps on its own disk.
+    memories: Rc<RefCell<BTreeMap<usize, weir_core::StoreId>>>,
     /// The client of the directory, or of the only cell.
     pub(crate) front: Rc<Controllers>,
     pub(crate) cells: Vec<Rc<Controllers>>,
@@ -68,6 +70,7 @@ impl Cluster {
             checks_jobs: shape.checks_jobs.into(),
             guises: RefCell::default(),
             replaced: Rc::default(),
+            memories: Rc::default(),
             front: Rc::new(Controllers::new(&world.host(), &shape.front_addresses())),
             cells: (0..shape.cells)
                 .map(|cell| Controllers::new(&world.host(), &shape.controller_addresses(cell)))
@@ -121,6 +124,11 @@ impl Cluster {
     /// Every machine loses power at the same instant.
     pub fn black_out(&self) {
         self.shape.machines().into_iter().for_each(|machine| self.process(machine).lose_power());
+    }
+
+    /// The controllers that are started from now on do not know which store the cell has had.
+    pub fn erase_controllers_disks(&self) {
+        self.memories.take();
     }
 
     /// The node loses power and all its disks. If it is started again, an operator has it rejoin empty.

@@ -81,11 +81,7 @@ impl Connection {
                 Outcome::Done
             }
             Err(ClientError::Disconnected(_)) => Outcome::Disconnected,
-            Err(error) => panic!(
-                "a read failed: {error}, for registers {registers:?} of {} at {:?}",
-                volume.name,
-                volume.now().time
-            ),
+            Err(error) => failed(&volume, &error, "read", &registers),
         })
     }
 
@@ -130,16 +126,20 @@ impl Connection {
                     Outcome::NotPermitted
                 }
                 Err(ClientError::Disconnected(_)) => return Outcome::Disconnected,
-                Err(error) => panic!(
-                    "a {change:?} failed: {error}, for registers {registers:?} of {} at {:?}",
-                    volume.name,
-                    volume.now().time
-                ),
+                Err(error) => return failed(&volume, &error, &format!("{change:?}"), &registers),
             };
             tally.unanswered -= 1;
             outcome
         })
     }
+}
+
+/// An error that is let pass says as little as no answer does.
+fn failed(volume: &Volume, error: &ClientError, request: &str, registers: &Registers) -> Outcome {
+    let (name, time) = (&volume.name, volume.now().time);
+    let what = format!("a {request} failed: {error}, for registers {registers:?} of {name} at {time:?}");
+    volume.timeline.note_failure(error, what);
+    Outcome::Disconnected
 }
 
 impl Drop for Connection {

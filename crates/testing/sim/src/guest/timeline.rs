@@ -1,8 +1,9 @@
 //! One order for all that the clients of a cluster do and see.
 
-use std::cell::Cell;
+use std::cell::{Cell, RefCell};
 
 use weir_host::{Host, Instant};
+use weir_nbd::{ClientError, Errno};
 
 use crate::check::history::Moment;
 
@@ -12,6 +13,8 @@ pub struct Timeline {
     pub fewest_domains: Cell<Option<usize>>,
     /// Whether random faults have begun, after which nodes may have counted as lost.
     pub has_faults: Cell<bool>,
+    /// While this is set, an I/O error is kept here. Whoever has set it must show that the policy was exceeded.
+    pub io_errors: RefCell<Option<Vec<String>>>,
     events: Cell<u64>,
     /// How many more blocks can be changed before the cluster may be full.
     safe_blocks: Cell<u64>,
@@ -23,6 +26,7 @@ impl Timeline {
             host,
             fewest_domains: Cell::new(None),
             has_faults: Cell::new(false),
+            io_errors: RefCell::default(),
             events: Cell::new(0),
             safe_blocks: safe_blocks.into(),
         }
@@ -34,6 +38,14 @@ impl Timeline {
 
     pub(super) fn may_have_lost_room(&self) -> bool {
         self.safe_blocks.get() == 0 && self.has_faults.get()
+    }
+
+    /// Panics, unless it is an I/O error that is to be judged later.
+    pub(super) fn note_failure(&self, error: &ClientError, what: String) {
+        match (error, &mut *self.io_errors.borrow_mut()) {
+            (ClientError::Failed { errno: Errno::Io, .. }, Some(errors)) => errors.push(what),
+            _ => panic!("{what}"),
+        }
     }
 
     pub fn now(&self) -> Moment {

@@ -159,11 +159,10 @@ fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_but_one_must_have_spoken
     assert!(is_granted_after_losses_and_a_blackout(8));
 }
 
-// M3: it waits as one does that has always had three.
 #[test]
-#[should_panic(expected = "the grant waits")]
-fn nodes_whose_loss_a_quorum_has_saved_hold_up_no_grant_in_a_cell_that_has_shrunk_to_three() {
-    assert!(is_granted_after_losses_and_a_blackout(6), "the grant waits");
+fn a_cell_that_has_shrunk_to_three_waits_for_one_node_after_a_blackout_as_one_does_that_has_always_had_three()
+{
+    assert!(!is_granted_after_losses_and_a_blackout(6));
 }
 
 /// They may have come back and taken writes, in a history that the store has lost.

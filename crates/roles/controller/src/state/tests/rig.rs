@@ -105,6 +105,7 @@ fn begin_term(config: Config, store: &Store, term: Term, now: Instant) -> Contro
             history,
             sure_history: Box::new(|_| true),
             backup: None,
+            former_store: None,
             leaderless_interval: Duration::ZERO,
             secrets,
         },

@@ -66,6 +66,8 @@ pub struct Opening {
     pub founding: Founding,
     /// Whether founding may format a disk that holds something else.
     pub format_foreign: bool,
+    /// Founding may format the disks with this identity, which are known to hold nothing.
+    pub unused: Option<DiskId>,
 }
 
 /// Whether disks that have no list of members are formatted, and made into a new one.
@@ -79,7 +81,7 @@ pub enum Founding {
 
 /// Identifies the devices, and reads the metadata of the node's own. It changes nothing if it refuses to start.
 pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Result<DiskSet, DiskError> {
-    let Opening { node, founding, format_foreign } = opening;
+    let Opening { node, founding, format_foreign, unused } = opening;
     let identities = join_all(devices.iter().map(identify)).await;
     check_flags(&devices, &identities, opening)?;
     let mut disk_set =
@@ -123,8 +125,9 @@ pub async fn assemble(host: &Host, devices: Vec<Device>, opening: Opening) -> Re
         // One at a time, so that a second path to a disk shows the label that was written through the first.
         for (device, identity) in others {
             // Only the controller knows whether another node needs a disk that has a label.
-            let format_foreign =
-                format_foreign && (founding == Founding::WithAll || identity.label().is_none());
+            let format_foreign = format_foreign
+                && (founding == Founding::WithAll || identity.label().is_none())
+                || identity.label().is_some_and(|label| Some(label.node) == unused);
             if let Err(error) = disk_set.adopt(host, &device, identity, format_foreign).await {
                 unusable.push((device, error));
             }

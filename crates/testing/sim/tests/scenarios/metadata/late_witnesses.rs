@@ -11,10 +11,12 @@ use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::admin::{ChangePolicy, CreateVolumes, DrainNode, ExtentReport, MaintainNode, ResumeNode};
 use weir_wire::disk::DiskAction;
+use weir_wire::{Subject, WarningCode};
 use weir_world::Drive;
 
 use crate::{
-    SECOND, cut_off, give_up, in_both_versions, is_read_within, recovering_if, replicated, write_by_giving_up,
+    SECOND, cut_off, give_up, in_both_versions, is_read_within, plain_client, recovering_if, replicated,
+    write_by_giving_up,
 };
 
 const NODES: usize = 7;
@@ -374,22 +376,41 @@ fn a_cell_of_five_serves_no_old_data_of_three_copies_if_one_node_has_gone_back_a
     is_read_within(&cluster, &volume, 1, 2000 * SECOND);
 }
 
-// M3: this looks like a blackout that has cost the cell one node, after which it must serve unaided.
-#[test]
-#[should_panic(expected = "not linearizable")]
-fn a_cell_of_five_serves_no_old_data_of_three_copies_if_two_nodes_have_gone_back_and_one_is_late() {
-    let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
-    (0..2).for_each(|node| cluster.roll_back(node, &images[node]));
-    power_on_all_but(&cluster, &[2]);
-    is_read_within(&cluster, &volume, 1, 15 * SECOND);
+/// The limit: the cell cannot tell this from a blackout that has cost it one node, and goes on from the older state. The
+/// late node exposes that when it returns, and the cell stops. Had it been in time, nothing would have been lost.
+fn goes_on_until_the_late_node_exposes_it(go_back: impl Fn() -> (Cluster, Rc<Volume>, usize)) {
+    let (cluster, volume, _) = go_back();
+    power_on_all_but(&cluster, &[]);
+    is_read_within(&cluster, &volume, 1, 60 * SECOND);
+
+    let (cluster, _, late) = go_back();
+    power_on_all_but(&cluster, &[late]);
+    assert!(cluster.wait("a read", plain_client(&cluster, 1, "disk").read(0, 4096)).is_ok());
+    cluster.ensure_running(Node(late));
+    cluster.wait_until("the cell to stop", || cluster.status().warns(WarningCode::StoreRolledBack));
 }
 
-// M3: for all that the leader knows, that node has the last extent, and the other that had it has gone back.
 #[test]
-#[should_panic(expected = "the volume waits")]
-fn a_cell_of_three_serves_unaided_after_a_blackout_that_a_node_without_data_does_not_survive() {
-    let (cluster, volume, _) = black_out_and_lose_a_node_without_data(3, 2);
-    assert!(is_read_within(&cluster, &volume, 1, 700 * SECOND), "the volume waits");
+fn two_of_five_nodes_that_go_back_with_the_store_are_exposed_by_the_third_that_had_saved_the_write() {
+    goes_on_until_the_late_node_exposes_it(|| {
+        let (cluster, volume, images) = black_out_after_a_write(20 * SECOND, 3, 5, 3, 1, |_| ());
+        (0..2).for_each(|node| cluster.roll_back(node, &images[node]));
+        (cluster, volume, 2)
+    });
+}
+
+/// For all that the leader knows, that node has the last extent, and the other that had it has gone back.
+#[test]
+fn a_cell_of_three_waits_after_a_blackout_for_a_node_without_data_and_goes_on_when_it_returns() {
+    let (cluster, volume, dead) = black_out_and_lose_a_node_without_data(3, 2);
+    assert!(!is_read_within(&cluster, &volume, 1, 700 * SECOND));
+    assert!(cluster.status().warns_about(
+        WarningCode::StoreUnvalidated,
+        Subject::Node,
+        &Node(dead).to_string()
+    ));
+    cluster.ensure_running(Node(dead));
+    assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
 
 fn black_out_and_lose_a_node_without_data(nodes: usize, copies: u8) -> (Cluster, Rc<Volume>, usize) {
@@ -439,18 +460,19 @@ fn disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_declared_l
     cluster.read_back(&volume, 1);
 }
 
-// M3: writes do not wait for nodes that have been forgotten, so the cell has become as small.
+/// Writes do not wait for nodes that have been forgotten, so the cell had become one of two nodes.
 #[test]
-#[should_panic(expected = "not linearizable")]
-fn disks_that_went_back_serve_no_old_data_if_all_other_nodes_had_been_forgotten() {
-    let (cluster, volume) = cluster_with_a_volume(1);
-    let mut images = Vec::new();
-    let holders = lose_the_last_extent(&cluster, &volume, || {
-        images.extend((0..NODES).map(|node| cluster.image_of(node)))
+fn forgotten_nodes_that_agree_with_an_old_store_and_an_old_disk_are_exposed_by_the_other_node_that_was_left()
+{
+    goes_on_until_the_late_node_exposes_it(|| {
+        let (cluster, volume) = cluster_with_a_volume(1);
+        let mut images = Vec::new();
+        let holders = lose_the_last_extent(&cluster, &volume, || {
+            images.extend((0..NODES).map(|node| cluster.image_of(node)))
+        });
+        cluster.roll_back(holders[0], &images[holders[0]]);
+        (cluster, volume, holders[1])
     });
-    cluster.roll_back(holders[0], &images[holders[0]]);
-    power_on_all_but(&cluster, &holders[1..2]);
-    is_read_within(&cluster, &volume, 1, 15 * SECOND);
 }
 
 /// Four nodes are a quorum, but too few for 3 copies.
@@ -567,31 +589,22 @@ fn writes_go_on_while_a_cell_loses_as_many_nodes_as_the_policy_survives_again_an
     }
 }
 
-// M3: four witnesses are too few if two of them go back with the store and two are late.
+/// Four recorders are too few if two of them go back with the store and two are late.
 #[test]
-#[should_panic(expected = "the write waits")]
-fn three_copies_are_written_at_once_while_three_of_seven_nodes_are_silent() {
-    let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(NODES) });
-    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
-    guest.write(0..8);
-    cluster.world.run_for(30 * SECOND);
-    (0..3).for_each(|node| cut_off(&cluster, Node(node)));
-    let outcome = cluster.world.try_block_on(20 * SECOND, guest.begin_write(0..8));
-    assert!(outcome.is_some(), "the write waits");
-}
-
-// M3: their loss is not saved by enough witnesses either.
-#[test]
-#[should_panic(expected = "the write is not taken")]
-fn writes_go_on_unaided_once_the_nodes_that_they_wait_for_are_lost() {
-    let cluster = Cluster::new(1, Shape { rebuild_after: 60 * SECOND, ..Shape::roomy(NODES) });
-    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
-    guest.write(0..8);
-    cluster.world.run_for(30 * SECOND);
-    (0..3).for_each(|node| cut_off(&cluster, Node(node)));
-    cluster.world.run_for(2 * SECOND);
-    let outcome = cluster.world.try_block_on(80 * SECOND, guest.begin_write(0..8));
-    assert_eq!(outcome, Some(Outcome::Done), "the write is not taken");
+fn a_write_waits_while_three_of_seven_recorders_are_silent_or_lost_and_goes_on_when_one_returns() {
+    for (rebuild_after, wait) in [(600 * SECOND, 20 * SECOND), (10 * SECOND, 30 * SECOND)] {
+        let cluster = Cluster::new(1, Shape { rebuild_after, ..Shape::roomy(NODES) });
+        let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+        guest.write(0..8);
+        cluster.world.run_for(30 * SECOND);
+        (0..3).for_each(|node| cluster.process(Node(node)).lose_power());
+        let mut write = Box::pin(guest.begin_write(0..8));
+        assert_eq!(cluster.world.try_block_on(wait, &mut write), None);
+        assert!(cluster.status().warns_about(WarningCode::ChangesUnsaved, Subject::Node, "n0"));
+        cluster.ensure_running(Node(0));
+        assert_eq!(cluster.world.try_block_on(20 * SECOND, write), Some(Outcome::Done));
+        guest.verify(0..8);
+    }
 }
 
 #[test]

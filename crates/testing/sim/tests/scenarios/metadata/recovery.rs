@@ -8,15 +8,16 @@ use weir_metastore::store::Image;
 use weir_sim::Machine::{Controller, Gateway, Node};
 use weir_sim::{Cluster, Outcome, Shape, Volume};
 use weir_wire::WarningCode;
-use weir_wire::admin::{EvictClients, ListClients};
+use weir_wire::admin::{CreateVolumes, DismissObjection, EvictClients, ListClients};
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::PurgeVolumes;
 use weir_wire::recorder::{Canvass, Label, RecoverMetadata, Recovery};
 use weir_wire::rpc::{Addressee, Link};
 use weir_wire::snapshots::{DeleteSnapshots, FindSnapshots};
+use weir_wire::status::NodeState;
 use weir_wire::writers::Whom;
 
-use crate::{MILLISECOND, SECOND, copies, cut_off, is_read_within, plain_client, replicated};
+use crate::{MILLISECOND, SECOND, copies, cut_off, give_up, is_read_within, plain_client, replicated};
 
 fn gate() -> Gate<10> {
     Gate::open(ClusterVersion::OF_THIS_RELEASE).unwrap()
@@ -438,12 +439,13 @@ fn an_erased_store_denies_no_snapshot_before_its_nodes_have_called() {
     }
 }
 
-/// Only the first two nodes run, and they have lost their disks together with the store.
+/// Only the first two nodes run. They have lost their disks together with the store, and so have the controllers.
 fn with_blank_nodes_on_an_erased_store() -> (Cluster, Rc<Volume>) {
     let cluster = Cluster::new(1, patient(8));
     let volume = written(&cluster, 3);
     cluster.world.run_for(30 * SECOND);
     (0..2).for_each(|node| cluster.destroy(node));
+    cluster.erase_controllers_disks();
     erase_in_a_blackout(&cluster, &Vec::from_iter(2..8));
     cluster.wait_until("the blank nodes to join", || cluster.status().nodes.len() == 2);
     cluster.world.run_for(10 * SECOND);
@@ -462,14 +464,109 @@ fn an_erased_store_that_only_blank_nodes_have_joined_denies_no_volume_and_is_not
     assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND));
 }
 
-// M18: they have taken the erased store for that of a new cell, and now belong to it.
 #[test]
-#[should_panic(expected = "the blank nodes are turned away")]
-fn blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one() {
-    let (cluster, _) = with_blank_nodes_on_an_erased_store();
-    cluster.heal();
-    cluster.world.run_for(60 * SECOND);
-    assert!(!warns(&cluster, WarningCode::CallerTurnedAway), "the blank nodes are turned away");
+fn blank_nodes_that_joined_an_erased_store_rejoin_the_recovered_one_as_any_blank_node_does() {
+    for restarts in [false, true] {
+        let (cluster, volume) = with_blank_nodes_on_an_erased_store();
+        (0..2).filter(|_| restarts).for_each(|node| cluster.restart(Node(node)));
+        cluster.heal();
+        cluster.world.run_for(60 * SECOND);
+        assert!(!warns(&cluster, WarningCode::CallerTurnedAway), "the blank nodes are turned away");
+        assert_eq!(cluster.status().nodes.iter().filter(|node| node.state == NodeState::Up).count(), 6);
+        (0..2).for_each(|node| assert_eq!(cluster.rejoin(node, false), Ok(Vec::new())));
+        cluster.settle();
+        assert_eq!(cluster.status().nodes.iter().filter(|node| node.state == NodeState::Up).count(), 8);
+        cluster.read_back(&volume, 1);
+    }
+}
+
+/// The mounts of four nodes are late, and the other nodes are later still.
+#[test]
+fn an_erased_store_takes_no_volume_and_has_no_disk_formatted_while_a_controller_remembers_the_former_one() {
+    for seed in 0..4 {
+        let cluster = Cluster::new(seed, Shape { controllers: 3, ..patient(8) });
+        let volume = written(&cluster, 3);
+        cluster.world.run_for(30 * SECOND);
+        cluster.black_out();
+        (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|drive| drive.unmount());
+        erase_in_a_blackout(&cluster, &Vec::from_iter(0..8));
+        (0..4).flat_map(|node| cluster.drives_of(node, "")).for_each(|drive| drive.unmount());
+        (0..4).for_each(|node| cluster.ensure_running(Node(node)));
+        cluster.world.run_for(30 * SECOND);
+        assert!(cluster.status().nodes.is_empty() && warns(&cluster, WarningCode::WrongStore));
+        let create = CreateVolumes {
+            request: 1,
+            names: vec!["disk".into()],
+            size_bytes: 1 << 20,
+            policy: copies(2),
+            shared: false,
+            tenant: None,
+            cell: None,
+        };
+        assert_ne!(cluster.try_ask(&create), Some(Ok(())));
+        cluster.heal();
+        cluster.settle();
+        cluster.read_back(&volume, 1);
+    }
+}
+
+#[test]
+fn a_cell_begins_anew_on_an_erased_store_once_the_former_one_is_dismissed() {
+    let cluster = Cluster::new(1, patient(4));
+    written(&cluster, 2);
+    cluster.world.run_for(SECOND);
+    (0..4).for_each(|node| cluster.destroy(node));
+    erase_in_a_blackout(&cluster, &[]);
+    cluster.world.run_for(10 * SECOND);
+    let advice = cluster.status().warning(WarningCode::WrongStore).unwrap().message.clone();
+    let name = advice.rsplit_once("dismiss ").unwrap().1.trim_end_matches(['`', '.']).into();
+    assert_eq!(cluster.ask(&DismissObjection { gate: Gate::ALWAYS, name }), Ok(true));
+    cluster.restart(Controller(0));
+    cluster.wait_until("the nodes", || {
+        cluster.status().nodes.iter().filter(|it| it.state == NodeState::Up).count() == 4
+    });
+    written(&cluster, 2);
+}
+
+#[test]
+fn leaving_out_nodes_names_the_way_out_for_a_store_from_before_the_cell_had_recorders() {
+    let cluster = Cluster::before_upgrade(1, patient(5));
+    let volume = written(&cluster, 2);
+    let gone = Vec::from_iter((0..5).filter(|node| !cluster.first_extent_nodes().contains(node)));
+    cluster.black_out();
+    cluster.stores[0].replace(cluster.restored_from(cluster.stores[0].image()));
+    cluster.heal_but_for(&gone);
+    cluster.world.run_for(10 * SECOND);
+    assert!(
+        matches!(recover(&cluster, &gone), Recovery::Impossible(why) if why.contains("weir node forget"))
+    );
+    gone.iter().for_each(|&node| give_up(&cluster, node));
+    cluster.wait_until("the recovery", || recover(&cluster, &[]) == Recovery::Whole);
+    assert!(cluster.report_on(&volume).info.name == "disk");
+}
+
+/// The first leader keeps one recorder and a reader. The leader of a second store has the other two, and a writer.
+#[test]
+fn a_leader_that_is_left_with_one_of_three_recorders_lets_nobody_read_what_a_second_store_has_replaced() {
+    let cluster = Cluster::new(1, Shape { controllers: 2, ..patient(3) });
+    let volume = written(&cluster, 2);
+    let first = cluster.active_controller();
+    let second = cluster.shape.controllers_of(0).find(|&other| other != first).unwrap();
+    cluster.process(second).crash();
+    let reader = cluster.attach(&volume, 0);
+    reader.verify(0..8);
+    let kept = cluster.first_extent_nodes()[0];
+    let others = (0..3).filter(|&node| node != kept).map(Node).chain([second, Gateway(1)]);
+    for other in others {
+        [first, Node(kept), Gateway(0)].into_iter().for_each(|it| cluster.partition(it, other));
+    }
+    let (other, store) = (cluster.world.start(&second.to_string()), MemoryStore::default());
+    let config = weir_controller::Config::new(other.name(), &second.address());
+    let running = weir_controller::run(other.host(), config, store.connect(&other.host(), "other"));
+    other.spawn(async move { drop(running.await) });
+    cluster.world.run_for(30 * SECOND);
+    assert_eq!(cluster.world.try_block_on(5 * SECOND, reader.begin_read(0..8)), None);
+    assert!(is_read_within(&cluster, &volume, 1, 60 * SECOND));
 }
 
 #[test]
