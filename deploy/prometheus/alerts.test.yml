@@ -154,3 +154,120 @@ tests:
           - exp_labels: { severity: page, holder: the authority }
             exp_annotations:
               summary: "The certificate of the authority expires within two days. After that, no new connection works with it."
+
+  - name: gateway_missing is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="gateway_missing", about="g1"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="gateway_missing", about="g1"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirGatewayMissing }
+      - eval_time: 2m
+        alertname: WeirGatewayMissing
+        exp_alerts:
+          - exp_labels: { severity: page, about: g1 }
+            exp_annotations: { summary: "Gateway g1 has attachments and serves nobody, so its guests wait. Start it." }
+
+  - name: standby_down is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="standby_down", about="c1"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="standby_down", about="c1"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirStandbyDown }
+      - eval_time: 2m
+        alertname: WeirStandbyDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: c1 }
+            exp_annotations: { summary: "Standby c1 is down or could not take over. `weir status` says why." }
+
+  - name: standby_unfit is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="standby_unfit", about="c1"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="standby_unfit", about="c1"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirStandbyDown }
+      - eval_time: 2m
+        alertname: WeirStandbyDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: c1 }
+            exp_annotations: { summary: "Standby c1 is down or could not take over. `weir status` says why." }
+
+  - name: standby_unreached is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="standby_unreached", about="c1"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="standby_unreached", about="c1"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirStandbyUnreached }
+      - eval_time: 2m
+        alertname: WeirStandbyUnreached
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: c1 }
+            exp_annotations: { summary: "Some nodes or gateways do not reach standby c1. `weir status` names them." }
+
+  - name: etcd_member_down is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="etcd_member_down", about="e2"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="etcd_member_down", about="e2"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirEtcdMemberDown }
+      - eval_time: 2m
+        alertname: WeirEtcdMemberDown
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: e2 }
+            exp_annotations: { summary: "Member e2 of etcd is down or out of reach. The cell stops without a majority." }
+
+  - name: etcd_nearly_full is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="etcd_nearly_full", about="e0"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="etcd_nearly_full", about="e0"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirEtcdNearlyFull }
+      - eval_time: 2m
+        alertname: WeirEtcdNearlyFull
+        exp_alerts:
+          - exp_labels: { severity: page, about: e0 }
+            exp_annotations: { summary: "Member e0 of etcd is near its quota, at which the cell stops." }
+
+  - name: disk_slow is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="disk_slow", about="n2"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="disk_slow", about="n2"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirSlowNode }
+      - eval_time: 2m
+        alertname: WeirSlowNode
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: n2 }
+            exp_annotations: { summary: "Node n2 or one of its disks is slow. Mend it or drain it." }
+
+  - name: node_late is an alarm once it has lasted, whichever controller reports it
+    interval: 15s
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="node_late", about="n2"}', values: "1x1 stale" }
+      - { series: 'weir_cell_warning{instance="c2", code="node_late", about="n2"}', values: "_x2 1x20" }
+    alert_rule_test:
+      - { eval_time: 0m, alertname: WeirSlowNode }
+      - eval_time: 2m
+        alertname: WeirSlowNode
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: n2 }
+            exp_annotations: { summary: "Node n2 or one of its disks is slow. Mend it or drain it." }
+
+  - name: a warning that has no alert of its own gets a ticket, unless the operator has caused it
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="node_turned_away", about="n9"}', values: "1x40" }
+      - { series: 'weir_cell_warning{instance="c0", code="node_in_maintenance", about="n1"}', values: "1x40" }
+    alert_rule_test:
+      - { eval_time: 20m, alertname: WeirNeedsAttention }
+      - eval_time: 35m
+        alertname: WeirNeedsAttention
+        exp_alerts:
+          - exp_labels: { severity: ticket, code: node_turned_away }
+            exp_annotations: { summary: "`weir status` has warned of node_turned_away for half an hour." }

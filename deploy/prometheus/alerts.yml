@@ -83,3 +83,54 @@ groups:
         labels: { severity: page }
         annotations:
           summary: "The certificate of {{ $labels.holder }} expires within two days. After that, no new connection works with it."
+
+      - alert: WeirGatewayMissing
+        expr: max without (instance, code) (weir_cell_warning{code="gateway_missing"}) == 1
+        for: 30s
+        labels: { severity: page }
+        annotations:
+          summary: "Gateway {{ $labels.about }} has attachments and serves nobody, so its guests wait. Start it."
+
+      - alert: WeirStandbyDown
+        expr: max without (instance, code) (weir_cell_warning{code=~"standby_down|standby_unfit"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Standby {{ $labels.about }} is down or could not take over. `weir status` says why."
+
+      - alert: WeirStandbyUnreached
+        expr: max without (instance, code) (weir_cell_warning{code="standby_unreached"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Some nodes or gateways do not reach standby {{ $labels.about }}. `weir status` names them."
+
+      - alert: WeirEtcdMemberDown
+        expr: max without (instance, code) (weir_cell_warning{code="etcd_member_down"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Member {{ $labels.about }} of etcd is down or out of reach. The cell stops without a majority."
+
+      - alert: WeirEtcdNearlyFull
+        expr: max without (instance, code) (weir_cell_warning{code="etcd_nearly_full"}) == 1
+        for: 1m
+        labels: { severity: page }
+        annotations:
+          summary: "Member {{ $labels.about }} of etcd is near its quota, at which the cell stops."
+
+      - alert: WeirSlowNode
+        expr: max without (instance, code) (weir_cell_warning{code=~"disk_slow|node_late"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Node {{ $labels.about }} or one of its disks is slow. Mend it or drain it."
+
+      # Whatever else status warns of, apart from what the operator has chosen.
+      - alert: WeirNeedsAttention
+        expr: >
+          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|not_striped|certificate_due|gateway_missing|standby_.*|etcd_.*|disk_(slow|failed|missing|errors)|node_late|blocks_.*"}) == 1
+        for: 30m
+        labels: { severity: ticket }
+        annotations:
+          summary: "`weir status` has warned of {{ $labels.code }} for half an hour."

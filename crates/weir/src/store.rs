@@ -60,6 +60,12 @@ impl Location {
         })
     }
 
+    /// Returns a client with connections of its own, if the store is in etcd.
+    pub async fn open_to_examine(&self, host: &Host) -> Result<Option<EtcdStore>> {
+        let Self::Etcd { members, prefix } = self else { return Ok(None) };
+        Ok(Some(EtcdStore::connect(host, members, prefix).await?))
+    }
+
     /// Opens the store for reading, which works even while a controller is using it.
     pub async fn open_to_read(&self, host: &Host) -> Result<Rc<dyn Store>> {
         let Self::Embedded(directory) = self else { return self.open(host).await };

@@ -32,9 +32,12 @@ pub fn spawn(listener: std::net::TcpListener, router: Router) -> io::Result<()> 
 
 async fn accept(listener: TcpListener, router: Router) {
     let mut connections = VecDeque::<JoinHandle<()>>::new();
+    let (outage, began) = (weir_host::Outage::default(), std::time::Instant::now());
+    let now = || weir_host::Instant::default() + began.elapsed();
     loop {
         match listener.accept().await {
             Ok((stream, _)) => {
+                outage.note_success(now());
                 connections.retain(|connection| !connection.is_finished());
                 if connections.len() >= MAX_CONNECTIONS {
                     connections.pop_front().inspect(JoinHandle::abort);
@@ -44,7 +47,7 @@ async fn accept(listener: TcpListener, router: Router) {
                 tokio::task::yield_now().await;
             }
             Err(error) => {
-                tracing::debug!(%error, "cannot accept an HTTP client");
+                outage.note_failure(now(), "cannot accept an HTTP client", error);
                 tokio::time::sleep(ACCEPT_RETRY).await;
             }
         }

@@ -22,6 +22,7 @@ use crate::loss::ReportLoss;
 use crate::lost_slots::{Losses, Survey, Surveyed};
 use crate::rejoin::{RecordedDisks, WhichDisks};
 use crate::signing::{Sign, Signed};
+use crate::spares::{GetReadiness, Readiness, ReportSpares};
 use crate::status::{Counters, NodeLoad, NodeState};
 use crate::usage::{Caps, Usage};
 use crate::versions::{
@@ -35,6 +36,8 @@ crate::service! {
         301: Ping by Controller => Answer<()>,
         302: Hello by Node as name => (),
         303: ReportExpiries by Node | Gateway | Controller as name => Answer<()>,
+        1040: GetReadiness by Node | Gateway | Controller | Operator => Readiness,
+        1041: ReportSpares by Node | Gateway | Controller as name => Answer<()>,
         740: WhichDisks by Node as name => Answer<Option<RecordedDisks>>,
         310: Join by Gateway as name => Answer<Result<SessionId, Refusal>>,
         311: Renew by Gateway => Answer<Result<Renewal, Refusal>>,

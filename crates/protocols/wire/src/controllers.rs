@@ -16,7 +16,7 @@ use futures::StreamExt;
 use futures::future::{Either, select};
 use futures::stream::{self, FuturesUnordered};
 use weir_core::StoreId;
-use weir_host::{Host, Instant, TimedOut};
+use weir_host::{Host, Instant, Outage, TimedOut};
 
 use crate::control::NotActive;
 use crate::rpc::{Call, Link, LinkError, Pending, Relays, Role};
@@ -47,12 +47,15 @@ pub struct Controllers {
     controllers: RefCell<Rc<[Controller]>>,
     preferred: Cell<usize>,
     quiet_until: Cell<Instant>,
+    outage: Outage,
 }
 
 struct Controller {
     link: Link,
     /// The controller's last timeout. It is cleared when the controller answers within the usual time.
     last_miss: Cell<Option<Miss>>,
+    /// Why its last call has failed, unless a call has succeeded since.
+    last_error: RefCell<Option<String>>,
 }
 
 #[derive(Clone, Copy)]
@@ -94,7 +97,26 @@ impl Controller {
 impl Controllers {
     pub fn new(host: &Host, addresses: &[String]) -> Self {
         let controllers = RefCell::new(Self::link_to(host, addresses));
-        Self { host: host.clone(), controllers, preferred: Cell::new(0), quiet_until: Cell::default() }
+        let (preferred, quiet_until, outage) = Default::default();
+        Self { host: host.clone(), controllers, preferred, quiet_until, outage }
+    }
+
+    /// Returns what each address has said, if the last call has failed.
+    pub fn last_error(&self) -> Option<String> {
+        self.outage.last_error()
+    }
+
+    fn note_success(&self, all: &[Controller]) {
+        all.iter().for_each(|controller| drop(controller.last_error.take()));
+        self.outage.note_success(self.host.now());
+    }
+
+    fn note_failure(&self, all: &[Controller], asked: usize, why: &str) {
+        all[asked].last_error.replace(Some(why.into()));
+        let explain =
+            |it: &Controller| Some(format!("{}: {}", it.link.address(), it.last_error.borrow().as_ref()?));
+        let errors = Vec::from_iter(all.iter().filter_map(explain)).join("; ");
+        self.outage.note_failure(self.host.now(), "no active controller answers", errors);
     }
 
     /// Sends all further attempts, including those of calls that are under way, to other addresses. They may have any store.
@@ -117,7 +139,7 @@ impl Controllers {
         let controller = |address: &String| {
             let link = Link::new(host, address);
             let link = if addresses.len() > 1 { link.with_relays(relays.clone()) } else { link };
-            Controller { link, last_miss: Cell::default() }
+            Controller { link, last_miss: Cell::default(), last_error: RefCell::default() }
         };
         addresses.iter().map(controller).collect()
     }
@@ -189,7 +211,10 @@ impl Controllers {
             let answer = pin!(controller.wait_for(&self.host, &mut pending, limit));
             match select(answer, Box::pin(self.ask_successor_of(&all, asked, call, limit))).await {
                 Either::Left((outcome, _)) => outcome,
-                Either::Right((reply, _)) => return Ok(reply),
+                Either::Right((reply, _)) => {
+                    self.note_success(&all);
+                    return Ok(reply);
+                }
             }
         };
         let is_mismatch = matches!(outcome, Ok(Err(LinkError::Incompatible(_) | LinkError::Misfit(_))));
@@ -198,6 +223,7 @@ impl Controllers {
         let why = match outcome {
             Ok(Ok((Ok(reply), _))) => {
                 self.preferred.set(asked);
+                self.note_success(&all);
                 return Ok(reply);
             }
             Ok(Ok((Err(standing_by), _))) => standing_by.to_string(),
@@ -207,6 +233,7 @@ impl Controllers {
                 silent.to_string()
             }
         };
+        self.note_failure(&all, asked, &why);
         if (is_mismatch || is_rejected) && self.host.now() >= self.quiet_until.get() {
             self.quiet_until.set(self.host.now() + MISMATCH_LOGGED_EVERY);
             tracing::error!(

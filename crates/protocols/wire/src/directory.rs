@@ -13,6 +13,7 @@ use crate::control::{Answer, ListNames, Ping, VolumeInfo};
 use crate::names::{RenameVolume, UndeleteVolume};
 use crate::seen::FindBearers;
 use crate::snapshots::CloneSnapshot;
+use crate::spares::GetReadiness;
 use crate::tenants::{ListQuotas, Quotas, SetQuota, SetTenant};
 use crate::upgrade::{GetSoftware, SwitchOn};
 
@@ -24,7 +25,7 @@ crate::service! {
     }
     and as a controller does {
         Ping, ListCells, ListNames, CreateVolumes, DeleteVolumes, CloneSnapshot, RenameVolume, UndeleteVolume,
-        GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers,
+        GrowVolume, SetTenant, SetQuota, ListQuotas, GetSoftware, SwitchOn, FindBearers, GetReadiness,
     }
 }
 

@@ -58,6 +58,8 @@ pub struct DiskReport {
     pub written_bytes: u64,
     /// The share of the last few seconds for which it had a request, from 0 to 1.
     pub busy_share: f32,
+    /// The mean time at the device of its latest requests. An idle disk is read every few seconds.
+    pub latency_seconds: Added<10, f32>,
 }
 
 /// The part of a heartbeat that is about disks.

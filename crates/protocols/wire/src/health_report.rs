@@ -3,6 +3,8 @@
 use std::cell::RefCell;
 use std::rc::Rc;
 
+use futures::future::LocalBoxFuture;
+
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, Status};
 
@@ -22,6 +24,8 @@ pub enum RoleMetrics {
         timed: Box<Latencies>,
         /// How many threads are serving volumes.
         threads: u32,
+        /// The controllers of each cell that it is in.
+        cells: Vec<Vec<String>>,
     },
     Active(Box<Status>),
     /// A standby controller, with the active controller's address if it is known.
@@ -32,14 +36,34 @@ pub enum RoleMetrics {
 }
 
 type Reader = Box<dyn Fn() -> HealthReport>;
+type RollCall = Box<dyn Fn() -> LocalBoxFuture<'static, ()>>;
 
 /// Lets the owner of a role look inside it. The role does no work for it until somebody looks.
 #[derive(Clone, Default)]
-pub struct Monitor(Rc<RefCell<Option<Reader>>>);
+pub struct Monitor(Rc<Attached>);
+
+#[derive(Default)]
+struct Attached {
+    read: RefCell<Option<Reader>>,
+    call_threads: RefCell<Option<RollCall>>,
+}
 
 impl Monitor {
     pub fn attach(&self, read: impl Fn() -> HealthReport + 'static) {
-        self.0.replace(Some(Box::new(read)));
+        self.0.read.replace(Some(Box::new(read)));
+    }
+
+    /// A role that cannot work without other threads gives a way to wait until each has answered.
+    pub fn attach_threads(&self, call: impl Fn() -> LocalBoxFuture<'static, ()> + 'static) {
+        self.0.call_threads.replace(Some(Box::new(call)));
+    }
+
+    /// Never returns if one of the role's threads hangs.
+    pub async fn until_threads_answer(&self) {
+        let answered = self.0.call_threads.borrow().as_ref().map(|call| call());
+        if let Some(answered) = answered {
+            answered.await;
+        }
     }
 
     pub fn read(&self) -> HealthReport {
@@ -47,6 +71,6 @@ impl Monitor {
             not_ready_reason: Some("it is starting".into()),
             figures: RoleMetrics::Starting,
         };
-        self.0.borrow().as_ref().map_or_else(starting, |read| read())
+        self.0.read.borrow().as_ref().map_or_else(starting, |read| read())
     }
 }

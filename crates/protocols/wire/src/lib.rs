@@ -31,6 +31,7 @@ pub mod seen;
 pub mod signing;
 pub mod slow;
 pub mod snapshots;
+pub mod spares;
 pub mod status;
 pub mod tenants;
 pub mod upgrade;

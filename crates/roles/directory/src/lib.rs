@@ -26,6 +26,7 @@ use weir_wire::directory::DirectoryCall;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc::{self, Call, Responder};
 use weir_wire::snapshots::volume_name_of;
+use weir_wire::spares::{Duty, Readiness};
 use weir_wire::upgrade::{ProcessReport, ProcessRole};
 
 use crate::leader::Leader;
@@ -72,7 +73,9 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
+    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
     let dispatcher = Rc::new(Dispatcher {
+        replica: replica.clone(),
         host: host.clone(),
         address: config.advertise.clone(),
         cells: config.cells,
@@ -82,12 +85,11 @@ pub async fn run_monitored(
     let _server =
         host.spawn_scoped(rpc::serve(host.clone(), listener, move |call, _| serving.dispatch(call)));
 
-    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
-    let monitored = (dispatcher.clone(), replica.clone());
+    let monitored = dispatcher.clone();
     monitor.attach(move || {
-        let is_active = monitored.0.leader.borrow().is_some();
+        let is_active = monitored.leader.borrow().is_some();
         HealthReport {
-            not_ready_reason: monitored.1.not_ready_reason().filter(|_| !is_active),
+            not_ready_reason: monitored.replica.not_ready_reason().filter(|_| !is_active),
             figures: RoleMetrics::Directory { is_active },
         }
     });
@@ -111,6 +113,7 @@ pub async fn run_monitored(
 struct Dispatcher {
     host: Host,
     address: String,
+    replica: Rc<Replica>,
     cells: Vec<Vec<String>>,
     leader: RefCell<Option<Rc<Leader>>>,
 }
@@ -122,6 +125,10 @@ impl Dispatcher {
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
             DirectoryCall::GetSoftware(_, to) => {
                 to.reply(ProcessReport::of_this_process(ProcessRole::Directory, &self.address));
+            }
+            DirectoryCall::GetReadiness(_, to) => {
+                let duty = if self.leader.borrow().is_some() { Duty::Active } else { self.replica.duty() };
+                to.reply(Readiness { name: self.address.clone(), duty });
             }
             DirectoryCall::SwitchOn(call, to) => {
                 self.answer(to, async move |leader| leader.wait_for_version(call.version).await);

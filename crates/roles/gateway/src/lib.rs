@@ -118,6 +118,11 @@ pub async fn run_monitored(
     let front = Rc::new(Front::new(&host, locator.clone()));
     let monitored = locator.clone();
     monitor.attach(move || health_report(&monitored));
+    let called = dispatcher.clone();
+    monitor.attach_threads(move || {
+        let called = called.clone();
+        Box::pin(async move { drop(called.call_all(async |_| ()).await) })
+    });
 
     let _discovery = host.spawn_scoped(locator.clone().run());
     let _peers = host.spawn_scoped(dispatch::serve_peers(dispatcher.clone(), peers));
@@ -153,13 +158,17 @@ fn health_report(locator: &CellLocator) -> HealthReport {
         (counted, timed) = (counted.plus(counters), timed.plus(&latencies));
     }
     let has_lease = cells.iter().any(|cell| cell.has_lease());
-    let not_ready_reason = (!has_lease).then(|| "it has no lease from a controller".into());
+    let not_ready_reason = (!has_lease).then(|| match locator.last_error() {
+        Some(error) => format!("it has no lease from a controller: {error}"),
+        None => "it has no lease from a controller".into(),
+    });
     HealthReport {
         not_ready_reason,
         figures: RoleMetrics::Gateway {
             counted,
             timed: Box::new(timed),
             threads: locator.dispatcher.threads() as u32,
+            cells: locator.controllers_of_joined_cells(),
         },
     }
 }

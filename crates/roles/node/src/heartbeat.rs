@@ -36,6 +36,8 @@ pub struct LastHeartbeat {
     load: NodeLoad,
     answered_at: Option<Instant>,
     refusal: Option<Refusal>,
+    /// Why no controller has answered.
+    error: Option<String>,
 }
 
 pub fn health_report(node: &Node) -> HealthReport {
@@ -45,7 +47,7 @@ pub fn health_report(node: &Node) -> HealthReport {
     } else if let Some(refusal) = &last.refusal {
         Some(format!("the controller refuses it: {refusal}"))
     } else if last.answered_at.is_none_or(|at| node.host.now() - at > READY_AFTER_REPLY_FOR) {
-        Some("no controller answers it".into())
+        Some(format!("no controller answers it: {}", last.error.as_deref().unwrap_or("it is still asking")))
     } else {
         (!store.is_reconciled()).then(|| "it has not caught up with the controller yet".into())
     };
@@ -137,6 +139,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
                     load: heartbeat.load,
                     answered_at: Some(sample.at),
                     refusal: None,
+                    error: None,
                 });
                 first_reply.get_or_insert((store.incarnation, host.now()));
                 // A new controller waits to hear its own metadata version back.
@@ -165,7 +168,7 @@ pub async fn send_until_turned_away(node: Rc<Node>) {
                     return node.store().stop();
                 }
             }
-            Err(unreachable) => tracing::debug!(%unreachable),
+            Err(_) => node.last_heartbeat.borrow_mut().error = controllers.last_error(),
         }
         retries = if is_confirmed && store.is_reconciled() { 0 } else { (retries + 1).min(FAST_HEARTBEATS) };
         let pause = if (1..FAST_HEARTBEATS).contains(&retries) {

@@ -120,7 +120,8 @@ fn list(status: &Status, only: Option<&str>, output: Output) -> Result<()> {
     let all = || nodes.iter().flat_map(|node| node.disks.iter().map(move |disk| (&node.name, disk)));
     let listed: Vec<_> = nodes.iter().map(|node| json!({ "node": node.name, "disks": node.disks })).collect();
     output.show(&listed, || {
-        let mut table = Table::new(["node", "path", "tier", "state", ">size", ">used", ">busy", "errors"]);
+        let mut table =
+            Table::new(["node", "path", "tier", "state", ">size", ">used", ">busy", ">latency", "errors"]);
         for (node, disk) in all() {
             let style = match disk.state {
                 DiskState::Active => GOOD,
@@ -135,6 +136,7 @@ fn list(status: &Status, only: Option<&str>, output: Output) -> Result<()> {
                 Size(disk.size_bytes).to_string(),
                 percent(share(disk.used_bytes, disk.size_bytes)),
                 percent(disk.busy_share.into()),
+                disk.latency_seconds.get().map_or("-".into(), |seconds| format!("{:.2} ms", seconds * 1e3)),
                 disk.errors.to_string(),
             ]);
         }

@@ -10,9 +10,11 @@ use weir_controller::{Config, FailureDomain, Memory};
 use weir_core::{CellId, Role, StoreId};
 use weir_host::Host;
 use weir_observe::Dashboard;
+use weir_wire::upgrade::ProcessRole;
 
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};
+use super::spares::{Cells, Watch};
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
 use crate::{files, signals};
@@ -63,6 +65,9 @@ impl Controller {
         let audience = WarningTarget::OwnCell(monitor.clone(), self.common.advertised()?);
         expiries::keep_reporting(&host, &self.common.name, audience);
         expiries::keep_visiting_etcd(&host, location.etcd_members());
+        let (name, cells) = (self.common.name.clone(), Cells::Own(self.common.advertised()?));
+        let etcd = location.open_to_examine(&host).await?;
+        Watch { role: ProcessRole::Controller, name, cells, directory: Vec::new(), etcd }.start(&host);
         let usual = Config::new(&self.common.name, &self.common.listen);
         let config = Config {
             advertise: self.common.advertised()?,

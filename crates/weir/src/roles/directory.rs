@@ -6,9 +6,11 @@ use weir_core::Role;
 use weir_directory::Config;
 use weir_host::Host;
 use weir_observe::Dashboard;
+use weir_wire::upgrade::ProcessRole;
 
 use super::CommonFlags;
 use super::expiries::{self, WarningTarget};
+use super::spares::{Cells, Watch};
 use crate::address;
 use crate::store::{Location, StoreFlags};
 use crate::terminal::Output;
@@ -36,6 +38,15 @@ impl Directory {
         let monitor = self.common.observed(&host, "directory", Dashboard::Cells(cells.clone()))?;
         expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(cells[0].clone()));
         expiries::keep_visiting_etcd(&host, location.etcd_members());
+        let (name, etcd) = (self.common.name.clone(), location.open_to_examine(&host).await?);
+        Watch {
+            role: ProcessRole::Directory,
+            name,
+            cells: Cells::Given(cells.clone()),
+            directory: Vec::new(),
+            etcd,
+        }
+        .start(&host);
         let config = Config { advertise: self.common.advertised()?, listen: self.common.listen, cells };
         let store = location.open(&host).await?;
         match weir_directory::run_monitored(host, config, store, monitor).await? {}

@@ -10,8 +10,10 @@ use weir_gateway::{Cluster, Config, Threads};
 use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::control::Succession;
+use weir_wire::upgrade::ProcessRole;
 
 use super::expiries::{self, WarningTarget};
+use super::spares::{Cells, Watch};
 use super::{CommonFlags, LabelFlags, gateway_lock};
 use crate::terminal::Output;
 use crate::{address, signals};
@@ -64,6 +66,9 @@ impl Gateway {
             false => WarningTarget::Directory(self.directory.clone()),
         };
         expiries::keep_reporting(&host, &self.common.name, audience);
+        let (name, cells) = (self.common.name.clone(), Cells::Joined(monitor.clone()));
+        Watch { role: ProcessRole::Gateway, name, cells, directory: self.directory.clone(), etcd: None }
+            .start(&host);
         let config = Config {
             advertise: self.common.advertised()?,
             name: self.common.name,

@@ -9,6 +9,8 @@ mod gateway;
 mod gateway_lock;
 mod kept_secrets;
 mod node;
+mod spares;
+mod watchdog;
 
 use std::net::SocketAddr;
 
@@ -85,9 +87,10 @@ impl CommonFlags {
         Ok(address.clone())
     }
 
-    /// Starts HTTP, if it was asked for. It shows what the role attaches to the monitor.
+    /// Starts the watchdog and HTTP, if they were asked for. They go by what the role attaches to the monitor.
     fn observed(&self, host: &Host, role: &'static str, dashboard: Dashboard) -> Result<Monitor> {
         let monitor = Monitor::default();
+        watchdog::keep_feeding(host, &monitor);
         if let Some(address) = &self.http {
             let subject = Subject { role, name: self.name.clone(), dashboard };
             let address = weir_observe::start(host, address, subject, &monitor)

@@ -14,8 +14,10 @@ use weir_host::Host;
 use weir_linux::IoEngine;
 use weir_node::Config;
 use weir_observe::Dashboard;
+use weir_wire::upgrade::ProcessRole;
 
 use super::expiries::{self, WarningTarget};
+use super::spares::{Cells, Watch};
 use super::{CommonFlags, LabelFlags};
 use crate::files;
 use crate::terminal::Output;
@@ -114,6 +116,8 @@ impl Node {
         signals::exit_on_stop_request()?;
         let monitor = self.common.observed(&host, "node", Dashboard::None)?;
         expiries::keep_reporting(&host, &self.common.name, WarningTarget::Cell(self.controllers.clone()));
+        let (name, cells) = (self.common.name.clone(), Cells::Given(vec![self.controllers.clone()]));
+        Watch { role: ProcessRole::Node, name, cells, directory: Vec::new(), etcd: None }.start(&host);
         let _claim = self.dir.as_deref().map(claim).transpose()?;
         let io_threads =
             self.io_threads.unwrap_or((host.cores() / CORES_PER_IO_THREAD).min(USUAL_MAX_IO_THREADS));

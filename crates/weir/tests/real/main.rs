@@ -27,6 +27,7 @@ mod recovery;
 mod repeated_commands;
 mod security;
 mod snapshots;
+mod spares;
 mod support;
 mod surroundings;
 mod threads;

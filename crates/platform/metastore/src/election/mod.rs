@@ -11,6 +11,7 @@ use weir_core::{MetadataVersion, StoreId, Term, TermNonce};
 use weir_host::{Host, Instant, Task};
 use weir_wire::control::{NotActive, Ping};
 use weir_wire::rpc::{Addressee, Link, LinkError};
+use weir_wire::spares::Duty;
 
 pub use self::failure_detector::Fitness;
 use self::failure_detector::{FailureDetector, PingResult};
@@ -124,9 +125,19 @@ impl Replica {
 
     /// Returns why a standby could not take over now, in plain words.
     pub fn not_ready_reason(&self) -> Option<String> {
-        match self.last_error() {
-            Some(last_error) => Some(format!("it cannot follow the metadata store: {last_error}")),
-            None => self.leader().is_none().then(|| "it has not heard from the metadata store lately".into()),
+        match self.duty() {
+            Duty::Unfit(why) => Some(why),
+            Duty::Active | Duty::StandingBy(_) => None,
+        }
+    }
+
+    /// Returns the duty of a controller that does not lead.
+    pub fn duty(&self) -> Duty {
+        match (self.last_error(), self.leader(), self.store.last_error()) {
+            (Some(error), ..) => Duty::Unfit(format!("it cannot follow the metadata store: {error}")),
+            (None, Some(leader), _) => Duty::StandingBy(leader),
+            (None, None, Some(error)) => Duty::Unfit(format!("it cannot use the metadata store: {error}")),
+            (None, None, None) => Duty::Unfit("it has not heard from the metadata store lately".into()),
         }
     }
 

@@ -30,6 +30,11 @@ pub trait Store {
 
     /// Whether several controllers can use the store at once.
     fn is_shared(&self) -> bool;
+
+    /// Returns why reads fail or else why writes do, if the last one has.
+    fn last_error(&self) -> Option<String> {
+        None
+    }
 }
 
 /// A transaction takes effect whole or not at all. No key is put twice, or both put and deleted: etcd refuses that.

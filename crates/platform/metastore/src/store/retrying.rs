@@ -28,6 +28,10 @@ impl RetryingStore {
         self.store.is_shared()
     }
 
+    pub fn last_error(&self) -> Option<String> {
+        self.store.last_error()
+    }
+
     pub async fn get(&self, key: &str) -> Result<Option<Bytes>, StoreError> {
         self.retry(|| self.store.get(key)).await
     }

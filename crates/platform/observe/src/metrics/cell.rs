@@ -1,8 +1,10 @@
 //! A cell's status, as metrics.
 
-use weir_wire::WarningCode;
+use std::collections::BTreeSet;
+
 use weir_wire::status::{NodeReport, NodeState, Status};
 use weir_wire::upgrade::UpgradeReport;
+use weir_wire::{Subject, Warning, WarningCode};
 
 use super::metric_set::MetricSet;
 
@@ -55,12 +57,27 @@ pub fn report(metrics: &mut MetricSet, status: &Status) {
     for (name, help, value) in plain {
         metrics.gauge(&format!("cell_{name}"), help, value as f64);
     }
+    warnings(metrics, &status.warnings);
     space(metrics, status);
     upgrade(metrics, &status.upgrade);
     nodes(metrics, &status.nodes);
     super::disks::report(metrics, &status.nodes);
     super::counters(metrics, "cell", status.counters);
     super::latencies(metrics, "cell", &status.latencies);
+}
+
+/// A warning has a series for each process that it is chiefly about. So an alert's clock runs on while the others that it
+/// names come and go.
+fn warnings(metrics: &mut MetricSet, warnings: &[Warning]) {
+    let mut series = BTreeSet::new();
+    for warning in warnings {
+        let kinds = [Subject::EtcdMember, Subject::Controller, Subject::Node, Subject::Gateway];
+        let names =
+            kinds.into_iter().map(|kind| Vec::from_iter(warning.names(kind))).find(|it| !it.is_empty());
+        series.extend(names.unwrap_or(vec![""]).into_iter().map(|name| [warning.code_name(), name]));
+    }
+    let help = "1 for each warning that weir status shows, by its code and whom it is about.";
+    metrics.gauges("cell_warning", help, ["code", "about"], series.into_iter().map(|labels| (labels, 1.0)));
 }
 
 fn space(metrics: &mut MetricSet, status: &Status) {

@@ -53,4 +53,7 @@ pub fn report(metrics: &mut MetricSet, nodes: &[NodeReport]) {
     each("cell_disk_busy_ratio", "The share of the time for which the disk has a request.", |disk| {
         disk.busy_share.into()
     });
+    each("cell_disk_latency_seconds", "The mean time at the disk of its latest requests.", |disk| {
+        disk.latency_seconds.get().map_or(f64::NAN, |&seconds| seconds.into())
+    });
 }

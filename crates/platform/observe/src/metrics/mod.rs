@@ -64,7 +64,7 @@ pub fn render(subject: &Subject, health_report: &HealthReport, expiries: &[Expir
             counters(&mut metrics, "node", *counted);
             node_load(&mut metrics, load);
         }
-        RoleMetrics::Gateway { counted, timed, threads } => {
+        RoleMetrics::Gateway { counted, timed, threads, .. } => {
             metrics.gauge("gateway_threads", "Threads that are serving volumes.", *threads);
             counters(&mut metrics, "gateway", *counted);
             latencies(&mut metrics, "gateway", timed);

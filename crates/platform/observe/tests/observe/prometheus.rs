@@ -36,6 +36,7 @@ fn every_roles_metrics_pass_the_linter_whatever_its_nodes_are_called() {
             counted: status.counters,
             timed: Box::new(status.latencies.clone()),
             threads: 2,
+            cells: Vec::new(),
         },
         RoleMetrics::Standby(None),
         RoleMetrics::Directory { is_active: true },
@@ -59,7 +60,8 @@ fn the_alerts_fire_when_they_should_and_use_metrics_that_exist() {
     promtool("check rules alerts.yml", "");
     promtool("test rules alerts.test.yml", "");
     let rules = std::fs::read_to_string(format!("{RULES}/alerts.yml")).unwrap();
-    let text = scrape(active(&status(8)));
+    let warnings = vec![weir_wire::warning!(StandbyDown, "It is down.")];
+    let text = scrape(active(&weir_wire::status::Status { warnings, ..status(8) }));
     for name in
         rules.split(|c: char| !c.is_alphanumeric() && c != '_').filter(|word| word.starts_with("weir_"))
     {

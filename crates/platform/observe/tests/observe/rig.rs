@@ -118,6 +118,7 @@ fn node(index: usize, capacity_bytes: u64) -> NodeReport {
             read_bytes: 0,
             written_bytes: 0,
             busy_share: 0.2,
+            latency_seconds: Default::default(),
         }],
         load: NodeLoad { reads_per_second: 900.0, flash_hit_ratio: 0.984375, ..NodeLoad::default() },
         space: [("2".into(), space), ("3".into(), space)].into(),

@@ -19,6 +19,9 @@ pub enum Subject {
     /// A volume, or a snapshot as `volume@snapshot`.
     Volume,
     Tenant,
+    /// A controller or a directory process, by its name or else by its address.
+    Controller,
+    EtcdMember,
 }
 
 impl Subject {
@@ -30,6 +33,8 @@ impl Subject {
             Self::Gateway => "gateways",
             Self::Volume => "volumes",
             Self::Tenant => "tenants",
+            Self::Controller => "controllers",
+            Self::EtcdMember => "etcd_members",
         }
     }
 }

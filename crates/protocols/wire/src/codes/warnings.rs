@@ -142,6 +142,19 @@ codes! {
         /// What is left on a node's draining disks cannot be moved.
         DiskDrainStuck = "disk_drain_stuck",
 
+        /// A gateway that has attachments is not running, or has no lease, so its guests wait.
+        GatewayMissing = "gateway_missing",
+        /// Nothing answers at the address of a controller or a directory process.
+        StandbyDown = "standby_down",
+        /// A standby answers, but could not take over.
+        StandbyUnfit = "standby_unfit",
+        /// A standby runs, but some nodes or gateways do not reach it, or have not been given its address.
+        StandbyUnreached = "standby_unreached",
+        /// A member of etcd is down, has no leader, or is out of a controller's reach.
+        EtcdMemberDown = "etcd_member_down",
+        /// A member of etcd is near its quota, at which the cell stops.
+        EtcdNearlyFull = "etcd_nearly_full",
+
         /// A node is not allowed to join.
         NodeTurnedAway = "node_turned_away",
         /// A node is in maintenance, and takes no new data.
@@ -177,6 +190,8 @@ codes! {
         DiskDrained = "disk_drained",
         /// A disk has had many errors.
         DiskErrors = "disk_errors",
+        /// A disk takes far longer for a request than others of its tier do.
+        DiskSlow = "disk_slow",
         /// More disks need attention than status lists.
         MoreDisks = "more_disks",
 

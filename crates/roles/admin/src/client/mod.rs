@@ -10,13 +10,15 @@ use std::cell::{Cell, RefCell};
 use std::rc::Rc;
 use std::time::Duration;
 
-use futures::future::{select_all, select_ok};
+use futures::future::{join_all, select_all, select_ok};
 use tokio::sync::OnceCell;
 use weir_core::CellId;
+use weir_core::compat::Gate;
 use weir_host::Host;
 use weir_wire::admin::{GetStatus, Outcome};
 use weir_wire::control::Answer;
 use weir_wire::rpc::{Call, Link, LinkError};
+use weir_wire::spares::{Duty, GetReadiness, Readiness};
 use weir_wire::status::Status;
 use weir_wire::{ErrorCode, refusal};
 
@@ -27,6 +29,7 @@ const CALL_TIMEOUT: Duration = Duration::from_secs(15);
 /// If no controller even listens, there is no failover to wait for, so a command gives up sooner.
 const TIMEOUT_IF_NONE_LISTENS: Duration = Duration::from_secs(3);
 const EXPLAINED_WITHIN: Duration = Duration::from_secs(1);
+const STANDING_BY: &str = "standing by";
 const PAUSE: Duration = Duration::from_millis(50);
 /// How often a command that waits for a long job looks at status.
 const STATUS_POLL_INTERVAL: Duration = Duration::from_millis(200);
@@ -183,7 +186,7 @@ impl Client {
             errors.borrow_mut()[index] = match outcome {
                 Ok(Ok(reply)) => return Some(Ok(reply)),
                 Err(misfit @ LinkError::Misfit(_)) => return Some(Err(misfit)),
-                Ok(Err(_)) => "standing by".into(),
+                Ok(Err(_)) => STANDING_BY.into(),
                 Err(broken) => broken.to_string(),
             };
             if refusing.iter().all(Cell::get) {
@@ -211,12 +214,28 @@ impl Client {
         if self.local.is_some() && absent.iter().all(Cell::get) {
             return Err(refusal!(NoController, "no {whom} is running: start the cluster with `weir up`"));
         }
-        let each = self.controllers.iter().zip(errors.take());
+        let each = self.controllers.iter().zip(self.explained(errors.take()).await);
         let reasons: Vec<_> = each.map(|(link, why)| format!("{}: {why}", link.address())).collect();
         Err(match refusing.iter().all(Cell::get) {
             true => refusal!(Rejected, "no {whom} can be asked ({})", reasons.join("; ")),
             false => refusal!(NoController, "no {whom} is active ({})", reasons.join("; ")),
         })
+    }
+
+    /// Asks each controller that stands by why it does not lead. One of an older release cannot say.
+    async fn explained(&self, errors: Vec<String>) -> Vec<String> {
+        let explain = async |(link, error): (&Link, String)| {
+            if error != STANDING_BY {
+                return error;
+            }
+            match self.host.timeout(EXPLAINED_WITHIN, link.call(&GetReadiness { gate: Gate::early() })).await
+            {
+                Ok(Ok(Readiness { duty: Duty::Unfit(why), .. })) => why,
+                Ok(Ok(Readiness { duty: Duty::StandingBy(leader), .. })) => format!("{error} for {leader}"),
+                _ => error,
+            }
+        };
+        join_all(self.controllers.iter().zip(errors).map(explain)).await
     }
 
     /// An active controller gives no answer to a command that it cannot confirm, but its status says why.

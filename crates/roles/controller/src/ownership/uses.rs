@@ -105,6 +105,11 @@ impl Sessions {
         self.uses.iter().filter(move |(_, uses)| uses.volumes.contains_key(&volume)).map(|(&id, _)| id)
     }
 
+    /// Returns the gateways that had clients when they were last heard from.
+    pub fn gateways_with_clients(&self) -> BTreeSet<&String> {
+        self.uses.values().map(|uses| &uses.gateway).collect()
+    }
+
     /// Returns the missing gateways that were serving the volume.
     pub fn missing_gateways_of(&self, now: Instant, volume: VolumeId) -> impl Iterator<Item = &String> {
         let is_missing = move |id| self.all.get(id).is_none_or(|session| session.lease.has_run_out(now));

@@ -41,6 +41,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             leader.decide(|state| state.note_expiries(call));
             ready(Ok(()))
         }),
+        ControlCall::GetReadiness(_, to) => to.reply(dispatcher.readiness()),
+        ControlCall::ReportSpares(call, to) => dispatcher.answer(to, |leader| {
+            leader.decide(|state| state.note_spares(call));
+            ready(Ok(()))
+        }),
         ControlCall::Hello(_, to) if !payload.is_empty() => to.reply_with((), Hello::PADDING.into()),
         ControlCall::Hello(call, to) => {
             dispatcher.callers.borrow_mut().note_hello(&call.name, dispatcher.host.now());

@@ -29,6 +29,7 @@ use weir_wire::directory::CellCall;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc;
 use weir_wire::rpc::{Call, Responder, Role};
+use weir_wire::spares::{Duty, Readiness};
 
 use self::commands::Commands;
 use self::leader::Leader;
@@ -67,7 +68,9 @@ pub async fn run_monitored(
     let listener = host
         .listen(&config.listen)
         .map_err(|source| StartError::Listen { address: config.listen.clone(), source })?;
+    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
     let dispatcher = Rc::new(Dispatcher {
+        replica: replica.clone(),
         host: host.clone(),
         name: config.name.clone(),
         leader: RefCell::new(None),
@@ -82,9 +85,8 @@ pub async fn run_monitored(
         Either::Right(Either::Right(call)) => admin::serve_directory(&Commands(&serving), call),
     }));
 
-    let replica = Rc::new(Replica::new(&host, store, &config.advertise));
-    let monitored = (dispatcher.clone(), replica.clone());
-    monitor.attach(move || health_report(&monitored.0, &monitored.1));
+    let monitored = dispatcher.clone();
+    monitor.attach(move || health_report(&monitored));
     seal.until_ready().await;
     let memory = Rc::new(memory);
     loop {
@@ -105,7 +107,8 @@ pub async fn run_monitored(
     }
 }
 
-fn health_report(dispatcher: &Dispatcher, replica: &Replica) -> HealthReport {
+fn health_report(dispatcher: &Dispatcher) -> HealthReport {
+    let replica = &dispatcher.replica;
     match &*dispatcher.leader.borrow() {
         Some(leader) => HealthReport {
             not_ready_reason: None,
@@ -176,11 +179,17 @@ impl Standby<'_> {
 struct Dispatcher {
     host: Host,
     name: String,
+    replica: Rc<Replica>,
     leader: RefCell<Option<Rc<Leader>>>,
     callers: Rc<RefCell<Callers>>,
 }
 
 impl Dispatcher {
+    fn readiness(&self) -> Readiness {
+        let duty = if self.leader.borrow().is_some() { Duty::Active } else { self.replica.duty() };
+        Readiness { name: self.name.clone(), duty }
+    }
+
     fn is_for_another_store<C: Call>(&self, responder: &Responder<C>) -> bool {
         let own = self.leader.borrow().as_ref().map(|leader| leader.leadership.metadata_version().store);
         responder.store_meant().is_some_and(|store| Some(store) != own)

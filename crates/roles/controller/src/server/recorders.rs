@@ -75,6 +75,7 @@ pub struct RecorderLink {
     leader: Rc<Leader>,
     name: String,
     link: RefCell<Option<Link>>,
+    shipping: weir_host::Outage,
 }
 
 /// A copy or a draft, and the version whose whole state it holds.
@@ -82,7 +83,12 @@ type Shipped = (CopyEnd, MetadataVersion);
 
 impl RecorderLink {
     pub fn new(leader: &Rc<Leader>, name: &str) -> Self {
-        Self { leader: leader.clone(), name: name.into(), link: RefCell::default() }
+        Self {
+            leader: leader.clone(),
+            name: name.into(),
+            link: RefCell::default(),
+            shipping: Default::default(),
+        }
     }
 
     pub async fn call<C, T>(&self, call: &C, payload: Bytes) -> Result<(T, Bytes), Failure>
@@ -163,7 +169,11 @@ impl RecorderLink {
         loop {
             let (ballot, began) = (self.leader.recorded.until_some(|| self.ballot()).await, host.now());
             let Err(failure) = self.ship(ballot, compacting).await;
-            tracing::debug!(node = self.name, %failure, "cannot ship the metadata");
+            self.shipping.note_failure(
+                host.now(),
+                format_args!("cannot ship the metadata to {}", self.name),
+                &failure,
+            );
             if matches!(failure, Failure::Silent | Failure::Refused(_)) {
                 self.note(RecorderEvent::FailedToRecord);
             }
@@ -192,6 +202,7 @@ impl RecorderLink {
             Some(copy) => copy,
             None => self.complete(ballot, self.draft(ballot).await?).await?,
         };
+        self.shipping.note_success(self.leader.host.now());
         loop {
             while copy.0.edition() == seal.edition()
                 && !copy.0.is_due_for_compaction(LEAST_GROWTH_BYTES)

@@ -185,6 +185,7 @@ impl ControllerState {
         let is_unchanged = self.extents.get(&job.extent).is_some_and(|extent| extent.version == job.version);
         let is_trusted = self.cell.stale_store(self.cx.now).is_none();
         if is_wanted && is_unchanged && has_succeeded && is_trusted && self.clear_way_for(&job) {
+            self.failing_jobs.note_success(self.cx.now);
             self.switch(&job);
         } else {
             self.discard_new_pieces(&job, is_wanted, has_succeeded);
@@ -219,6 +220,7 @@ impl ControllerState {
             self.repairs.note_unreadable(job.extent, at);
         }
         let description = job.describe_failure(&self.nodes, error);
+        self.failing_jobs.note_failure(self.cx.now, "every repair, encoding and move fails", &description);
         if job.kind.is_rewrite() {
             self.repairs.wide.note_failure(self.cx.now, job.extent, description);
             self.rewrites.rewrite_failed(&self.cx, &self.volumes, &self.versions, &self.extents, job, cause);

@@ -35,10 +35,10 @@ use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
 pub use recovery::Replacement;
-use status::Expiries;
+use status::{Expiries, SlowDisks, Spares};
 pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, StoreId, Term, VolumeId};
-use weir_host::Instant;
+use weir_host::{Instant, Outage};
 use weir_wire::Warning;
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
@@ -97,6 +97,7 @@ pub struct ControllerState {
     space: SpaceAccounts,
 
     jobs: Jobs,
+    failing_jobs: Outage,
     repairs: Repairs,
     rewrites: Rewrites,
     rebalancing: Rebalancing,
@@ -107,6 +108,8 @@ pub struct ControllerState {
     counters: Counters,
     latencies: Latencies,
     expiries: Expiries,
+    spares: Spares,
+    slow_disks: SlowDisks,
     /// Why the failure domain is not the one that this controller was started with.
     failure_domain_warning: Option<Warning>,
 }
@@ -164,6 +167,7 @@ impl ControllerState {
             extents: Extents::new(records.extents),
             space,
             jobs: Jobs::default(),
+            failing_jobs: Outage::default(),
             repairs: Repairs::with_disputes(records.disputes.into_keys().collect()),
             rewrites: Rewrites::default(),
             rebalancing: Rebalancing::default(),
@@ -172,6 +176,8 @@ impl ControllerState {
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
+            spares: Spares::default(),
+            slow_disks: SlowDisks::default(),
             failure_domain_warning,
         };
         state.scrubbing.recall_wrong_parity(&mut state.cx, &mut state.nodes);
@@ -217,6 +223,7 @@ impl ControllerState {
         self.sort_a_slice();
         self.trash.begin_tick();
         self.watch_nodes();
+        self.watch_disk_latencies();
         self.watch_recorders();
         self.watch_witnesses();
         self.nodes.watch_quorum(&mut self.cx, &self.cell);

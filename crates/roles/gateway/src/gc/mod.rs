@@ -133,11 +133,20 @@ impl Collector {
     /// Runs the task. It returns only once the volume has closed.
     pub async fn run(&self) -> Result<(), IoError> {
         let (host, wakeup) = (&self.ownership.host, &self.checkpointer.wakeup);
+        let outage = weir_host::Outage::default();
         loop {
             wakeup.reset();
             self.has_nothing_due.set(false);
             let began = host.now();
-            let pause = match Box::pin(self.take_a_step()).await? {
+            let step = Box::pin(self.take_a_step()).await?;
+            let problem = format_args!("cannot clean {}", self.ownership.info.name);
+            match step {
+                Step::Failed => {
+                    outage.note_failure(host.now(), problem, "there is no room, or a node has failed")
+                }
+                _ => outage.note_success(host.now()),
+            };
+            let pause = match step {
                 Step::Done => continue,
                 Step::DoneOptional => (host.now() - began).min(LONGEST_STEP) * PAUSE_PER_OPTIONAL_STEP,
                 Step::Failed => AFTER_A_FAILURE,

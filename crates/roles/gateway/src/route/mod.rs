@@ -34,7 +34,7 @@ use shut_outs::ShutOutLog;
 pub use transfer::Transfer;
 use weir_core::compat::Added;
 use weir_core::{Epoch, FencingToken, SessionId, VolumeId};
-use weir_host::{Backoff, Host, Instant, Signal};
+use weir_host::{Backoff, Host, Instant, Outage, Signal};
 use weir_wire::control::{Claim, Claimed, PollId, Refusal, Release, VolumeInfo};
 use weir_wire::forward::{Operation, WriteSequence};
 use weir_wire::rpc::Link;
@@ -86,6 +86,7 @@ pub struct Route {
     owner: RefCell<Owner>,
     /// This is raised when the controller has named an owner.
     owner_named: Signal,
+    forwarding: Outage,
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
     claiming: tokio::sync::Mutex<()>,
     claims: Cell<Claims>,
@@ -130,6 +131,7 @@ impl Route {
             limits: Rc::default(),
             owner: RefCell::new(Owner::Unknown),
             owner_named: Signal::default(),
+            forwarding: Outage::default(),
             claiming: tokio::sync::Mutex::default(),
             claims: Cell::default(),
             released: Cell::default(),

@@ -37,6 +37,7 @@ impl ControllerState {
         warnings.extend(self.lost_block_warnings());
         self.warn_of_data(&mut warnings);
         warnings.extend(self.shut_out_warnings());
+        warnings.extend(self.missing_gateway_warnings());
         self.warn_of_gateways(&mut warnings);
         warnings.extend(self.volumes.eviction_warnings(self.cx.now, &self.sessions));
         self.warn_of_room(&mut warnings);
@@ -58,6 +59,8 @@ impl ControllerState {
         warnings.extend(self.unfinished_restore_warning());
         self.warn_of_nodes(&mut warnings);
         warnings.extend(self.disk_warnings());
+        warnings.extend(self.slow_disk_warnings());
+        warnings.extend(self.spares.warnings(self.cx.now, &self.cx.config.name));
         warnings.extend(self.dead_link_warning());
         warnings.extend(self.late_node_warnings());
         warnings.extend(self.expiries.warnings(self.cx.now));

@@ -23,6 +23,7 @@ fn spindle(state: DiskState, mib: u64) -> DiskReport {
         read_bytes: 0,
         written_bytes: 0,
         busy_share: 0.0,
+        latency_seconds: Default::default(),
     }
 }
 
@@ -231,4 +232,27 @@ fn assert_waits_for_journal(state: DiskState) {
     rig.run(10.0);
     let status = rig.cell.status();
     assert_eq!((status.counters.pieces_rebuilt, status.degraded_bytes), (2, 0));
+}
+
+/// Returns the nodes that are said to be slow, after their one spindle each has taken so long for so long.
+fn slow_nodes_after(rig: &mut Rig, latencies: [f32; 4], seconds: f64) -> Vec<String> {
+    for (node, latency) in rig.nodes.iter_mut().zip(latencies) {
+        let latency_seconds = Added::new(Gate::early(), latency);
+        node.beat.disks.each = vec![DiskReport { latency_seconds, ..spindle(DiskState::Active, 256) }];
+    }
+    rig.run(seconds);
+    let slow =
+        rig.cell.status().warnings.into_iter().filter(|it| it.code == weir_wire::WarningCode::DiskSlow);
+    slow.map(|it| it.names(weir_wire::Subject::Node).collect()).collect()
+}
+
+#[test]
+fn a_disk_is_named_while_it_stays_far_slower_than_its_like() {
+    let (rig, nobody) = (&mut Rig::new(&[256; 4]), [""; 0]);
+    assert_eq!(slow_nodes_after(rig, [0.2, 0.001, 0.001, 0.001], 60.0), nobody, "it is the only busy one");
+    assert_eq!(slow_nodes_after(rig, [0.4, 0.3, 0.3, 0.2], 60.0), nobody, "all are busy");
+    assert_eq!(slow_nodes_after(rig, [0.01, 0.01, 0.4, 0.01], 20.0), nobody, "it may pass");
+    assert_eq!(slow_nodes_after(rig, [0.01, 0.01, 0.4, 0.01], 20.0), ["n2"]);
+    assert_eq!(slow_nodes_after(rig, [0.01; 4], 5.0), nobody);
+    assert_eq!(slow_nodes_after(rig, [3.0; 4], 40.0).len(), 4);
 }

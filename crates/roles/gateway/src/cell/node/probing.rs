@@ -103,6 +103,7 @@ impl Node {
     }
 
     async fn probe_in_rounds(&self) {
+        let outage = weir_host::Outage::default();
         while !self.is_dismissed.get() {
             let (limit, heard_before) = (self.rtt.timeout().min(LONGEST_PROBE), self.times_heard());
             let ((reads, unanswered), appends_passed) =
@@ -113,7 +114,18 @@ impl Node {
                 in_panic_mode: self.reference.is_panic_mode(),
             });
             if self.health().is_healthy() {
+                outage.note_success(self.host.now());
                 return;
+            }
+            // Status says enough of a node that the controller misses too.
+            if self.is_up() {
+                let problem =
+                    format!("{} at {} fails its probes", self.name(), self.address().unwrap_or_default());
+                outage.note_failure(
+                    self.host.now(),
+                    problem,
+                    format_args!("reads: {reads:?}, appends pass: {appends_passed:?}"),
+                );
             }
             if let Some(answer) = unanswered {
                 // Another probe would only queue behind this one.

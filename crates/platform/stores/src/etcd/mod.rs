@@ -4,7 +4,11 @@
 //! member, and the first answer counts. It is not given up, since on slow disks every member is late, and giving up would
 //! only add to their work. gRPC's own balancing would keep sending a share of the requests to a member that is frozen.
 
+mod health;
+
 use std::cell::{Cell, RefCell};
+use std::collections::BTreeMap;
+use std::error::Error;
 use std::ops::Range;
 use std::sync::Arc;
 use std::time::Duration;
@@ -17,8 +21,8 @@ use etcd_client::{
 use futures::StreamExt;
 use futures::stream::FuturesUnordered;
 use weir_core::Role;
-use weir_host::Host;
 use weir_host::tls::{Credentials, host_name};
+use weir_host::{Host, Outage};
 use weir_metastore::store::{Reply, Store, StoreError, Transaction};
 
 /// The flags that Weir needs on each etcd member. `docs/design/metadata-store.md` gives the reasons.
@@ -41,6 +45,7 @@ const CONNECT_TIMEOUT: Duration = Duration::from_secs(1);
 /// etcd hangs up on clients that ping more often than every 5 s.
 const KEEP_ALIVE: Duration = Duration::from_secs(6);
 const KEEP_ALIVE_TIMEOUT: Duration = Duration::from_secs(2);
+const TIMED_OUT: &str = "timed out, as it does without a majority of its members";
 const MAX_REPLY_BYTES: usize = 512 << 20;
 
 /// etcd keeps every old value until it is told not to, and Weir reads none. So etcd's history is compacted after this
@@ -63,20 +68,24 @@ pub struct EtcdStore {
     prefix: String,
     endpoints: Vec<String>,
     /// There is one for each endpoint.
-    clients: RefCell<Vec<KvClient>>,
+    clients: RefCell<Vec<Client>>,
     /// The credentials that the clients were made with.
     credentials: RefCell<Option<Arc<Credentials>>>,
     preferred: Cell<usize>,
     /// This is about the longest that recent answers took.
     usual_time: Cell<Duration>,
     history_bytes: Cell<usize>,
+    /// A store that is out of space fails only writes.
+    reads: Outage,
+    writes: Outage,
+    known: RefCell<health::Known>,
 }
 
 /// Returns a client for each member. None connects until it is used.
 async fn clients_of(
     endpoints: &[String],
     credentials: Option<&Credentials>,
-) -> Result<Vec<KvClient>, BadEndpoints> {
+) -> Result<Vec<Client>, BadEndpoints> {
     let mut options = ConnectOptions::new()
         .with_connect_timeout(CONNECT_TIMEOUT)
         .with_keep_alive(KEEP_ALIVE, KEEP_ALIVE_TIMEOUT)
@@ -92,9 +101,16 @@ async fn clients_of(
     for endpoint in endpoints {
         let client = Client::connect([endpoint], Some(options.clone())).await;
         let client = client.map_err(|error| BadEndpoints::Invalid(endpoint.clone(), error.into()))?;
-        clients.push(client.kv_client().max_decoding_message_size(MAX_REPLY_BYTES));
+        clients.push(client);
     }
     Ok(clients)
+}
+
+/// Returns the first cause of an error, without gRPC's wrappings.
+fn in_words(error: &etcd_client::Error) -> String {
+    let etcd_client::Error::GRpcStatus(status) = error else { return error.to_string() };
+    let cause = std::iter::successors(status.source(), |&error| error.source()).last();
+    cause.map_or_else(|| status.message().into(), ToString::to_string)
 }
 
 impl EtcdStore {
@@ -117,6 +133,9 @@ impl EtcdStore {
             preferred: Cell::new(0),
             usual_time: Cell::default(),
             history_bytes: Cell::new(0),
+            reads: Outage::default(),
+            writes: Outage::default(),
+            known: RefCell::default(),
         })
     }
 
@@ -132,11 +151,31 @@ impl EtcdStore {
     }
 
     fn client(&self, member: usize) -> KvClient {
-        self.clients.borrow()[member].clone()
+        self.clients.borrow()[member].kv_client().max_decoding_message_size(MAX_REPLY_BYTES)
     }
 
     fn key(&self, key: &str) -> String {
         format!("{}{key}", self.prefix)
+    }
+
+    async fn read<T>(
+        &self,
+        request: impl AsyncFn(KvClient) -> Result<T, etcd_client::Error>,
+    ) -> Result<T, StoreError> {
+        self.noted(&self.reads, "cannot read from etcd", self.ask(request).await)
+    }
+
+    fn noted<T>(
+        &self,
+        outage: &Outage,
+        problem: &str,
+        outcome: Result<T, StoreError>,
+    ) -> Result<T, StoreError> {
+        match &outcome {
+            Ok(_) => outage.note_success(self.host.now()),
+            Err(StoreError(why)) => outage.note_failure(self.host.now(), problem, why),
+        };
+        outcome
     }
 
     /// Asks the preferred member, and another whenever those asked so far have failed or are late. The one that answers
@@ -152,6 +191,7 @@ impl EtcdStore {
             let began = self.host.now();
             (member, request(self.client(member)).await, self.host.now() - began)
         };
+        let mut errors = BTreeMap::new();
         let (mut unasked, mut attempts) = ((first..count).chain(0..first), FuturesUnordered::new());
         loop {
             let next = unasked.next();
@@ -167,14 +207,29 @@ impl EtcdStore {
                     if self.preferred.get() == member {
                         self.preferred.set((member + 1) % count);
                     }
-                    (member, error.to_string())
+                    (member, in_words(&error))
                 }
-                Ok(None) | Err(_) => (first, "timed out".into()),
+                Ok(None) | Err(_) => (first, errors.remove(&first).unwrap_or_else(|| TIMED_OUT.into())),
             };
+            errors.insert(member, why);
             if next.is_none() || (attempts.is_empty() && unasked.size_hint().0 == 0) {
-                return Err(StoreError(format!("etcd at {}: {why}", self.endpoints[member])));
+                return Err(self.failure_of_all(&errors));
             }
         }
+    }
+
+    /// Names each reason once, with the members that have given it.
+    fn failure_of_all(&self, errors: &BTreeMap<usize, String>) -> StoreError {
+        let mut by_reason = BTreeMap::<&str, Vec<&str>>::new();
+        for (member, endpoint) in self.endpoints.iter().enumerate() {
+            by_reason
+                .entry(errors.get(&member).map_or(TIMED_OUT, String::as_str))
+                .or_default()
+                .push(endpoint);
+        }
+        let each =
+            by_reason.into_iter().map(|(why, members)| format!("etcd at {}: {why}", members.join(", ")));
+        StoreError(Vec::from_iter(each).join("; "))
     }
 
     fn translate(&self, transaction: &Transaction) -> Txn {
@@ -209,14 +264,14 @@ impl EtcdStore {
 
 impl Store for EtcdStore {
     fn get<'a>(&'a self, key: &'a str) -> Reply<'a, Option<Bytes>> {
-        Box::pin(self.ask(async move |mut client| {
+        Box::pin(self.read(async move |mut client| {
             let found = client.get(self.key(key), None).await?.take_kvs().pop();
             Ok(found.map(|entry| entry.into_key_value().1.into()))
         }))
     }
 
     fn range<'a>(&'a self, keys: &'a Range<String>, limit: usize) -> Reply<'a, Vec<(String, Bytes)>> {
-        Box::pin(self.ask(async move |mut client| {
+        Box::pin(self.read(async move |mut client| {
             let limit = i64::try_from(limit).unwrap_or(i64::MAX);
             let options = GetOptions::new().with_range(self.key(&keys.end)).with_limit(limit);
             let found = client.get(self.key(&keys.start), Some(options)).await?.take_kvs();
@@ -229,16 +284,21 @@ impl Store for EtcdStore {
     }
 
     fn commit<'a>(&'a self, transaction: &'a Transaction) -> Reply<'a, bool> {
-        Box::pin(self.ask(async move |mut client| {
+        let committed = self.ask(async move |mut client| {
             let reply = client.txn(self.translate(transaction)).await?;
             if let Some(header) = reply.header().filter(|_| reply.succeeded()) {
                 self.account(transaction, header.revision());
             }
             Ok(reply.succeeded())
-        }))
+        });
+        Box::pin(async move { self.noted(&self.writes, "cannot write to etcd", committed.await) })
     }
 
     fn is_shared(&self) -> bool {
         true
+    }
+
+    fn last_error(&self) -> Option<String> {
+        self.reads.last_error().or_else(|| self.writes.last_error())
     }
 }
