@@ -131,6 +131,8 @@ enum Command {
     Directory(roles::Directory),
     /// Run etcd with the flags that Weir needs. With --credentials it is secured, and follows the revocation list
     Etcd(roles::Etcd),
+    /// Run a server of the HTTP API
+    Api(roles::Api),
     /// Make a certificate authority, and issue, list and revoke credentials. Needs no cluster
     #[command(subcommand)]
     Ca(commands::ca::Command),
@@ -156,7 +158,11 @@ impl Command {
     fn is_role(&self) -> bool {
         matches!(
             self,
-            Self::Node { action: None, .. } | Self::Gateway(_) | Self::Controller(_) | Self::Directory(_)
+            Self::Node { action: None, .. }
+                | Self::Gateway(_)
+                | Self::Controller(_)
+                | Self::Directory(_)
+                | Self::Api(_)
         )
     }
 }
@@ -261,6 +267,7 @@ async fn run(host: Host, cli: Cli) -> Result<()> {
         }
         Command::Directory(role) => role.run(host, output).await,
         Command::Etcd(etcd) => etcd.run(cli.credentials, cli.keep_revocations_in, output),
+        Command::Api(role) => role.run(host, output).await,
         Command::Ca(command) => command.run(output),
         Command::Join(join) => join.run(output),
         Command::Metadata(command) => command.run(&host, target(), output).await,

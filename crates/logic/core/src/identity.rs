@@ -13,12 +13,25 @@ pub enum Role {
     Gateway,
     Etcd,
     Operator,
+    /// Opens one tenant's volumes, and makes no call.
     Tenant,
+    /// A server of the HTTP API. It has no rights of its own, and passes on the calls of others.
+    Api,
+    /// Opens the attachments that have been made for it, and makes no call.
+    Hypervisor,
+    /// Manages every volume and tenant, and nothing of the cluster itself.
+    Platform,
+    /// Manages the volumes of the tenant whose name it has.
+    TenantAdmin,
+    /// Reads every snapshot, and takes and deletes its own.
+    Backup,
+    /// Looks at everything but data, and changes nothing.
+    Reader,
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, thiserror::Error)]
 pub enum IdentityError {
-    #[error("the roles are controller, node, gateway, etcd, operator and tenant")]
+    #[error("the roles are {}", Role::ALL.map(Role::name).join(", "))]
     Role,
     #[error(
         "{0:?} is not a name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', starting with a \
@@ -28,8 +41,25 @@ pub enum IdentityError {
 }
 
 impl Role {
-    pub const ALL: [Role; 6] =
-        [Role::Controller, Role::Node, Role::Gateway, Role::Etcd, Role::Operator, Role::Tenant];
+    pub const ALL: [Role; 12] = [
+        Role::Controller,
+        Role::Node,
+        Role::Gateway,
+        Role::Etcd,
+        Role::Operator,
+        Role::Tenant,
+        Role::Api,
+        Role::Hypervisor,
+        Role::Platform,
+        Role::TenantAdmin,
+        Role::Backup,
+        Role::Reader,
+    ];
+
+    /// Whether its holders give commands, on the command line or through the API.
+    pub fn gives_commands(self) -> bool {
+        matches!(self, Role::Operator | Role::Platform | Role::TenantAdmin | Role::Backup | Role::Reader)
+    }
 
     pub fn name(self) -> &'static str {
         match self {
@@ -39,6 +69,12 @@ impl Role {
             Role::Etcd => "etcd",
             Role::Operator => "operator",
             Role::Tenant => "tenant",
+            Role::Api => "api",
+            Role::Hypervisor => "hypervisor",
+            Role::Platform => "platform",
+            Role::TenantAdmin => "tenant-admin",
+            Role::Backup => "backup",
+            Role::Reader => "reader",
         }
     }
 }

@@ -86,6 +86,11 @@ pub struct VolumeId {
     pub serial: u32,
 }
 
+impl VolumeId {
+    /// No volume is given this identifier.
+    pub const NOBODY: Self = Self { cell: CellId(u16::MAX), serial: u32::MAX };
+}
+
 impl fmt::Display for VolumeId {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
         write!(f, "{}.{}", self.cell, self.serial)

@@ -39,6 +39,7 @@ use rand::rngs::SmallRng;
 pub use signal::{SharedSignal, Signal};
 pub use thread::{Remote, ThreadEnded, ThreadMain};
 pub use time::{Instant, Sleep, TimedOut};
+use weir_core::Identity;
 
 /// Copying or checking more than this many bytes delays the other tasks for longer than handing the work to another
 /// thread takes.
@@ -121,6 +122,7 @@ pub trait Platform: net::Network {
 pub struct Host {
     platform: Rc<dyn Platform>,
     cluster_name: Option<Rc<String>>,
+    principal: Option<Rc<Identity>>,
 }
 
 /// A handle to a task. Dropping it stops the task.
@@ -135,12 +137,21 @@ impl Drop for Task {
 
 impl Host {
     pub fn new(platform: Rc<dyn Platform>) -> Self {
-        Self { platform, cluster_name: None }
+        Self { platform, cluster_name: None, principal: None }
     }
 
     /// Returns this host as a member of the cluster with that name, which calls no other cluster's controllers.
     pub fn in_cluster(self, name: Option<String>) -> Self {
         Self { cluster_name: name.map(Rc::new), ..self }
+    }
+
+    /// Returns this host as one whose calls have the rights of `principal`. Only a server of the API may ask for that.
+    pub fn acting_for(self, principal: Identity) -> Self {
+        Self { principal: Some(Rc::new(principal)), ..self }
+    }
+
+    pub fn principal(&self) -> Option<&Identity> {
+        self.principal.as_deref()
     }
 
     pub fn cluster_name(&self) -> Option<&str> {

@@ -34,7 +34,7 @@ pub trait Tls {
     fn identity(&self) -> &Identity;
 
     /// Returns the expiry of our own certificate and of its authority's. It adds those of the peers that do not report
-    /// their own: the members of etcd as they were last seen, and the connected tenants whose certificates are due.
+    /// their own: the members of etcd as they were last seen, and the connected clients whose certificates are due.
     fn expiries(&self) -> Vec<Expiry>;
 
     /// Returns the credentials, for libraries and threads that make connections of their own. A renewal replaces them.

@@ -73,7 +73,7 @@ pub fn uri(identity: &Identity) -> String {
 }
 
 pub fn is_server(role: Role) -> bool {
-    !matches!(role, Role::Operator | Role::Tenant)
+    matches!(role, Role::Controller | Role::Node | Role::Gateway | Role::Etcd | Role::Api)
 }
 
 pub fn reserved_names(role: Role) -> impl Iterator<Item = String> {

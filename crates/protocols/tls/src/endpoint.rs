@@ -208,8 +208,15 @@ impl Tls for Endpoint {
         let mut tenants = BTreeMap::<Identity, Validity>::new();
         for peer in trust.peers.iter().filter_map(Weak::upgrade) {
             // A guest keeps the certificate that it started with, so a tenant's oldest is the one that counts.
-            if peer.identity.role() == Role::Tenant
-                && tenants.get(&peer.identity).is_none_or(|known| peer.validity.until < known.until)
+            if matches!(
+                peer.identity.role(),
+                Role::Tenant
+                    | Role::Hypervisor
+                    | Role::Platform
+                    | Role::TenantAdmin
+                    | Role::Backup
+                    | Role::Reader
+            ) && tenants.get(&peer.identity).is_none_or(|known| peer.validity.until < known.until)
             {
                 tenants.insert(peer.identity.clone(), peer.validity);
             }

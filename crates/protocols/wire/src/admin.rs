@@ -14,6 +14,7 @@ use crate::control::{Answer, VolumeInfo};
 use crate::disk::DiskCommand;
 use crate::loss::AcceptLoss;
 use crate::names::{DeletedVolume, ListDeleted, PurgeVolumes, RenameVolume, UndeleteVolume};
+use crate::pages::{ListSnapshotPage, ListVolumePage};
 use crate::recorder::{RecoverMetadata, Recovery};
 use crate::rejoin::RejoinNode;
 use crate::seen::{Bearer, FindBearers, Seen};
@@ -34,22 +35,26 @@ pub(crate) const MAX_NAMES_PER_CALL: usize = 100_000;
 
 crate::service! {
     AdminCall at Controller {
-        400: GetStatus by Controller | Operator => Answer<Status>,
+        400: GetStatus by Controller | Operator | Platform | Backup | Reader | Api => Answer<Status>,
         401: ListExtents by Operator => Answer<Vec<ExtentReport>>,
-        402: GetSoftware by Operator => ProcessReport,
+        402: GetSoftware by Operator | Platform | Backup | Reader => ProcessReport,
         403: SwitchOn by Operator => Outcome<()>,
-        405: ListCells by Gateway | Operator => Answer<Vec<Vec<String>>>,
-        410: CreateVolumes by Operator => Outcome<()>,
-        411: ListVolumes by Controller | Operator => Answer<Vec<VolumeReport>>,
-        412: DeleteVolumes by Operator => Outcome<()>,
-        413: DescribeVolume by Controller | Operator => Answer<Option<VolumeReport>>,
-        414: ListClients by Operator => Answer<ClientList>,
-        415: GrowVolume by Controller | Operator => Outcome<()>,
-        416: CapVolume by Operator => Outcome<()>,
-        480: ChangePolicy by Operator => Outcome<()>,
-        417: ChangeAttachments by Operator => Outcome<Fence>,
-        418: FindGateway by Operator => Answer<Option<String>>,
-        1000: FindPortal by Operator => Answer<Option<Portal>>,
+        405: ListCells by Gateway | Operator | Platform | TenantAdmin | Backup | Reader | Api => Answer<Vec<Vec<String>>>,
+        1020: ListVolumePage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<VolumeReport>>,
+        1021: ListSnapshotPage by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<SnapshotReport>>,
+        1022: GetProvisioned by Operator | Platform | Backup | Reader => Answer<Provisioned>,
+        1023: AnnounceVolume by Operator | Platform | TenantAdmin => Outcome<Vec<String>>,
+        410: CreateVolumes by Operator | Platform | TenantAdmin => Outcome<()>,
+        411: ListVolumes by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<VolumeReport>>,
+        412: DeleteVolumes by Operator | Platform | TenantAdmin => Outcome<()>,
+        413: DescribeVolume by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Option<VolumeReport>>,
+        414: ListClients by Operator | Platform | TenantAdmin | Backup | Reader => Answer<ClientList>,
+        415: GrowVolume by Controller | Operator | Platform | TenantAdmin => Outcome<()>,
+        416: CapVolume by Operator | Platform => Outcome<()>,
+        480: ChangePolicy by Operator | Platform => Outcome<()>,
+        417: ChangeAttachments by Operator | Platform | TenantAdmin => Outcome<Fence>,
+        418: FindGateway by Operator | Platform | TenantAdmin => Answer<Option<String>>,
+        1000: FindPortal by Operator | Platform | TenantAdmin => Answer<Option<Portal>>,
         420: ThrottleNode by Operator => Outcome<()>,
         421: DrainNode by Operator => Outcome<()>,
         422: ForgetNode by Operator => Outcome<()>,
@@ -58,25 +63,25 @@ crate::service! {
         427: CommandDisk by Operator => Outcome<()>,
         741: RejoinNode by Operator => Outcome<Vec<AdminError>>,
         430: StartScrub by Operator => Answer<u64>,
-        440: CreateSnapshots by Operator => Outcome<Creation>,
-        441: ListSnapshots by Operator => Outcome<Vec<SnapshotReport>>,
-        442: FindSnapshots by Operator => Outcome<Vec<SnapshotReport>>,
-        443: DeleteSnapshots by Operator => Outcome<()>,
-        444: RollBack by Operator => Outcome<()>,
-        445: CloneSnapshot by Operator => Outcome<()>,
-        446: FlattenVolume by Operator => Outcome<()>,
-        450: RenameVolume by Operator => Outcome<()>,
-        451: ListDeleted by Controller | Operator => Answer<Vec<DeletedVolume>>,
-        452: UndeleteVolume by Operator => Outcome<()>,
-        453: PurgeVolumes by Operator => Outcome<()>,
-        455: SetTenant by Controller | Operator => Outcome<()>,
-        456: SetQuota by Operator => Outcome<()>,
-        457: ListQuotas by Operator => Answer<Quotas>,
-        458: ListAllocations by Controller | Operator => Answer<Allocations>,
-        470: EvictClients by Operator => Answer<ClientList>,
+        440: CreateSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<Creation>,
+        441: ListSnapshots by Operator | Platform | Backup | Reader => Outcome<Vec<SnapshotReport>>,
+        442: FindSnapshots by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Outcome<Vec<SnapshotReport>>,
+        443: DeleteSnapshots by Operator | Platform | TenantAdmin | Backup => Outcome<()>,
+        444: RollBack by Operator | Platform | TenantAdmin => Outcome<()>,
+        445: CloneSnapshot by Operator | Platform | TenantAdmin => Outcome<()>,
+        446: FlattenVolume by Operator | Platform => Outcome<()>,
+        450: RenameVolume by Operator | Platform => Outcome<()>,
+        451: ListDeleted by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Vec<DeletedVolume>>,
+        452: UndeleteVolume by Operator | Platform => Outcome<()>,
+        453: PurgeVolumes by Operator | Platform => Outcome<()>,
+        455: SetTenant by Controller | Operator | Platform => Outcome<()>,
+        456: SetQuota by Operator | Platform => Outcome<()>,
+        457: ListQuotas by Operator | Platform | TenantAdmin | Backup | Reader => Answer<Quotas>,
+        458: ListAllocations by Controller | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Allocations>,
+        470: EvictClients by Operator | Platform => Answer<ClientList>,
         770: RecoverMetadata by Operator => Answer<Recovery>,
         460: DismissObjection by Operator => Outcome<bool>,
-        475: FindBearers by Operator => Outcome<Vec<Bearer>>,
+        475: FindBearers by Operator | Platform | TenantAdmin => Outcome<Vec<Bearer>>,
         471: AcceptLoss by Operator => Outcome<()>,
         664: FinishRestore by Operator => Outcome<()>,
     }
@@ -156,12 +161,12 @@ pub fn check_size(size_bytes: u64) -> Result<(), AdminError> {
     ))
 }
 
-pub(crate) fn check_tenant(tenant: Option<&str>) -> Result<(), AdminError> {
+pub fn check_tenant(tenant: Option<&str>) -> Result<(), AdminError> {
     let identity = tenant.map(|tenant| Identity::new(Role::Tenant, tenant));
     identity.transpose().map(drop).map_err(|why| refusal!(InvalidName, "{why}"))
 }
 
-pub(crate) fn check_names(names: &[String]) -> Result<(), AdminError> {
+pub fn check_names(names: &[String]) -> Result<(), AdminError> {
     if !(1..=MAX_NAMES_PER_CALL).contains(&names.len()) {
         return Err(refusal!(InvalidRequest, "one call creates 1 to {MAX_NAMES_PER_CALL} volumes"));
     }
@@ -310,6 +315,28 @@ pub struct GrowVolume {
     pub name: String,
     pub size_bytes: u64,
     pub seen: Seen,
+}
+
+/// Tells the gateways that serve a volume of its present size and settings. The reply names those that have a lease and
+/// have not confirmed it, and the caller repeats the call until there is none.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct AnnounceVolume {
+    pub gate: Gate<10>,
+    pub volume: VolumeId,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct GetProvisioned {
+    pub gate: Gate<10>,
+}
+
+/// What a cell's volumes add up to. Snapshots and deleted volumes do not count.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+pub struct Provisioned {
+    pub volumes: u64,
+    pub size_bytes: u64,
+    /// The blocks that they held at their last checkpoints, less those that they share with snapshots.
+    pub stored_bytes: u64,
 }
 
 /// Replaces both of a volume's rate limits.

@@ -19,8 +19,8 @@ use crate::upgrade::{GetSoftware, SwitchOn};
 
 crate::service! {
     DirectoryCall at Controller {
-        500: FindCell by Gateway | Operator => Answer<Option<CellId>>,
-        621: ListCellStores by Gateway | Operator => Answer<BTreeMap<CellId, StoreId>>,
+        500: FindCell by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<Option<CellId>>,
+        621: ListCellStores by Gateway | Operator | Platform | TenantAdmin | Backup | Reader => Answer<BTreeMap<CellId, StoreId>>,
         679: FindCellFor by Gateway => Answer<Option<CellId>>,
     }
     and as a controller does {
@@ -31,7 +31,7 @@ crate::service! {
 
 crate::service! {
     CellCall at Controller {
-        510: GetRoom by Controller | Operator => Outcome<Room>,
+        510: GetRoom by Controller | Operator | Platform | Backup | Reader => Outcome<Room>,
         511: GetVolumeList by Controller => Outcome<VolumeList>,
         512: ChangeVolumes by Controller => Outcome<Declined>,
         513: MarkForDeletion by Controller => Outcome<Marking>,

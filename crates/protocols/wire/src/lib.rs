@@ -5,6 +5,7 @@
 //! explains the words.
 
 pub mod admin;
+pub mod change_log;
 mod cluster_status;
 pub mod codes;
 pub mod control;
@@ -22,11 +23,13 @@ mod migration;
 pub mod names;
 pub mod node;
 pub mod outline;
+pub mod pages;
 pub mod recorder;
 pub mod rejoin;
 pub mod rpc;
 #[cfg(test)]
 mod samples;
+pub mod scope;
 pub mod seen;
 pub mod signing;
 pub mod slow;

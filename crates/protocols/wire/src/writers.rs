@@ -10,7 +10,7 @@ use aws_lc_rs::digest::{SHA256, digest};
 use serde::{Deserialize, Serialize};
 use uuid::Uuid;
 use weir_core::compat::{Added, Gate};
-use weir_core::{FencingToken, VolumeId};
+use weir_core::{FencingToken, Identity, Role, VolumeId, is_plain_name};
 
 use crate::{AdminError, refusal};
 
@@ -19,6 +19,8 @@ use crate::{AdminError, refusal};
 pub struct AttachmentId(pub u64);
 
 impl AttachmentId {
+    /// This is shown to those who may not know the real one. No attachment has it.
+    pub const HIDDEN: Self = Self(0);
     const NQN_PREFIX: &str = "nqn.2027-01.weir:";
 
     /// Names the attachment's NVMe subsystem. It holds the token, so no controller of an earlier attachment can join it.
@@ -69,14 +71,24 @@ pub struct Attachment {
     pub standbys: Added<10, Vec<String>>,
     /// Where its gateways served NVMe/TCP when it was made, in their order. It is kept only to be shown.
     pub portals: Added<10, Vec<String>>,
+    pub made_for: Added<10, MadeFor>,
+}
+
+/// What the maker of an attachment has said of its user.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct MadeFor {
+    /// The maker's own name for the attachment. No other attachment of the volume has it.
+    pub key: Option<String>,
+    pub hypervisor: Option<String>,
 }
 
 impl Attachment {
     /// A host keeps several connections to each, and every lookup carries their names.
     pub const MAX_GATEWAYS: usize = 4;
+    const MAX_TEXT_BYTES: usize = 300;
 
     pub fn at(id: AttachmentId, gateway: String, address: String, accepts_late_writes: bool) -> Self {
-        let (standbys, portals) = Default::default();
+        let (standbys, portals, made_for) = Default::default();
         Self {
             id,
             gateway,
@@ -84,7 +96,17 @@ impl Attachment {
             accepts_late_writes: Added::always(accepts_late_writes),
             standbys,
             portals,
+            made_for,
         }
+    }
+
+    pub fn key(&self) -> Option<&str> {
+        self.made_for.get()?.key.as_deref()
+    }
+
+    /// Returns the name in the credentials of the hypervisor that may open it. By default that is its first gateway's name.
+    pub fn hypervisor(&self) -> &str {
+        self.made_for.get().and_then(|it| it.hypervisor.as_deref()).unwrap_or(&self.gateway)
     }
 
     /// The preferred one comes first.
@@ -98,6 +120,25 @@ impl Attachment {
     }
 
     pub fn check(&self) -> Result<(), AdminError> {
+        let mut texts =
+            self.gateways().chain([&self.address]).chain(self.portals.get().into_iter().flatten());
+        if texts.any(|text| text.len() > Self::MAX_TEXT_BYTES) {
+            return Err(refusal!(
+                InvalidRequest,
+                "a gateway's name or address has at most {} bytes",
+                Self::MAX_TEXT_BYTES
+            ));
+        }
+        if let Some(MadeFor { key, hypervisor }) = self.made_for.get() {
+            let hypervisor = hypervisor.as_ref().map(|name| Identity::new(Role::Hypervisor, name));
+            hypervisor.transpose().map_err(|why| refusal!(InvalidName, "{why}"))?;
+            if key.as_ref().is_some_and(|key| !is_plain_name(key, Self::MAX_TEXT_BYTES)) {
+                return Err(refusal!(
+                    InvalidName,
+                    "an attachment's key has only letters, digits, '-', '_' and '.'"
+                ));
+            }
+        }
         let count = self.gateways().count();
         if count.max(self.portals.get().map_or(0, Vec::len)) > Self::MAX_GATEWAYS {
             return Err(refusal!(
@@ -161,6 +202,10 @@ impl Attachments {
 
     pub fn all(&self) -> impl Iterator<Item = &Attachment> {
         self.holder.iter().chain(&self.successors).chain(self.sharers())
+    }
+
+    pub fn all_mut(&mut self) -> impl Iterator<Item = &mut Attachment> {
+        self.holder.iter_mut().chain(&mut self.successors).chain(self.sharers.get_mut().into_iter().flatten())
     }
 
     pub fn sharers(&self) -> &[Attachment] {

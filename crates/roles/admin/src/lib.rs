@@ -9,11 +9,13 @@
 //!
 //! A command that destroys something has a step that only looks, so that a front end can ask before it goes on.
 
+pub mod capacity;
 mod client;
 pub mod disks;
 pub mod extents;
 pub mod metadata;
 pub mod nodes;
+mod page;
 pub mod phrase;
 mod request;
 pub mod scrub;
@@ -25,6 +27,7 @@ pub mod upgrade;
 pub mod volumes;
 
 pub use client::{Client, LocalCluster};
+pub use page::Page;
 pub use request::{Named, RequestId};
 use serde::Serialize;
 use weir_wire::AdminError;

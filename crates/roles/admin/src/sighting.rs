@@ -3,8 +3,8 @@
 use std::collections::BTreeMap;
 
 use futures::future::join_all;
+use weir_core::VolumeId;
 use weir_core::compat::{Added, Gate};
-use weir_core::{CellId, VolumeId};
 use weir_wire::admin::{DescribeVolume, ListVolumes, Outcome, VolumeReport};
 use weir_wire::rpc::Call;
 use weir_wire::seen::{Bearer, FindBearers, Seen, no_longer_the_same};
@@ -12,9 +12,6 @@ use weir_wire::{AdminError, refusal};
 
 use crate::request::names_of;
 use crate::{Client, Named, Result};
-
-/// No volume is given this identifier.
-pub const NOBODY: VolumeId = VolumeId { cell: CellId(u16::MAX), serial: u32::MAX };
 
 type Identifiers = BTreeMap<String, Identifier>;
 
@@ -94,7 +91,7 @@ impl<'a> Sighting<'a> {
 
 impl Client {
     /// A command may miss what it was to act on because it has been carried out before. This asks, with a `call` that
-    /// has the command's request number and is about [`NOBODY`], and so succeeds only as a repeat.
+    /// has the command's request number and is about [`VolumeId::NOBODY`], and so succeeds only as a repeat.
     pub(crate) async fn unless_repeated<C>(&self, missed: AdminError, call: &C) -> Result<()>
     where
         C: Call<Reply = Outcome<()>>,

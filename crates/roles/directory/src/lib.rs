@@ -21,10 +21,14 @@ use std::rc::Rc;
 pub use volume_index::Unreadable;
 use weir_host::Host;
 use weir_metastore::{Replica, Store};
+use weir_wire::AdminError;
+use weir_wire::admin::Outcome;
+use weir_wire::change_log::Change;
 use weir_wire::control::{Answer, NotActive};
 use weir_wire::directory::DirectoryCall;
 use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
 use weir_wire::rpc::{self, Call, Responder};
+use weir_wire::scope::Scope;
 use weir_wire::snapshots::volume_name_of;
 use weir_wire::spares::{Duty, Readiness};
 use weir_wire::upgrade::{ProcessReport, ProcessRole};
@@ -120,6 +124,7 @@ struct Dispatcher {
 
 impl Dispatcher {
     fn dispatch(&self, call: DirectoryCall) {
+        let change = call.change();
         match call {
             // This needs no store, so that a gateway can start while the directory has no leader.
             DirectoryCall::ListCells(_, to) => to.reply(Ok(self.cells.clone())),
@@ -131,11 +136,16 @@ impl Dispatcher {
                 to.reply(Readiness { name: self.address.clone(), duty });
             }
             DirectoryCall::SwitchOn(call, to) => {
-                self.answer(to, async move |leader| leader.wait_for_version(call.version).await);
+                self.carry_out(change, to, async move |leader, _| {
+                    Ok(leader.wait_for_version(call.version).await)
+                });
             }
             DirectoryCall::Ping(_, to) => self.answer(to, async |_| Ok(())),
             DirectoryCall::FindCell(call, to) => {
-                self.answer(to, async move |leader| leader.find_cell(volume_name_of(&call.name), None).await);
+                let scope = Scope::of(to.caller());
+                self.answer(to, async move |leader| {
+                    leader.find_cell(volume_name_of(&call.name), scope.tenant()).await
+                });
             }
             DirectoryCall::FindCellFor(call, to) => {
                 self.answer(to, async move |leader| {
@@ -149,36 +159,68 @@ impl Dispatcher {
                 self.answer(to, async |leader| leader.names().await);
             }
             DirectoryCall::FindBearers(call, to) => {
-                self.answer(to, async move |leader| leader.find_bearers(&call.names).await);
+                let scope = Scope::of(to.caller());
+                self.answer(to, async move |leader| match leader.check_sees(&scope, &call.names).await {
+                    Ok(()) => leader.find_bearers(&call.names).await,
+                    Err(unseen) => Ok(Err(unseen)),
+                });
             }
             DirectoryCall::CreateVolumes(call, to) => {
-                self.answer(to, async move |leader| leader.create(&call).await);
+                self.carry_out(change, to, async move |leader, scope| {
+                    scope.check_creates_for(call.tenant.as_deref())?;
+                    Ok(leader.create(&call).await)
+                })
             }
-            DirectoryCall::CloneSnapshot(call, to) => {
-                self.answer(to, async move |leader| leader.clone_snapshot(&call).await);
+            DirectoryCall::CloneSnapshot(mut call, to) => {
+                self.carry_out(change, to, async move |leader, scope| {
+                    leader.restrict_cloning(&scope, &mut call).await?;
+                    Ok(leader.clone_snapshot(&call).await)
+                })
             }
             DirectoryCall::RenameVolume(call, to) => {
-                self.answer(to, async move |leader| leader.rename(&call).await);
+                self.carry_out(change, to, async move |leader, _| Ok(leader.rename(&call).await));
             }
             DirectoryCall::UndeleteVolume(call, to) => {
-                self.answer(to, async move |leader| leader.undelete(&call).await);
+                self.carry_out(change, to, async move |leader, _| Ok(leader.undelete(&call).await));
             }
-            DirectoryCall::GrowVolume(call, to) => {
-                self.answer(to, async move |leader| leader.grow(&call).await);
+            DirectoryCall::GrowVolume(mut call, to) => {
+                self.carry_out(change, to, async move |leader, scope| {
+                    leader.restrict_growth(&scope, &mut call).await?;
+                    Ok(leader.grow(&call).await)
+                })
             }
             DirectoryCall::SetTenant(call, to) => {
-                self.answer(to, async move |leader| leader.set_tenant(&call).await);
+                self.carry_out(change, to, async move |leader, _| Ok(leader.set_tenant(&call).await));
             }
             DirectoryCall::SetQuota(call, to) => {
-                self.answer(to, async move |leader| leader.set_quota(&call).await);
+                self.carry_out(change, to, async move |leader, _| Ok(leader.set_quota(&call).await));
             }
             DirectoryCall::ListQuotas(_, to) => {
-                self.answer(to, async |leader| leader.list_quotas().await);
+                let scope = Scope::of(to.caller());
+                self.answer(to, async move |leader| Ok(scope.tenants(leader.list_quotas().await?)));
             }
-            DirectoryCall::DeleteVolumes(call, to) => {
-                self.answer(to, async move |leader| leader.delete(&call).await);
+            DirectoryCall::DeleteVolumes(mut call, to) => {
+                self.carry_out(change, to, async move |leader, scope| {
+                    leader.restrict_deletion(&scope, &mut call).await?;
+                    Ok(leader.delete(&call).await)
+                })
             }
         }
+    }
+
+    /// Logs a change, and answers it. `work` fails if the change is beyond the caller's scope.
+    fn carry_out<C: Call<Reply = Outcome<()>>>(
+        &self,
+        change: Option<Change>,
+        to: Responder<C>,
+        work: impl AsyncFnOnce(&Leader, Scope) -> Result<Outcome<()>, AdminError> + 'static,
+    ) {
+        let (asked, scope) = (change.unwrap_or_default().asked_in(&to), Scope::of(to.caller()));
+        self.answer(to, async move |leader| {
+            let logged = asked.log();
+            let outcome = work(leader, scope).await.unwrap_or_else(|refusal| Ok(Err(refusal)))?;
+            Ok(outcome.inspect_err(|why| logged.note_refusal(why)))
+        });
     }
 
     fn answer<C, T>(&self, responder: Responder<C>, work: impl AsyncFnOnce(&Leader) -> Answer<T> + 'static)

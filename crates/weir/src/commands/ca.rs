@@ -43,9 +43,10 @@ pub enum Command {
 
 #[derive(clap::Args)]
 pub struct Issue {
-    /// controller (for a directory too), node, gateway, etcd, operator or tenant
+    /// For a server: controller (for a directory too), node, gateway, etcd or api. For a client: operator, platform,
+    /// tenant-admin, backup, reader, hypervisor or tenant
     role: Role,
-    /// The process's --name, the tenant's name, or who the operator is
+    /// The process's --name, the tenant's name (for a tenant-admin too), or who the holder is
     name: String,
     /// The authority's directory
     #[arg(long, value_name = "DIR")]
@@ -53,7 +54,7 @@ pub struct Issue {
     /// Where to put the credentials
     #[arg(long, value_name = "DIR")]
     out: PathBuf,
-    /// A name or address by which NBD clients reach this gateway, or its peers this etcd member. May be repeated
+    /// A name or address by which clients reach this gateway or API server, or its peers this etcd member. May be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
     #[arg(long, default_value = "2years", value_name = "DURATION", value_parser = humantime::parse_duration)]

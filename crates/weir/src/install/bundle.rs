@@ -30,6 +30,7 @@ pub enum Service {
     Directory,
     Node,
     Gateway,
+    Api,
 }
 
 impl Service {
@@ -46,6 +47,7 @@ impl Service {
             Self::Controller | Self::Directory => Role::Controller,
             Self::Node => Role::Node,
             Self::Gateway => Role::Gateway,
+            Self::Api => Role::Api,
         }
     }
 
@@ -57,6 +59,7 @@ impl Service {
             Self::Directory => &["DIRECTORY_FLAGS", "DIRECTORY_STORE"],
             Self::Node => &["CONTROLLERS"],
             Self::Gateway => &["GATEWAY_FLAGS"],
+            Self::Api => &["API_FLAGS"],
         }
     }
 }
@@ -119,7 +122,7 @@ pub struct MakeBundle {
     /// Where it stands [default: none, or the rack that the machine has joined with]
     #[arg(long)]
     rack: Option<String>,
-    /// Another name or address by which NBD clients reach its gateway, or peers its etcd member. May be repeated
+    /// Another name or address by which clients reach its gateway or its API, or peers its etcd member. May be repeated
     #[arg(long = "host", value_name = "HOST")]
     hosts: Vec<String>,
     /// How long its credentials last
@@ -154,7 +157,7 @@ impl MakeBundle {
         let home = AuthorityDirectory::open(&ca)?;
         let issue = |&service: &Service| {
             let hosts = match service {
-                Service::Etcd => [std::slice::from_ref(&machine), &hosts].concat(),
+                Service::Etcd | Service::Api => [std::slice::from_ref(&machine), &hosts].concat(),
                 Service::Gateway => [&["localhost".into()], &hosts[..]].concat(),
                 _ => Vec::new(),
             };

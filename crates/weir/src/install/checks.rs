@@ -23,6 +23,7 @@ const KNOWN: &[(&str, Check)] = &[
     ("DIRECTORY_FLAGS", |value| flags("directory --etcd s:1", value)),
     ("NODE_FLAGS", |value| flags("node --controllers s:1 --slow-disk /a --flash-disk /b", value)),
     ("GATEWAY_FLAGS", |value| flags("gateway", value)),
+    ("API_FLAGS", |value| flags("api", value)),
 ];
 /// A name that differs from a known one by no more letters than this is taken for a typo.
 const TYPO_LETTERS: usize = 2;
@@ -84,8 +85,8 @@ fn peer(text: &str) -> Result<String> {
 fn flags(role: &str, value: &str) -> Result<String> {
     // The unit splits the value at each space, and so also at one after a comma.
     let value = value.split(',').map(str::trim).collect::<Vec<_>>().join(",");
-    let line =
-        format!("weir {role} --name m --credentials c --listen m:1 --advertise m:1 --http m:1 {value}");
+    let addresses = if role == "api" { "" } else { "--advertise m:1 --http m:1" };
+    let line = format!("weir {role} --name m --credentials c --listen m:1 {addresses} {value}");
     Cli::try_parse_from(line.split_whitespace()).map_err(|misuse| anyhow!(message_of(&misuse)))?;
     Ok(value)
 }

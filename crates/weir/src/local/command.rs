@@ -22,6 +22,7 @@ pub fn of(member: Member, manifest: &Manifest) -> Result<Command> {
         Role::Directory => line.directory(member, manifest),
         Role::Node => line.node(member, manifest),
         Role::Gateway => line.gateway(member, manifest),
+        Role::Api => line.api(member, manifest),
     }
     if member.role != Role::Etcd {
         line.flags("cluster-name", manifest.name()?);
@@ -103,6 +104,11 @@ impl Line {
         self.flags("nbd", manifest.nbd_socket(member));
         self.flag("lock-file", manifest.root().join(format!("run/{member}.lock")));
         self.flags("threads", manifest.spec.gateway_threads.as_ref());
+    }
+
+    fn api(&mut self, member: Member, manifest: &Manifest) {
+        self.role("api", member, manifest);
+        self.joining(Labels::default(), member, manifest);
     }
 
     fn role(&mut self, subcommand: &str, member: Member, manifest: &Manifest) {

@@ -198,7 +198,7 @@ fn not_joined(members: &[Member], status: &Status) -> Vec<String> {
     let has_joined = |role, name: &String| match role {
         Role::Node => status.nodes.iter().any(|node| node.name == *name && node.state == NodeState::Up),
         Role::Gateway => status.gateways.contains(name),
-        Role::Controller | Role::Directory | Role::Etcd => true,
+        Role::Controller | Role::Directory | Role::Etcd | Role::Api => true,
     };
     let named = members.iter().map(|member| (member.role, member.to_string()));
     named.filter(|(role, name)| !has_joined(*role, name)).map(|(_, name)| name).collect()

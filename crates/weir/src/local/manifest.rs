@@ -106,9 +106,10 @@ impl Manifest {
                 Role::Gateway => {
                     Some(allocator.nbd(self.spec.gateways().nth(member.index).and_then(|g| g.prefer_nbd))?)
                 }
-                Role::Controller | Role::Directory | Role::Node => None,
+                Role::Controller | Role::Directory | Role::Node | Role::Api => None,
             };
-            let http = (member.role != Role::Etcd).then(|| allocator.internal()).transpose()?;
+            let http =
+                (!matches!(member.role, Role::Etcd | Role::Api)).then(|| allocator.internal()).transpose()?;
             self.addresses.insert(member.to_string(), Addresses { listen, second, http });
         }
         files::replace(&self.root.join(FILE), &serde_json::to_vec_pretty(&self)?)?;
@@ -129,7 +130,7 @@ impl Manifest {
             Role::Etcd | Role::Controller => Some(CellId((member.index / self.spec.replicas()) as u16))
                 .filter(|cell| cell.0 < self.spec.cells.get()),
             Role::Node => Some(self.cells.get(member.index).copied().unwrap_or_default()),
-            Role::Directory | Role::Gateway => None,
+            Role::Directory | Role::Gateway | Role::Api => None,
         }
     }
 
@@ -180,6 +181,10 @@ impl Manifest {
         members.find_map(|member| Some(format!("http://{}/", self.addresses(member).http?)))
     }
 
+    pub(super) fn api_urls(&self) -> Vec<String> {
+        self.addresses_in(None, Role::Api).iter().map(|address| format!("https://{address}/v1/")).collect()
+    }
+
     /// Each comes after the name of its gateway.
     pub fn nbd_addresses(&self) -> Vec<(String, String)> {
         let gateways = self.spec.members_of(Role::Gateway);
@@ -199,7 +204,7 @@ impl Manifest {
     /// Returns where the process keeps its data, if it has any.
     pub(super) fn directory(&self, member: Member) -> Option<PathBuf> {
         match (member.role, self.spec.metadata) {
-            (Role::Gateway, _) | (Role::Controller | Role::Directory, Metadata::Etcd) => None,
+            (Role::Gateway | Role::Api, _) | (Role::Controller | Role::Directory, Metadata::Etcd) => None,
             _ => Some(self.root.join(member.to_string())),
         }
     }

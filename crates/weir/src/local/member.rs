@@ -13,10 +13,12 @@ pub enum Role {
     Directory,
     Node,
     Gateway,
+    Api,
 }
 
 impl Role {
-    pub const ALL: [Role; 5] = [Role::Etcd, Role::Controller, Role::Directory, Role::Node, Role::Gateway];
+    pub const ALL: [Role; 6] =
+        [Role::Etcd, Role::Controller, Role::Directory, Role::Node, Role::Gateway, Role::Api];
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -33,6 +35,7 @@ impl fmt::Display for Member {
             Role::Directory => 'd',
             Role::Node => 'n',
             Role::Gateway => 'g',
+            Role::Api => 'a',
         };
         write!(f, "{initial}{}", self.index)
     }

@@ -47,7 +47,14 @@ pub struct Spec {
     // cluster listens only on loopback, and TLS cost 7 to 12% of the op/s at 4 KiB. Turn it on to try tenants, or on
     // a machine with users who are not trusted. See journal/security.md.
     pub tls: bool,
+    /// How many servers of the HTTP API there are. They need `tls`.
+    #[serde(skip_serializing_if = "is_zero")]
+    api_servers: u8,
     nodes: Vec<NodeGroup>,
+}
+
+fn is_zero(count: &u8) -> bool {
+    *count == 0
 }
 
 impl Default for Spec {
@@ -63,6 +70,7 @@ impl Default for Spec {
             keep_deleted: None,
             throttle: true,
             tls: false,
+            api_servers: 0,
             nodes: Vec::new(),
         }
     }
@@ -144,6 +152,10 @@ impl Spec {
         if let Some(threads) = &self.gateway_threads {
             threads.parse::<weir_gateway::Threads>().context("gateway_threads")?;
         }
+        ensure!(
+            self.tls || self.api_servers == 0,
+            "the API knows its callers by their certificates: set tls = true"
+        );
         ensure!(nodes > 0, "there are no nodes: add a [[nodes]] table with a capacity and flash");
         ensure!(nodes <= MAX_NODES, "{nodes} nodes are too many for one machine: at most {MAX_NODES}");
         ensure!((1..=MAX_GATEWAYS).contains(&gateways), "there must be 1 to {MAX_GATEWAYS} gateways");
@@ -246,6 +258,7 @@ impl Spec {
             Role::Directory => self.replicas(),
             Role::Node => self.nodes().count(),
             Role::Gateway => self.gateways().count(),
+            Role::Api => self.api_servers.into(),
         }
     }
 

@@ -64,5 +64,6 @@ fn certified_role(member: Member) -> Role {
         member::Role::Controller | member::Role::Directory => Role::Controller,
         member::Role::Node => Role::Node,
         member::Role::Gateway => Role::Gateway,
+        member::Role::Api => Role::Api,
     }
 }

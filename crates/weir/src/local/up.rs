@@ -129,6 +129,7 @@ impl Up {
         let how_to_stop = if self.detach { "" } else { "\nCtrl-C stops it." };
         let dashboard =
             manifest.dashboard().map(|url| format!("\nThe dashboard is at {url}")).unwrap_or_default();
-        format!("{summary}\nNBD is on {nbd}. Logs are in {}.{dashboard}{how_to_stop}", logs.display())
+        let api = manifest.api_urls().first().map(|url| format!("\nThe API is at {url}")).unwrap_or_default();
+        format!("{summary}\nNBD is on {nbd}. Logs are in {}.{dashboard}{api}{how_to_stop}", logs.display())
     }
 }

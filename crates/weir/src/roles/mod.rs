@@ -1,5 +1,6 @@
 //! The roles, each from its flags. A role runs until it is stopped, and logs to standard error.
 
+mod api;
 mod controller;
 mod directory;
 mod etcd;
@@ -15,6 +16,7 @@ mod watchdog;
 use std::net::SocketAddr;
 
 use anyhow::{Context, Result, ensure};
+pub use api::Api;
 pub use controller::Controller;
 pub use directory::Directory;
 pub use etcd::Etcd;
@@ -119,12 +121,16 @@ impl LabelFlags {
 }
 
 fn begin(role: &str, common: &CommonFlags, output: Output) -> Result<()> {
+    begin_as(role, &common.name, &common.listen, output)
+}
+
+fn begin_as(role: &str, name: &str, listen: &str, output: Output) -> Result<()> {
     crate::log::start(output)?;
     // The usual soft limit is 1,024 files, and a gateway has a connection for each VM and node.
     let files = getrlimit(Resource::Nofile).maximum;
     setrlimit(Resource::Nofile, Rlimit { current: files, maximum: files })
         .context("cannot raise the limit on open files")?;
-    let (name, listen, version) = (&common.name, &common.listen, env!("CARGO_PKG_VERSION"));
+    let version = env!("CARGO_PKG_VERSION");
     tracing::info!(role, name, listen, version, pid = std::process::id(), "starting");
     Ok(())
 }

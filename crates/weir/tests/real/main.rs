@@ -1,5 +1,6 @@
 //! Tests with real processes, sockets and files. Each starts a cluster of its own.
 
+mod api;
 mod attachments;
 mod bench;
 mod catalogue;

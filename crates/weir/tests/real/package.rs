@@ -130,6 +130,38 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
 }
 
 #[test]
+fn a_machine_that_joins_as_a_server_of_the_api_serves_it_under_its_own_name() {
+    let root = Root::unpack();
+    root.run(&format!("apt-get install -y {}", root.build_package("0.1.0")));
+    root.write_settings();
+    let manual = include_str!("../../../../docs/guide/api.md");
+    let setting = manual.lines().find(|line| line.starts_with("API_FLAGS=")).unwrap();
+    root.run(&format!(
+        "echo '{setting}' >> cluster.env; weir ca create ca; weir ca issue tenant acme --ca ca --out acme"
+    ));
+    root.run("weir ca bundle s1 api --ca ca; weir join s1.bundle");
+    assert_eq!(root.enabled_units(), "api.service");
+
+    // The root has no `ip`, so its network is made ready from outside.
+    let script = r#"set -a; . /etc/weir/cluster.env; . /etc/weir/machine.env
+        chroot --userspec weir-api / sh -c "$(sed -n 's/^ExecStart=//p' /lib/systemd/system/weir-api.service)" 2>/tmp/log &
+        cd /root/acme; curl -sS --retry 60 --retry-delay 1 --retry-connrefused --resolve s1:7443:127.0.0.1 \
+            --cacert ca-cert.pem --cert client-cert.pem --key client-key.pem https://s1:7443/v1/volumes"#;
+    let mut command = Command::new("unshare");
+    command.args([
+        "--net",
+        "--pid",
+        "--fork",
+        "sh",
+        "-ec",
+        r#"ip link set lo up; exec chroot "$0" sh -ec "$1""#,
+    ]);
+    let answer =
+        succeed(command.env_clear().env("PATH", "/usr/sbin:/usr/bin").arg(root.0.path()).arg(script));
+    assert!(answer.contains("tenant 'acme' may not use the API"), "{answer}");
+}
+
+#[test]
 fn a_machine_that_joins_under_a_strict_umask_can_start_its_roles() {
     let root = Root::unpack();
     root.run(&format!("apt-get install -y {}", root.build_package("0.1.0")));

@@ -107,6 +107,10 @@ codes! {
         NoSuchClient = "no_such_client",
         /// The volume has no migration.
         NoSuchMigration = "no_such_migration",
+        /// The volume has no attachment with that key.
+        NoSuchAttachment = "no_such_attachment",
+        /// The HTTP API has no such path, or that path does not take the method.
+        NoSuchOperation = "no_such_operation",
     }
     ErrorClass::Conflict => {
         /// Another volume or snapshot has that name.
@@ -153,6 +157,8 @@ codes! {
         MigrationUnclear = "migration_unclear",
         /// The cluster does not take the caller's credentials, cluster name or release, or the reverse.
         Rejected = "rejected",
+        /// The role of the caller's credentials does not allow that.
+        Forbidden = "forbidden",
     }
     ErrorClass::NoRoom => {
         /// There is too little free space for the change.

@@ -14,6 +14,8 @@ pub enum Forbidden {
     Call(Identity, &'static str),
     #[error("{0} may not act as {1:?}")]
     Name(Identity, String),
+    #[error("{0} may not act for that principal")]
+    Principal(Identity),
 }
 
 /// Decodes a call if `caller` may make it. Without TLS nobody is known, and everybody may.
@@ -35,16 +37,16 @@ mod tests {
     use crate::rpc::{Role, Visitor};
 
     #[test]
-    fn tenants_and_etcd_may_make_no_call_and_only_a_controller_may_be_called_by_an_operator() {
+    fn tenants_hypervisors_and_etcd_may_make_no_call_and_only_a_controller_takes_commands() {
         struct Check;
         impl Visitor for Check {
             fn call<C: Call>(&mut self) {
-                for role in [Role::Tenant, Role::Etcd] {
+                for role in [Role::Tenant, Role::Hypervisor, Role::Etcd] {
                     let refused = admit::<C>(Some(&Identity::new(role, "x").unwrap()), &[]);
                     assert!(matches!(refused, Err(FrameError::Forbidden(_))), "{role} calls {}", C::NAME);
                 }
                 assert!(
-                    C::SERVER == Role::Controller || !C::CALLERS.contains(&Role::Operator),
+                    C::SERVER == Role::Controller || !C::CALLERS.iter().any(|role| role.gives_commands()),
                     "{}",
                     C::NAME
                 );

@@ -34,7 +34,8 @@ impl Client {
                 (None, _) => self.ask(&ListCells).await?,
             };
             let reach = |(addresses, cell): (&Vec<String>, u16)| {
-                Client::new(&self.host, addresses, Peer::Cell(CellId(cell)), self.local.clone())
+                let cell = Client::new(&self.host, addresses, Peer::Cell(CellId(cell)), self.local.clone());
+                Client { gate: self.gate.clone(), ..cell }
             };
             Result::Ok(listed.iter().zip(0..=u16::MAX).map(reach).collect())
         };
@@ -53,7 +54,7 @@ impl Client {
     }
 
     /// Returns the answers of the cells that give one, and why the first of the others does not. It fails if none does.
-    pub(crate) async fn ask_those_up<C: Call<Reply = Answer<T>>, T>(
+    pub async fn ask_those_up<C: Call<Reply = Answer<T>>, T>(
         &self,
         call: &C,
     ) -> Result<(Vec<T>, Option<AdminError>)> {

@@ -12,8 +12,8 @@ use std::time::Duration;
 
 use futures::future::{join_all, select_all, select_ok};
 use tokio::sync::OnceCell;
-use weir_core::CellId;
 use weir_core::compat::Gate;
+use weir_core::{CellId, Role};
 use weir_host::Host;
 use weir_wire::admin::{GetStatus, Outcome};
 use weir_wire::control::Answer;
@@ -64,6 +64,8 @@ pub struct Client {
     cells: OnceCell<Vec<Client>>,
     /// This is set once those keep to the stores that the directory knows for them.
     keeps_to_stores: OnceCell<()>,
+    /// This is set once this release's version is known to have been switched on.
+    gate: Cell<Option<Gate<10>>>,
 }
 
 impl Client {
@@ -89,6 +91,38 @@ impl Client {
             local,
             cells: OnceCell::new(),
             keeps_to_stores: OnceCell::new(),
+            gate: Cell::new(None),
+        }
+    }
+
+    /// Spares the client from asking for the cluster's version, which not every role may.
+    pub fn knowing(self, gate: Gate<10>) -> Self {
+        self.gate.set(Some(gate));
+        self
+    }
+
+    /// Fails until this release's version has been switched on in every cell that answers.
+    pub async fn gate(&self) -> Result<Gate<10>> {
+        if self.gate.get().is_none() {
+            let versions =
+                self.ask_those_up(&GetStatus).await?.0.into_iter().map(|it| it.upgrade.cluster_version);
+            self.gate.set(versions.min().map(Gate::open).transpose()?);
+        }
+        Ok(self.gate.get().expect("a cell has answered"))
+    }
+
+    /// Fails if the caller gives commands, but not this one. A server would refuse it too, by closing the connection that
+    /// the caller's other commands share.
+    pub fn check_may<C: Call>(&self) -> Result<()> {
+        match self.host.principal().or(self.host.tls().map(|tls| tls.identity())) {
+            Some(caller)
+                if caller.role() != Role::Operator
+                    && caller.role().gives_commands()
+                    && !C::CALLERS.contains(&caller.role()) =>
+            {
+                Err(refusal!(Forbidden, "{caller} may not call {}", C::NAME))
+            }
+            _ => Ok(()),
         }
     }
 
@@ -147,6 +181,7 @@ impl Client {
     }
 
     async fn call<C: Call<Reply = Answer<T>>, T>(&self, call: &C, is_change: bool) -> Result<T> {
+        self.check_may::<C>()?;
         let sent = Cell::new(0);
         let outcome = self.pester(call, is_change, &sent).await;
         outcome.map_err(|mut why| {
@@ -240,6 +275,7 @@ impl Client {
 
     /// An active controller gives no answer to a command that it cannot confirm, but its status says why.
     async fn status_of_active_controller(&self) -> Option<Status> {
+        self.check_may::<GetStatus>().ok()?;
         let ask = async |link: &Link| link.call(&GetStatus).await.ok().and_then(Answer::ok).ok_or(());
         let first = select_ok(self.controllers.iter().map(|link| Box::pin(ask(link))));
         Some(self.host.timeout(EXPLAINED_WITHIN, first).await.ok()?.ok()?.0)

@@ -3,10 +3,14 @@
 use futures::future::join_all;
 use serde::Serialize;
 use weir_core::{CellId, VolumeId};
+use weir_wire::pages::{ListSnapshotPage, Window};
+use weir_wire::seen::no_longer_the_same;
 use weir_wire::snapshots::{ListSnapshots, SnapshotReport, volume_name_of};
 
+use super::Found;
 use crate::request::as_text;
-use crate::{Client, Listing, Result};
+use crate::volumes::Volume;
+use crate::{Client, Listing, Named, Page, Result};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Snapshot {
@@ -30,6 +34,10 @@ pub struct Snapshot {
 }
 
 impl Snapshot {
+    pub fn found(&self) -> Found {
+        Found { name: self.name.clone(), id: self.id, volume_id: self.volume_id }
+    }
+
     fn new(report: SnapshotReport, now: u64) -> Self {
         Self {
             volume: volume_name_of(&report.info.name).into(),
@@ -52,6 +60,45 @@ impl Snapshot {
 }
 
 impl Client {
+    /// Lists the snapshots of all volumes, or those `of` one volume whose own names have a prefix.
+    pub async fn page_of_snapshots(
+        &self,
+        of: Option<(&str, &str)>,
+        window: &Window,
+        now: u64,
+    ) -> Result<Page<Snapshot>> {
+        let call = ListSnapshotPage {
+            gate: self.gate().await?,
+            window: Page::<Snapshot>::wanted_for(window),
+            prefix: of.map(|(volume, prefix)| format!("{volume}@{prefix}")).unwrap_or_default(),
+        };
+        let listed = match of {
+            Some((volume, _)) => vec![self.cell_of_volume(volume).await?.ask(&call).await?],
+            None => self.ask_all(&call).await?,
+        };
+        let snapshots = listed.into_iter().flatten().map(|report| Snapshot::new(report, now));
+        Ok(Page::first_of(snapshots, window, |snapshot| &snapshot.name))
+    }
+
+    pub async fn snapshot(&self, snapshot: &Named, now: u64) -> Result<Snapshot> {
+        Ok(Snapshot::new(self.describe_snapshot(snapshot).await?.1, now))
+    }
+
+    /// Deletes the snapshots of a volume whose own names begin with `prefix`.
+    pub(crate) async fn delete_snapshots_of(&self, volume: &Volume, prefix: &str, force: bool) -> Result<()> {
+        let window = Window { after: None, limit: Window::MAX_LIMIT, tenant: None };
+        loop {
+            let page = self.page_of_snapshots(Some((&volume.name, prefix)), &window, 0).await?;
+            if page.items.iter().any(|snapshot| snapshot.volume_id != volume.id) {
+                return Err(no_longer_the_same(&volume.name));
+            }
+            self.delete_snapshots(&Vec::from_iter(page.items.iter().map(Snapshot::found)), force).await?;
+            if page.next.is_none() {
+                return Ok(());
+            }
+        }
+    }
+
     /// Lists the snapshots of the `volumes`, or of all if none is given. Their age is counted up to `now`, which is in
     /// seconds since 1970.
     pub async fn list_snapshots(&self, volumes: &[String], now: u64) -> Result<Listing<Snapshot>> {

@@ -3,11 +3,9 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_core::compat::Gate;
-use weir_wire::admin::{
-    AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, GetStatus, VolumeReport,
-};
-use weir_wire::writers::{Attachment, AttachmentId};
+use weir_core::compat::{Added, Gate};
+use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, Fence, FindGateway, VolumeReport};
+use weir_wire::writers::{Attachment, AttachmentId, MadeFor};
 use weir_wire::{AdminError, refusal};
 
 use super::{NvmeTarget, migration};
@@ -26,6 +24,7 @@ pub struct Attach {
     pub address: Option<String>,
     pub mode: AttachMode,
     pub accepts_late_writes: bool,
+    pub made_for: Added<10, MadeFor>,
     /// The volume's `attachments_revision`, as the caller has seen it. With it, a late repeat ends no attachment that has
     /// been made since, and does not attach again after a detach.
     pub revision: Option<u64>,
@@ -71,7 +70,7 @@ pub struct Detached {
 
 impl Client {
     pub async fn attach(&self, request: &RequestId, attach: Attach) -> Result<Attached> {
-        let Attach { volume, gateways, address, mode, accepts_late_writes, revision } = attach;
+        let Attach { volume, gateways, address, mode, accepts_late_writes, made_for, revision } = attach;
         let gateway =
             gateways.first().ok_or_else(|| refusal!(InvalidRequest, "an attachment needs a gateway"))?;
         let (cell, mut volume) = self.describe(&volume).await?;
@@ -90,6 +89,7 @@ impl Client {
                 };
                 let mut new =
                     Attachment::at(AttachmentId(base), gateway.clone(), address, accepts_late_writes);
+                new.made_for = made_for;
                 self.add_paths(cell, &mut new, &gateways[1..]).await?;
                 if mode == AttachMode::Migrate
                     && let Some(old) = migration::in_the_way(cell, &volume).await?
@@ -124,7 +124,7 @@ impl Client {
             }
             Ending::CompleteMigration(named) => {
                 let id = migration::to_complete(cell, &volume, named).await?;
-                let gate = Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version)?;
+                let gate = cell.gate().await?;
                 Some((
                     AttachmentChange::CompleteMigration(gate, id),
                     all().take_while(|it| it.id != id).collect(),
@@ -161,7 +161,7 @@ impl Client {
 }
 
 /// Returns once no attachment that has ended can write any more.
-async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
+pub(super) async fn change(cell: &Client, volume: &VolumeReport, change: AttachmentChange) -> Result<()> {
     let call = ChangeAttachments { volume: volume.info.id, revision: volume.attachments.revision, change };
     let (name, deadline) = (&volume.info.name, cell.host().now() + FENCED_WITHIN);
     let mut fence = cell.order(&call).await?;

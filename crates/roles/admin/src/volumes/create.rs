@@ -1,11 +1,12 @@
 //! Makes volumes, empty or from a snapshot.
 
 use serde::Serialize;
+use weir_core::VolumeId;
 use weir_core::{CellId, Policy};
 use weir_wire::admin::CreateVolumes;
 use weir_wire::snapshots::CloneSnapshot;
 
-use crate::sighting::{NOBODY, seen};
+use crate::sighting::seen;
 use crate::{Client, Named, RequestId, Result};
 
 #[derive(Clone, Debug)]
@@ -62,7 +63,7 @@ impl Client {
         };
         match self.describe_snapshot(&snapshot).await {
             Ok((_, found)) => self.order(&call(found.info.id)).await?,
-            Err(missed) => self.unless_repeated(missed, &call(NOBODY)).await?,
+            Err(missed) => self.unless_repeated(missed, &call(VolumeId::NOBODY)).await?,
         }
         Ok(Cloned { created: names, origin: snapshot.name })
     }

@@ -7,7 +7,6 @@ use weir_wire::refusal;
 
 use crate::phrase::some_of;
 use crate::request::as_text;
-use crate::sighting::NOBODY;
 use crate::{Client, Listing, RequestId, Result};
 
 #[derive(Clone, Debug, Serialize)]
@@ -84,7 +83,7 @@ impl Client {
         let id = match self.choose_deleted(undelete).await {
             Ok(id) => self.order(&call(id)).await.map(|()| id)?,
             Err(missed) => {
-                self.unless_repeated(missed, &call(NOBODY)).await?;
+                self.unless_repeated(missed, &call(VolumeId::NOBODY)).await?;
                 self.describe(&(&name).into()).await?.1.info.id
             }
         };

@@ -3,10 +3,10 @@
 use std::time::Duration;
 
 use serde::Serialize;
-use weir_core::compat::{Added, Gate};
-use weir_wire::admin::{FindPortal, GetStatus, Portal};
-use weir_wire::refusal;
+use weir_core::compat::Added;
+use weir_wire::admin::{FindPortal, Portal};
 use weir_wire::writers::Attachment;
+use weir_wire::{ErrorCode, refusal};
 
 use crate::{Client, Result};
 
@@ -41,8 +41,8 @@ impl Client {
         new: &mut Attachment,
         standbys: &[String],
     ) -> Result<()> {
-        let gate = match Gate::open(cell.ask(&GetStatus).await?.upgrade.cluster_version) {
-            Err(_) if standbys.is_empty() => return Ok(()),
+        let gate = match cell.gate().await {
+            Err(why) if why.code == ErrorCode::NeedsUpgrade && standbys.is_empty() => return Ok(()),
             gate => gate?,
         };
         if !standbys.is_empty() {

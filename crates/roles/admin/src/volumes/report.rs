@@ -3,18 +3,23 @@
 use serde::Serialize;
 use weir_core::{CellId, Policy, VolumeId};
 use weir_wire::admin::{ListClients, ListVolumes, VolumeReport};
+use weir_wire::pages::{ListVolumePage, Window};
 use weir_wire::usage::Caps;
 use weir_wire::writers;
 
 use super::NvmeTarget;
 use crate::request::as_text;
-use crate::{Client, Listing, Named, Result};
+use crate::{Client, Listing, Named, Page, Result};
 
 #[derive(Clone, Debug, Serialize)]
 pub struct Attachment {
     pub gateway: String,
     pub standbys: Vec<String>,
+    pub key: Option<String>,
+    pub hypervisor: String,
+    /// For a caller that may not change attachments, this has zeros in place of the token, and the next two are empty.
     pub uri: String,
+    pub export: Option<String>,
     pub nvme: Option<NvmeTarget>,
     pub accepts_late_writes: bool,
 }
@@ -69,20 +74,35 @@ pub struct VolumeInUse {
     pub clients: Vec<String>,
 }
 
+impl Attachment {
+    pub(super) fn new(client: &Client, volume: &str, attachment: &writers::Attachment) -> Self {
+        let (export, is_shown) =
+            (attachment.export_name(volume), attachment.id != writers::AttachmentId::HIDDEN);
+        Self {
+            gateway: attachment.gateway.clone(),
+            standbys: attachment.gateways().skip(1).cloned().collect(),
+            key: attachment.key().map(Into::into),
+            hypervisor: attachment.hypervisor().into(),
+            uri: client.nbd_uri(&attachment.address, &export),
+            export: is_shown.then_some(export),
+            nvme: NvmeTarget::of(attachment).filter(|_| is_shown),
+            accepts_late_writes: attachment.accepts_late_writes(),
+        }
+    }
+}
+
 impl Volume {
+    pub fn attachments(&self) -> impl Iterator<Item = &Attachment> {
+        self.attachment.iter().chain(&self.migrations).chain(&self.sharers)
+    }
+
     /// Returns what means this volume, and no other that is given its name.
     pub fn named(&self) -> Named {
         Named::with_id(&self.name, self.lasting_id)
     }
 
     fn new(client: &Client, report: VolumeReport) -> Self {
-        let with_uri = |attachment: &writers::Attachment| Attachment {
-            gateway: attachment.gateway.clone(),
-            standbys: attachment.gateways().skip(1).cloned().collect(),
-            nvme: NvmeTarget::of(attachment),
-            accepts_late_writes: attachment.accepts_late_writes(),
-            uri: client.nbd_uri(&attachment.address, &attachment.export_name(&report.info.name)),
-        };
+        let with_uri = |attachment| Attachment::new(client, &report.info.name, attachment);
         Self {
             lasting_id: report.lasting_id(),
             attachments_revision: report.attachments.revision,
@@ -128,6 +148,14 @@ impl Client {
             Vec::from_iter(listed.into_iter().flatten().map(|report| Volume::new(self, report)));
         volumes.sort_by(|a, b| a.name.cmp(&b.name));
         Listing::new(volumes, silence)
+    }
+
+    /// Fails unless every cell answers, since whoever goes on to the next page would never learn of what was left out.
+    pub async fn page_of_volumes(&self, window: &Window) -> Result<Page<Volume>> {
+        let call = ListVolumePage { gate: self.gate().await?, window: Page::<Volume>::wanted_for(window) };
+        let volumes =
+            self.ask_all(&call).await?.into_iter().flatten().map(|report| Volume::new(self, report));
+        Ok(Page::first_of(volumes, window, |volume| &volume.name))
     }
 
     pub async fn volume(&self, volume: &Named) -> Result<Volume> {

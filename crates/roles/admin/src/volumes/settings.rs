@@ -3,6 +3,7 @@
 use std::slice;
 
 use serde::Serialize;
+use weir_core::VolumeId;
 use weir_core::compat::Gate;
 use weir_wire::admin::{CapVolume, GrowVolume};
 use weir_wire::loss::AcceptLoss;
@@ -11,7 +12,7 @@ use weir_wire::tenants::SetTenant;
 use weir_wire::usage::Caps;
 
 use super::Volume;
-use crate::sighting::{NOBODY, Sighting, seen};
+use crate::sighting::{Sighting, seen};
 use crate::{Client, Named, RequestId, Result};
 
 #[derive(Debug, Serialize)]
@@ -65,7 +66,7 @@ impl Client {
         let call = |seen| RenameVolume { request, from: volume.name.clone(), to: to.into(), seen };
         match Sighting::in_cluster(self, slice::from_ref(volume)).await {
             Ok(sighting) => self.order(&call(sighting.seen)).await?,
-            Err(missed) => self.unless_repeated(missed, &call(seen([NOBODY]))).await?,
+            Err(missed) => self.unless_repeated(missed, &call(seen([VolumeId::NOBODY]))).await?,
         }
         Ok(Renamed { name: to.into(), old_name: volume.name.clone() })
     }

@@ -40,6 +40,13 @@ impl Volumes {
             )
             .volume(name));
         }
+        if let AttachmentChange::Attach(new, _) = &call.change
+            && let Some(key) = new.key()
+            && record.writers.attachments.all().any(|old| old.key() == Some(key) && old != new)
+        {
+            return Err(refusal!(AttachmentsChanged, "volume '{name}' has an attachment '{key}' already")
+                .volume(name));
+        }
         let writers = match record.info.shared {
             true => record.writers.changed_while_shared(&call.change, call.revision),
             false => record.writers.changed(&call.change, call.revision, next_fencing_token),
@@ -55,7 +62,6 @@ impl Volumes {
         if writers == record.writers {
             return Ok(());
         }
-        tracing::info!(volume = name, change = ?call.change, "changing the attachments");
         if record.writers.is_narrowed_in(&writers) {
             record.must_release = owner;
             self.fencing.insert(id);

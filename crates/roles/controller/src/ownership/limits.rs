@@ -1,9 +1,10 @@
 //! Changes a volume's size and caps while it is in use, and takes in reports of how it is used.
 
+use std::collections::BTreeSet;
 use std::time::Duration;
 
-use weir_core::VolumeId;
 use weir_core::size::Size;
+use weir_core::{SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CapVolume, GrowVolume, check_is_served, check_size};
 use weir_wire::control::{Activity, Notification, VolumeInfo};
@@ -77,6 +78,15 @@ impl Volumes {
             }
         }
         Ok(())
+    }
+
+    /// Tells the volume's owner and all other gateways that have clients of it what it is like now, and returns them.
+    pub fn announce(&self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) -> BTreeSet<SessionId> {
+        let serving = BTreeSet::from_iter(sessions.users_of(id).chain(self.owner_of(sessions, id)));
+        for &session in &serving {
+            sessions.tell(cx, session, Notification::Altered(self[id].record.info.clone()));
+        }
+        serving
     }
 
     pub fn alter_volume(

@@ -71,8 +71,7 @@ impl Writers {
     /// Returns every place that holds an attachment's token.
     pub fn tokens_mut(&mut self) -> impl Iterator<Item = &mut AttachmentId> {
         let Self { attachments, lowest_fencing_token: _, last_claims } = self;
-        let Attachments { revision: _, holder, successors, sharers } = attachments;
-        let attached = holder.iter_mut().chain(successors).chain(sharers.get_mut().into_iter().flatten());
+        let attached = attachments.all_mut();
         let claims = last_claims.get_mut().into_iter().flatten();
         attached.map(|attachment| &mut attachment.id).chain(claims.filter_map(|claim| claim.sharer.as_mut()))
     }

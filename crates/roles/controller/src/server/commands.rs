@@ -4,16 +4,18 @@
 //! saved it, so no rollback of the store can undo it unnoticed. Otherwise the caller gets no answer. As after a
 //! failover, it then knows neither that the call has taken effect nor that it has not, and asks again.
 
+use std::cell::Cell;
 use std::rc::Rc;
 use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::ready;
 use weir_core::VolumeId;
-use weir_wire::admin::Outcome;
+use weir_wire::admin::{AdminCall, Outcome};
+use weir_wire::change_log::{Asked, Change};
 use weir_wire::codes::UNSAVED;
 use weir_wire::control::{Answer, NotActive};
-use weir_wire::rpc::{Call, Responder};
+use weir_wire::rpc::{Call, Responder, Role};
 use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::Dispatcher;
@@ -27,9 +29,39 @@ const HOLD_FORCED: Duration = Duration::from_secs(1);
 const HOLD_STATUS_IF_ASTRAY: Duration = Duration::from_millis(500);
 
 /// Answers the calls of operators and the directory. A call counts as a change unless it is said to be something else.
-pub struct Commands<'a>(pub(super) &'a Dispatcher);
+/// The second field is what the log has yet to say of the call.
+pub struct Commands<'a>(pub(super) &'a Dispatcher, Cell<Option<Change>>);
 
-impl Commands<'_> {
+impl<'a> Commands<'a> {
+    pub(super) fn new(dispatcher: &'a Dispatcher) -> Self {
+        Self(dispatcher, Cell::new(None))
+    }
+
+    pub(super) fn for_call(dispatcher: &'a Dispatcher, call: &AdminCall) -> Self {
+        let describe = |state: &ControllerState| {
+            call.change(|id| state.volumes().get(id).map_or(id.to_string(), |it| it.record.info.name.clone()))
+        };
+        Self(
+            dispatcher,
+            Cell::new(dispatcher.leader.borrow().as_ref().and_then(|leader| leader.look(describe))),
+        )
+    }
+
+    /// Every change that an operator could ask for is logged. The directory logs those that it passes on.
+    fn to_log<C: Call>(&self, to: &Responder<C>) -> Option<Asked> {
+        let change = self.1.take().or_else(|| C::CALLERS.contains(&Role::Operator).then(Change::default));
+        change.map(|change| change.asked_in(to))
+    }
+
+    /// Refuses a call of any kind.
+    pub fn refuse<C: Call<Reply = Outcome<T>>, T: 'static>(&self, to: Responder<C>, why: AdminError) {
+        let asked = self.1.take().map(|change| change.asked_in(&to));
+        self.answer_query(to, |leader| {
+            asked.map(Asked::log).into_iter().for_each(|logged| logged.note_refusal(&why));
+            leader.confirmed(Err(why))
+        });
+    }
+
     /// Whether this controller leads a store that knows no node, or whose nodes obey another, while nodes greet it as one of
     /// several. It has then probably been given the wrong store, and must not answer in place of the right one's leader.
     fn is_astray(&self) -> bool {
@@ -52,7 +84,11 @@ impl Commands<'_> {
         to: Responder<C>,
         step: impl FnOnce(&Rc<Leader>) -> T + 'static,
     ) {
-        let is_astray = self.is_astray();
+        let (is_astray, asked) = (self.is_astray(), self.1.take().map(|change| change.asked_in(&to)));
+        let step = |leader: &Rc<Leader>| {
+            asked.map(Asked::log);
+            step(leader)
+        };
         self.0.answer(to, |leader| match is_astray {
             false => leader.confirmed(step(&leader)).left_future(),
             true => async move {
@@ -70,30 +106,35 @@ impl Commands<'_> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
-        self.answer_when_saved(to, Result::is_ok, |leader| {
-            take(leader.clone()).map(move |it| unless_denied_blindly(&leader, it))
-        });
+        self.answer_when_saved(
+            to,
+            |outcome| outcome.as_ref().err(),
+            |leader| take(leader.clone()).map(move |it| unless_denied_blindly(&leader, it)),
+        );
     }
 
-    /// Answers with any kind of reply, from which `may_have_changed` tells whether there is something to save.
+    /// Answers with any kind of reply, in which `refusal_in` finds the refusal if there is nothing to save.
     pub fn answer_when_saved<C, T: 'static, F>(
         &self,
         to: Responder<C>,
-        may_have_changed: fn(&T) -> bool,
+        refusal_in: fn(&T) -> Option<&AdminError>,
         take: impl FnOnce(Rc<Leader>) -> F,
     ) where
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
+        let asked = self.to_log(&to);
         self.answer_query(to, |leader| {
             // A refusal would be untrue if the right store had carried out an earlier try.
             if !leader.decide(|state| state.takes_commands()) {
                 return ready(Err(NotActive)).boxed_local();
             }
+            let logged = asked.map(Asked::log);
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
-                if may_have_changed(&outcome) && !is_saved_within(&leader, HOLD_FOR_WITNESSES).await? {
+                logged.zip(refusal_in(&outcome)).into_iter().for_each(|(it, why)| it.note_refusal(why));
+                if refusal_in(&outcome).is_none() && !is_saved_within(&leader, HOLD_FOR_WITNESSES).await? {
                     return Err(NotActive);
                 }
                 Ok(outcome)
@@ -109,13 +150,16 @@ impl Commands<'_> {
         C: Call<Reply = Outcome<T>>,
         F: Future<Output = Outcome<T>> + 'static,
     {
+        let asked = self.to_log(&to);
         self.answer_query(to, |leader| {
             if let Err(stale) = leader.decide(|state| state.check_store()) {
                 return leader.confirmed(Err(stale)).boxed_local();
             }
+            let logged = asked.map(Asked::log);
             let outcome = take(leader.clone());
             async move {
                 let outcome = outcome.await?;
+                logged.zip(outcome.as_ref().err()).into_iter().for_each(|(it, why)| it.note_refusal(why));
                 if outcome.is_ok() && !is_saved_within(&leader, HOLD_FORCED).await? {
                     return Ok(Err(refusal!(Unconfirmed, "{UNSAVED}")));
                 }
@@ -131,6 +175,11 @@ impl Commands<'_> {
         C: Call<Reply = Answer<T>>,
         F: Future<Output = Answer<T>> + 'static,
     {
+        let asked = self.1.take().map(|change| change.asked_in(&to));
+        let take = |leader| {
+            asked.map(Asked::log);
+            take(leader)
+        };
         if self.is_astray() { to.reply(Err(NotActive)) } else { self.0.answer(to, take) }
     }
 }

@@ -13,6 +13,7 @@ mod node_commands;
 mod reach;
 mod recorders;
 mod recovery;
+mod scope;
 
 use std::cell::RefCell;
 use std::convert::Infallible;
@@ -81,8 +82,8 @@ pub async fn run_monitored(
         Either::<ControlCall, Either<AdminCall, CellCall>>::Left(call) => {
             control::serve(&serving, call, &payload)
         }
-        Either::Right(Either::Left(call)) => admin::serve(&Commands(&serving), call),
-        Either::Right(Either::Right(call)) => admin::serve_directory(&Commands(&serving), call),
+        Either::Right(Either::Left(call)) => admin::serve(&Commands::for_call(&serving, &call), call),
+        Either::Right(Either::Right(call)) => admin::serve_directory(&Commands::new(&serving), call),
     }));
 
     let monitored = dispatcher.clone();

@@ -104,6 +104,12 @@ impl ControllerState {
         self.volumes.change_attachments(&mut self.cx, &self.cell, &mut self.sessions, call)
     }
 
+    /// Returns the sessions that have been told, or `None` if there is no such volume.
+    pub fn announce_volume(&mut self, id: VolumeId) -> Option<Vec<SessionId>> {
+        self.volumes.get(id)?;
+        Some(self.volumes.announce(&mut self.cx, &mut self.sessions, id).into_iter().collect())
+    }
+
     pub fn is_fenced(&self, id: VolumeId) -> bool {
         self.volumes.is_fenced(&self.sessions, id)
     }

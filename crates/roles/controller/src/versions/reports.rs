@@ -44,7 +44,7 @@ impl Versions {
         names.iter().map(report).collect()
     }
 
-    fn report_on_snapshot(&self, volumes: &Volumes, id: VolumeId) -> SnapshotReport {
+    pub fn report_on_snapshot(&self, volumes: &Volumes, id: VolumeId) -> SnapshotReport {
         let (snapshot, freed) = (&volumes[id], self.freed_by_deleting(volumes, id));
         let volume_of = |id| volume_name_of(&volumes[id].record.info.name);
         SnapshotReport {

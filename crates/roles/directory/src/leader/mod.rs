@@ -1,6 +1,7 @@
 //! The directory's leader, for one term. No reply leaves before the metadata store has confirmed that the term goes on.
 
 mod names;
+mod scope;
 mod tenants;
 mod witnesses;
 

@@ -1,6 +1,6 @@
 //! Decides which volumes a client may list and open, and whether it may write to them.
 //!
-//! A tenant sees its own volumes and their snapshots, and an operator sees all. Without TLS, anybody sees all.
+//! That follows from its [`Right`]. Without TLS, anybody sees all.
 
 use std::future::pending;
 use std::pin::pin;
@@ -96,7 +96,11 @@ pub enum OpenError {
 
 pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String>, OpenError> {
     let locator = &front.locator;
-    let Some(tenant) = tenant_of(client)? else { return Ok(locator.names().await) };
+    let tenant = match Right::of(client)? {
+        Right::All => return Ok(locator.names().await),
+        Right::Tenant(tenant) => tenant,
+        Right::Attachments(_) | Right::Snapshots => return Ok(Vec::new()),
+    };
     let quota = front.quotas.admit(Principal::Tenant(tenant.into()))?;
     let _turn = take_turn(Some(&quota.turns), Question::Listing).await;
     Ok(locator.names_of(tenant).await)
@@ -104,8 +108,14 @@ pub async fn list(front: &Front, client: Option<&Identity>) -> Result<Vec<String
 
 pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Result<Export, OpenError> {
     let locator = &front.locator;
-    let tenant = tenant_of(client)?;
+    let right = Right::of(client)?;
     let (name, attachment) = parse_export_name(export).ok_or(OpenError::Unknown)?;
+    let tenant = match right {
+        Right::Tenant(tenant) => Some(tenant),
+        Right::Attachments(_) if attachment.is_none() => return Err(OpenError::Unknown),
+        Right::Snapshots if !name.contains('@') => return Err(OpenError::Unknown),
+        _ => None,
+    };
     // With the tenant in it, asking for another tenant's volume does not count as a use of that volume.
     let lookup = Lookup { tenant: tenant.map(Into::into), ..Lookup::of(name) };
     let (found, quota) = if let Some(tenant) = tenant {
@@ -121,6 +131,16 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         Found { guard, session, volume: LookedUp { info, fencing_token, attachments, standing, .. } },
         connecting,
     ) = found;
+    if let Right::Attachments(hypervisor) = right
+        && !attachments.all().any(|one| Some(one.id) == attachment && one.hypervisor() == hypervisor)
+    {
+        tracing::warn!(
+            volume = name,
+            hypervisor,
+            "refusing a client: that attachment has ended, or is another's"
+        );
+        return Err(OpenError::Unknown);
+    }
     let is_read_only = match attachments.check(attachment, &locator.config.name) {
         Ok(()) => info.is_snapshot,
         Err(_) if attachment.is_none() => true,
@@ -220,11 +240,28 @@ pub fn read_as_base(front: &Front, base: &Export, export: &Export) -> Base {
     handle
 }
 
-/// Returns `None` for a client that may see everything.
-fn tenant_of(client: Option<&Identity>) -> Result<Option<&str>, OpenError> {
-    match client.map(|client| (client, client.role())) {
-        None | Some((_, Role::Operator)) => Ok(None),
-        Some((client, Role::Tenant)) => Ok(Some(client.name())),
-        Some((other, _)) => Err(OpenError::WrongRole(other.clone())),
+/// What a client may open.
+#[derive(Clone, Copy)]
+enum Right<'a> {
+    All,
+    /// That tenant's volumes, and their snapshots.
+    Tenant(&'a str),
+    /// The attachments that have been made for that hypervisor, whatever their tenant.
+    Attachments(&'a str),
+    Snapshots,
+}
+
+impl<'a> Right<'a> {
+    fn of(client: Option<&'a Identity>) -> Result<Self, OpenError> {
+        let Some(client) = client else { return Ok(Self::All) };
+        match client.role() {
+            Role::Operator | Role::Platform => Ok(Self::All),
+            Role::Tenant | Role::TenantAdmin => Ok(Self::Tenant(client.name())),
+            Role::Hypervisor => Ok(Self::Attachments(client.name())),
+            Role::Backup => Ok(Self::Snapshots),
+            Role::Controller | Role::Node | Role::Gateway | Role::Etcd | Role::Api | Role::Reader => {
+                Err(OpenError::WrongRole(client.clone()))
+            }
+        }
     }
 }

@@ -3,8 +3,9 @@
 use anyhow::Result;
 use weir_admin::Client;
 use weir_admin::volumes::{self, Ending};
+use weir_core::compat::Added;
 use weir_wire::admin::AttachMode;
-use weir_wire::writers::AttachmentId;
+use weir_wire::writers::{AttachmentId, MadeFor};
 
 use super::volume_name;
 use crate::terminal::{Output, print_error};
@@ -40,6 +41,9 @@ pub struct Attach {
     /// Where NBD clients reach the first gateway, as HOST:PORT or a socket's path [default: what the gateway says]
     #[arg(long)]
     address: Option<String>,
+    /// The name in the credentials of the hypervisor that may open it [default: the first gateway's]
+    #[arg(long, value_name = "NAME")]
+    hypervisor: Option<String>,
 }
 
 #[derive(clap::Args)]
@@ -71,7 +75,12 @@ impl Attach {
             (_, true) => AttachMode::Force,
             _ => AttachMode::Exclusive,
         };
+        let made_for = match self.hypervisor {
+            None => Added::default(),
+            hypervisor => Added::new(client.gate().await?, MadeFor { key: None, hypervisor }),
+        };
         let attach = volumes::Attach {
+            made_for,
             volume: self.name.into(),
             gateways: self.gateway,
             address: self.address,

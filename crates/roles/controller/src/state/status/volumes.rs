@@ -1,13 +1,35 @@
 //! What operators are told about each volume.
 
 use weir_core::VolumeId;
-use weir_wire::admin::VolumeReport;
+use weir_wire::admin::{Provisioned, VolumeReport};
+use weir_wire::pages::Window;
+use weir_wire::snapshots::SnapshotReport;
 
 use crate::state::ControllerState;
 
 impl ControllerState {
     pub fn list_volumes(&self) -> Vec<VolumeReport> {
         self.volumes.heads_by_name().map(|id| self.report_on(id)).collect()
+    }
+
+    pub fn list_volume_page(&self, window: &Window) -> Vec<VolumeReport> {
+        self.volumes.heads_in(window).into_iter().map(|id| self.report_on(id)).collect()
+    }
+
+    pub fn list_snapshot_page(&self, window: &Window, prefix: &str) -> Vec<SnapshotReport> {
+        let ids = self.volumes.snapshots_in(window, prefix).into_iter();
+        ids.map(|id| self.versions.report_on_snapshot(&self.volumes, id)).collect()
+    }
+
+    pub fn provisioned(&self) -> Provisioned {
+        let records = self.volumes.listed_heads().map(|volume| &volume.record);
+        records.fold(Provisioned::default(), |sum, record| Provisioned {
+            volumes: sum.volumes + 1,
+            size_bytes: sum.size_bytes.saturating_add(record.info.size_bytes),
+            stored_bytes: sum
+                .stored_bytes
+                .saturating_add(record.stored_bytes.saturating_sub(record.holding.inherited_bytes)),
+        })
     }
 
     pub fn describe_volume(&self, name: &str) -> Option<VolumeReport> {

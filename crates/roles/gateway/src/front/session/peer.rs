@@ -73,7 +73,7 @@ impl Client for Peer {
 
     fn tenant(&self) -> Option<String> {
         let identity = self.admission.identity.as_ref()?;
-        (identity.role() == Role::Tenant).then(|| identity.name().into())
+        matches!(identity.role(), Role::Tenant | Role::TenantAdmin).then(|| identity.name().into())
     }
 
     fn opened_at(&self) -> Option<Instant> {

@@ -1,0 +1,196 @@
+//! The log of the changes that commands ask for, with who has asked.
+//!
+//! The process that decides a change logs it before it acts, so no crash leaves a change without its line. If it then
+//! refuses, a second line says so. The tokens of attachments are secrets, and are left out.
+
+use weir_core::VolumeId;
+
+use crate::AdminError;
+use crate::admin::{AdminCall, AttachmentChange, CreateVolumes, DeleteVolumes};
+use crate::directory::DirectoryCall;
+use crate::names::{RenameVolume, UndeleteVolume};
+use crate::rpc::{Call, Replier, Responder};
+use crate::snapshots::CloneSnapshot;
+use crate::tenants::{SetQuota, SetTenant};
+
+/// A call with more names than this takes several lines.
+const NAMES_PER_LINE: usize = 200;
+/// Nothing has been checked when it is logged. No valid name or detail is longer than this.
+const MAX_TEXT_CHARS: usize = 600;
+
+/// What a call asks for, beyond what its name says.
+#[derive(Default)]
+pub struct Change {
+    /// The volumes, snapshots, tenants or nodes that it is about.
+    names: Vec<String>,
+    details: String,
+}
+
+/// A change that has been logged, and may yet be refused.
+pub struct Logged {
+    call: &'static str,
+    caller: String,
+    first_name: Option<String>,
+}
+
+/// A call that has yet to be logged.
+pub struct Asked {
+    change: Change,
+    call: &'static str,
+    from: Replier,
+}
+
+fn bounded(text: &str) -> String {
+    text.chars().take(MAX_TEXT_CHARS).collect()
+}
+
+impl Change {
+    fn of(names: impl IntoIterator<Item: AsRef<str>>, details: impl AsRef<str>) -> Self {
+        let names = names.into_iter().map(|name| bounded(name.as_ref())).collect();
+        Self { names, details: bounded(details.as_ref()) }
+    }
+
+    pub fn asked_in<C: Call>(self, to: &Responder<C>) -> Asked {
+        Asked { change: self, call: C::NAME, from: to.replier() }
+    }
+}
+
+impl Asked {
+    pub fn log(self) -> Logged {
+        let Self { change: Change { names, details }, call, from } = self;
+        let caller = from.caller().map_or("a caller without credentials".into(), ToString::to_string);
+        let via = from.agent().map(ToString::to_string);
+        let details = Some(&*details).filter(|details| !details.is_empty());
+        for names in names.chunks(NAMES_PER_LINE).chain(names.is_empty().then_some(&[][..])) {
+            tracing::info!(target: "weir::changes", call, caller, via, ?names, details, "change");
+        }
+        Logged { call, caller, first_name: names.into_iter().next() }
+    }
+}
+
+impl Logged {
+    pub fn note_refusal(self, why: &AdminError) {
+        let (Self { call, caller, first_name }, code) = (self, why.code_name());
+        let what = if why.class.may_have_changed() { "change not complete" } else { "change refused" };
+        tracing::info!(target: "weir::changes", call, caller, first_name, code, reason = bounded(&why.message), "{what}");
+    }
+}
+
+impl AdminCall {
+    /// Returns `None` for a call that changes nothing, or of which there is no more to say than its name.
+    pub fn change(&self, name_of: impl Fn(VolumeId) -> String) -> Option<Change> {
+        let named = |ids: &[VolumeId]| Vec::from_iter(ids.iter().copied().map(&name_of));
+        Some(match self {
+            Self::CreateVolumes(call, _) => creation(call),
+            Self::DeleteVolumes(call, _) => deletion(call),
+            Self::CloneSnapshot(call, _) => cloning(call),
+            Self::RenameVolume(call, _) => renaming(call),
+            Self::UndeleteVolume(call, _) => undeletion(call),
+            Self::GrowVolume(call, _) => growth(&call.name, call.size_bytes),
+            Self::SetTenant(call, _) => new_tenant(call),
+            Self::SetQuota(call, _) => new_quota(call),
+            Self::SwitchOn(call, _) => new_version(call.version),
+            Self::CapVolume(call, _) => Change::of([&call.name], format!("{:?}", call.caps)),
+            Self::ChangePolicy(call, _) => Change::of([&call.name], call.policy.to_string()),
+            Self::ChangeAttachments(call, _) => Change::of([name_of(call.volume)], attaching(&call.change)),
+            Self::CreateSnapshots(call, _) => Change::of(&call.names, flag("together", call.together)),
+            Self::DeleteSnapshots(call, _) => Change::of(named(&call.snapshots), flag("force", call.force)),
+            Self::RollBack(call, _) => Change::of(call.targets.iter().map(|it| name_of(it.snapshot)), ""),
+            Self::FlattenVolume(call, _) => Change::of([&call.name], flag("cancel", call.cancel)),
+            Self::PurgeVolumes(call, _) => Change::of(named(&call.volumes), ""),
+            Self::EvictClients(call, _) => Change::of(named(&call.volumes), format!("{:?}", call.whom)),
+            Self::AcceptLoss(call, _) => Change::of([name_of(call.volume)], ""),
+            Self::ThrottleNode(call, _) => Change::of([&call.name], format!("{:?}", call.added_latency)),
+            Self::DrainNode(call, _) => Change::of([&call.name], ""),
+            Self::MaintainNode(call, _) => Change::of([&call.name], format!("for {:?}", call.period)),
+            Self::ResumeNode(call, _) => Change::of([&call.name], ""),
+            Self::ForgetNode(call, _) => {
+                let is_forced = call.even_with_last_copies.get() == Some(&true);
+                Change::of([&call.name], flag("even with last copies", is_forced))
+            }
+            Self::RejoinNode(call, _) => Change::of([&call.name], flag("overwrite", call.overwrite)),
+            Self::CommandDisk(call, _) => Change::of([&call.node], format!("{:?}", call.command)),
+            Self::DismissObjection(call, _) => Change::of([&call.name], ""),
+            Self::RecoverMetadata(call, _) => Change::of(&call.without, ""),
+            Self::StartScrub(..) => Change::default(),
+            _ => return None,
+        })
+    }
+}
+
+impl DirectoryCall {
+    /// Returns `None` for a call that changes nothing.
+    pub fn change(&self) -> Option<Change> {
+        Some(match self {
+            Self::CreateVolumes(call, _) => creation(call),
+            Self::DeleteVolumes(call, _) => deletion(call),
+            Self::CloneSnapshot(call, _) => cloning(call),
+            Self::RenameVolume(call, _) => renaming(call),
+            Self::UndeleteVolume(call, _) => undeletion(call),
+            Self::GrowVolume(call, _) => growth(&call.name, call.size_bytes),
+            Self::SetTenant(call, _) => new_tenant(call),
+            Self::SetQuota(call, _) => new_quota(call),
+            Self::SwitchOn(call, _) => new_version(call.version),
+            _ => return None,
+        })
+    }
+}
+
+fn flag(name: &str, is_set: bool) -> &str {
+    if is_set { name } else { "" }
+}
+
+fn whose(tenant: &Option<String>) -> String {
+    tenant.as_ref().map_or("no tenant".into(), |tenant| format!("tenant {tenant}"))
+}
+
+fn creation(CreateVolumes { names, size_bytes, policy, shared, tenant, .. }: &CreateVolumes) -> Change {
+    Change::of(names, format!("{size_bytes} bytes, {policy}, {}{}", whose(tenant), flag(", shared", *shared)))
+}
+
+fn deletion(call: &DeleteVolumes) -> Change {
+    Change::of(&call.names, flag("force", call.force))
+}
+
+fn cloning(call: &CloneSnapshot) -> Change {
+    let tenant = call.tenant.as_ref().map(|tenant| format!(", tenant {tenant}"));
+    Change::of(&call.names, format!("from {}{}", call.snapshot, tenant.unwrap_or_default()))
+}
+
+fn renaming(call: &RenameVolume) -> Change {
+    Change::of([&call.from], format!("to {}", call.to))
+}
+
+fn undeletion(call: &UndeleteVolume) -> Change {
+    Change::of([&call.name], format!("volume {}", call.volume))
+}
+
+fn growth(name: &str, size_bytes: u64) -> Change {
+    Change::of([name], format!("to {size_bytes} bytes"))
+}
+
+fn new_tenant(call: &SetTenant) -> Change {
+    Change::of([&call.name], whose(&call.tenant))
+}
+
+fn new_quota(call: &SetQuota) -> Change {
+    Change::of([&call.tenant], format!("{:?}", call.quota))
+}
+
+fn new_version(version: u8) -> Change {
+    Change { names: Vec::new(), details: format!("version {version}") }
+}
+
+fn attaching(change: &AttachmentChange) -> String {
+    match change {
+        AttachmentChange::Attach(new, mode) => {
+            let (key, gateways) =
+                (new.key().unwrap_or("none"), Vec::from_iter(new.gateways().cloned()).join(","));
+            format!("attach for hypervisor {} at {gateways}, key {key}, {mode:?}", new.hypervisor())
+        }
+        AttachmentChange::Detach => "detach all".into(),
+        AttachmentChange::AbortMigration => "abort the migration".into(),
+        AttachmentChange::DetachOne(..) => "detach one".into(),
+        AttachmentChange::CompleteMigration(..) => "complete a migration".into(),
+    }
+}

@@ -1,0 +1,99 @@
+//! What a caller may see and change, within the calls that its role may make at all.
+
+use std::collections::BTreeMap;
+
+use weir_core::{Identity, Role};
+
+use crate::admin::VolumeReport;
+use crate::control::VolumeInfo;
+use crate::pages::Window;
+use crate::writers::{AttachmentId, ClientList};
+use crate::{AdminError, refusal};
+
+/// The credentials for backups take and delete only snapshots whose own names begin with this.
+pub const BACKUP_PREFIX: &str = "backup-";
+
+#[derive(Clone, Debug)]
+pub enum Scope {
+    Everything,
+    /// Another tenant's volume looks like none at all.
+    Tenant(String),
+    /// All is seen but the tokens of attachments, since a token may be all that it takes to write.
+    Onlooker,
+}
+
+impl Scope {
+    pub fn of(caller: Option<&Identity>) -> Self {
+        match caller.map(|caller| (caller.role(), caller.name())) {
+            Some((Role::TenantAdmin, tenant)) => Self::Tenant(tenant.into()),
+            Some((Role::Backup | Role::Reader, _)) => Self::Onlooker,
+            _ => Self::Everything,
+        }
+    }
+
+    pub fn tenant(&self) -> Option<&str> {
+        if let Self::Tenant(tenant) = self { Some(tenant) } else { None }
+    }
+
+    pub fn sees(&self, volume: &VolumeInfo) -> bool {
+        self.tenant().is_none_or(|own| volume.tenant.as_deref() == Some(own))
+    }
+
+    /// Returns as much of a report as the caller may see.
+    pub fn report(&self, mut report: VolumeReport) -> Option<VolumeReport> {
+        if let Self::Onlooker = self {
+            report.attachments.all_mut().for_each(|attachment| attachment.id = AttachmentId::HIDDEN);
+        }
+        self.sees(&report.info).then_some(report)
+    }
+
+    pub fn clients(&self, mut list: ClientList) -> ClientList {
+        if let Self::Onlooker = self {
+            let used = list.clients.iter_mut().filter_map(|(_, client)| client.attachment.get_mut());
+            used.flatten().for_each(|id| *id = AttachmentId::HIDDEN);
+        }
+        list
+    }
+
+    /// Narrows a window to the caller's tenant, or returns `None` if it is on another.
+    pub fn window(&self, window: Window) -> Option<Window> {
+        let Self::Tenant(own) = self else { return Some(window) };
+        let tenant = Some(own.clone());
+        window.has_tenant(&tenant).then_some(Window { tenant, ..window })
+    }
+
+    /// Leaves out the tenants that the caller may not see.
+    pub fn tenants<T>(&self, mut by_tenant: BTreeMap<String, T>) -> BTreeMap<String, T> {
+        by_tenant.retain(|name, _| self.tenant().is_none_or(|own| own == name));
+        by_tenant
+    }
+
+    /// Checks that the caller may make volumes for `tenant`.
+    pub fn check_creates_for(&self, tenant: Option<&str>) -> Result<(), AdminError> {
+        match self.tenant() {
+            Some(own) if tenant != Some(own) => {
+                Err(refusal!(Forbidden, "these credentials make volumes only for tenant '{own}'").tenant(own))
+            }
+            _ => Ok(()),
+        }
+    }
+
+    /// Checks that the caller may take or delete a snapshot of that name, if it sees the volume.
+    pub fn check_snapshot_name(&self, name: &str) -> Result<(), AdminError> {
+        match (self, name.split_once('@')) {
+            (Self::Onlooker, Some((_, own))) if !own.starts_with(BACKUP_PREFIX) => Err(refusal!(
+                Forbidden,
+                "these credentials take and delete only snapshots whose names begin with '{BACKUP_PREFIX}'"
+            )),
+            _ => Ok(()),
+        }
+    }
+}
+
+/// Returns the refusal for a volume or a snapshot that does not exist, or that the caller may not see.
+pub fn unseen(name: &str) -> AdminError {
+    match name.contains('@') {
+        true => refusal!(NoSuchSnapshot, "there is no snapshot '{name}'").volume(name),
+        false => refusal!(NoSuchVolume, "there is no volume '{name}'").volume(name),
+    }
+}

@@ -1,0 +1,42 @@
+//! How much the cells can take, and how much has been promised.
+
+use futures::future::{join, join_all};
+use weir_core::{CellId, Policy};
+use weir_wire::admin::{GetProvisioned, GetStatus, Provisioned};
+
+use crate::{Client, Result};
+
+#[derive(Debug)]
+pub struct CellCapacity {
+    pub provisioned: Provisioned,
+    /// There is one for each number of copies, with its usual stripe.
+    pub free: Vec<Free>,
+}
+
+/// The figures are those of [status](weir_wire::status::Status).
+#[derive(Clone, Copy, Debug)]
+pub struct Free {
+    pub policy: Policy,
+    pub bytes: u64,
+    pub once_striped_bytes: u64,
+}
+
+impl Client {
+    /// Asks all cells at once. Each may fail by itself.
+    pub async fn capacity(&self) -> Result<Vec<(CellId, Result<CellCapacity>)>> {
+        let call = GetProvisioned { gate: self.gate().await? };
+        let ask = async |cell: &Client| {
+            let (status, provisioned) = join(cell.ask(&GetStatus), cell.ask(&call)).await;
+            let status = status?;
+            let free = |policy: Policy| {
+                let key = policy.copies().to_string();
+                let [bytes, once_striped_bytes] = [&status.free_bytes, &status.free_once_striped_bytes]
+                    .map(|by_copies| by_copies.get(&key).copied().unwrap_or(0));
+                Free { policy, bytes, once_striped_bytes }
+            };
+            let free = Policy::COPIES.into_iter().flat_map(Policy::with_usual_stripe).map(free).collect();
+            Ok(CellCapacity { provisioned: provisioned?, free })
+        };
+        Ok((0..=u16::MAX).map(CellId).zip(join_all(self.cells().await?.into_iter().map(ask)).await).collect())
+    }
+}

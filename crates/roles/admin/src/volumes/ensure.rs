@@ -1,0 +1,271 @@
+//! Commands that bring about a state, in as many calls as that takes. A repeat goes on where the last try has stopped, and
+//! needs no request identifier: it knows its work by what that is like.
+
+use std::slice;
+use std::time::Duration;
+
+use weir_core::size::Size;
+use weir_wire::admin::{AnnounceVolume, CreateVolumes, DeleteVolumes, check_names, check_size, check_tenant};
+use weir_wire::snapshots::CloneSnapshot;
+use weir_wire::{AdminError, ErrorCode, Subject, refusal};
+
+use super::{Create, Delete, MakeClones, Volume};
+use crate::phrase::some_of;
+use crate::snapshots::{Snapshot, Take};
+use crate::{Client, Named, RequestId, Result};
+
+/// This outlasts the lease of a gateway that has died.
+const ANNOUNCED_WITHIN: Duration = Duration::from_secs(10);
+const BETWEEN_TRIES: Duration = Duration::from_millis(50);
+
+#[derive(Debug)]
+pub struct Ensured<T> {
+    pub it: T,
+    /// This is false if it was there already.
+    pub is_new: bool,
+}
+
+#[derive(Clone, Debug)]
+pub struct WantedClone {
+    pub name: String,
+    /// A snapshot, or a volume as it is now.
+    pub source: String,
+    /// By default it has the size of its source.
+    pub size_bytes: Option<u64>,
+    pub shared: bool,
+    /// By default it belongs to the tenant of its source.
+    pub tenant: Option<String>,
+}
+
+impl WantedClone {
+    /// A volume is cloned by way of a snapshot whose own name begins with this. The rest is random, since one that an
+    /// interrupted try has left shows the volume as it was then.
+    fn passing_prefix(&self) -> String {
+        format!("cloning-{:016x}-", RequestId(self.name.clone()).number("clone", ()))
+    }
+
+    fn is_met_by(&self, volume: &Volume) -> bool {
+        let is_origin = |origin: &str| {
+            origin == self.source || origin.starts_with(&format!("{}@{}", self.source, self.passing_prefix()))
+        };
+        volume.origin.as_deref().is_some_and(is_origin)
+            && volume.shared == self.shared
+            && (self.tenant.is_none() || self.tenant == volume.tenant)
+            && self.size_bytes.is_none_or(|wanted| volume.size_bytes <= wanted)
+    }
+}
+
+fn another_has(name: &str) -> AdminError {
+    refusal!(NameTaken, "volume '{name}' exists, and is not like the one that is asked for").volume(name)
+}
+
+/// Returns whether a change has made something, and takes a name that is in use for no error.
+fn is_new<T>(outcome: Result<T>) -> Result<bool> {
+    match outcome {
+        Err(why) if why.code == ErrorCode::NameTaken => Ok(false),
+        outcome => outcome.map(|_| true),
+    }
+}
+
+impl Client {
+    pub async fn volume_if_any(&self, volume: &Named) -> Result<Option<Volume>> {
+        match self.volume(volume).await {
+            Err(why) if why.code == ErrorCode::NoSuchVolume => Ok(None),
+            found => found.map(Some),
+        }
+    }
+
+    /// Creates one volume, unless there is one just like it under its name.
+    pub async fn ensure_volume(&self, create: Create) -> Result<Ensured<Volume>> {
+        self.check_may::<CreateVolumes>()?;
+        let [name] = &create.names[..] else { return Err(refusal!(InvalidRequest, "give one name")) };
+        let is_like = |it: &Volume| {
+            (it.size_bytes, it.policy, it.shared, &it.tenant)
+                == (create.size_bytes, create.policy, create.shared, &create.tenant)
+                && it.origin.is_none()
+                && create.cell.is_none_or(|cell| cell == it.cell)
+        };
+        // A directory that has recorded the name refuses it at once, though its cell may not have the volume yet.
+        let is_new = is_new(self.create_volumes(&self.new_request(), create.clone()).await)?;
+        let it = self.just_made(name, is_new).await?;
+        if is_new || is_like(&it) { Ok(Ensured { it, is_new }) } else { Err(another_has(name)) }
+    }
+
+    /// Returns the volume whose name has just been given, or has just been found to be in use.
+    async fn just_made(&self, name: &str, is_new: bool) -> Result<Volume> {
+        // This fails unless the name is that of a volume which the caller may see, or soon will.
+        let is_coming = self.cells().await?.len() > 1 && self.cell_of_volume(name).await.is_ok();
+        match self.volume_if_any(&name.into()).await.map_err(AdminError::in_part)? {
+            Some(volume) => Ok(volume),
+            None if is_new => {
+                Err(refusal!(Overtaken, "'{name}' has been made, and deleted again").volume(name))
+            }
+            None if is_coming => Err(refusal!(Busy, "volume '{name}' is being made or deleted").volume(name)),
+            None => Err(another_has(name)),
+        }
+    }
+
+    /// Clones a snapshot or a volume and grows the clone, unless there is such a clone under its name.
+    pub async fn ensure_clone(&self, wanted: WantedClone, unix_seconds: u64) -> Result<Ensured<Volume>> {
+        self.check_may::<CloneSnapshot>()?;
+        check_names(slice::from_ref(&wanted.name))?;
+        check_tenant(wanted.tenant.as_deref())?;
+        wanted.size_bytes.map_or(Ok(()), check_size)?;
+        let made = match self.volume_if_any(&(&wanted.name).into()).await? {
+            Some(_) => Ok(false),
+            None => is_new(self.make_clone(&wanted, unix_seconds).await),
+        };
+        let is_settled = !made.as_ref().is_err_and(|why| why.class.may_have_changed());
+        let tidied = if is_settled { self.delete_passing_snapshots(&wanted).await } else { Ok(()) };
+        let is_new = match made {
+            // Another try that has ended meanwhile has deleted this one's snapshot.
+            Err(_) if is_settled && self.volume_if_any(&(&wanted.name).into()).await?.is_some() => false,
+            made => made?,
+        };
+        let mut it = self.just_made(&wanted.name, is_new).await?;
+        if !wanted.is_met_by(&it) {
+            return Err(another_has(&wanted.name));
+        }
+        tidied.map_err(AdminError::in_part)?;
+        if let Some(size_bytes) = wanted.size_bytes.filter(|&wanted| wanted > it.size_bytes) {
+            let grown = self.grow_for_clients(&it.named(), size_bytes).await;
+            it = grown.map_err(|why| why.context("the clone has the size of its source").in_part())?;
+        }
+        Ok(Ensured { it, is_new })
+    }
+
+    async fn make_clone(&self, wanted: &WantedClone, unix_seconds: u64) -> Result<()> {
+        let WantedClone { name, source, size_bytes, shared, tenant } = wanted.clone();
+        let check_fits = |source_bytes| match size_bytes {
+            Some(size_bytes) if size_bytes < source_bytes => {
+                Err(refusal!(CannotShrink, "'{source}' has {}, and no clone is smaller", Size(source_bytes))
+                    .volume(&source))
+            }
+            _ => Ok(()),
+        };
+        let snapshot = if source.contains('@') {
+            source.clone()
+        } else {
+            let volume = self.volume(&(&source).into()).await?;
+            check_fits(volume.size_bytes)?;
+            let passing = format!("{source}@{}{}", wanted.passing_prefix(), self.new_request().0);
+            let take = Take {
+                names: vec![passing.clone()],
+                volumes: vec![volume.named()],
+                together: false,
+                unix_seconds,
+            };
+            self.take_snapshots(&self.new_request(), take).await?;
+            passing
+        };
+        let found = self.snapshot(&snapshot.into(), unix_seconds).await?;
+        check_fits(found.size_bytes)?;
+        let clones =
+            MakeClones { snapshot: Named::with_id(&found.name, found.id), names: vec![name], shared, tenant };
+        self.clone_snapshot(&self.new_request(), clones).await.map(drop)
+    }
+
+    async fn delete_passing_snapshots(&self, wanted: &WantedClone) -> Result<()> {
+        if !wanted.source.contains('@')
+            && let Some(source) = self.volume_if_any(&(&wanted.source).into()).await?
+        {
+            self.delete_snapshots_of(&source, &wanted.passing_prefix(), true).await?;
+        }
+        Ok(())
+    }
+
+    /// Takes a snapshot, unless the volume has one of that name.
+    pub async fn ensure_snapshot(
+        &self,
+        volume: &Named,
+        own_name: &str,
+        unix_seconds: u64,
+    ) -> Result<Ensured<Snapshot>> {
+        let name = format!("{}@{own_name}", volume.name);
+        let take =
+            Take { names: vec![name.clone()], volumes: vec![volume.clone()], together: false, unix_seconds };
+        let is_new = is_new(self.take_snapshots(&self.new_request(), take).await)?;
+        Ok(Ensured {
+            it: self.snapshot(&name.into(), unix_seconds).await.map_err(AdminError::in_part)?,
+            is_new,
+        })
+    }
+
+    /// Deletes a volume if it is there. If it is in use, its snapshots stay too, unless `force` is set.
+    pub async fn ensure_deleted(
+        &self,
+        volume: &Named,
+        with_snapshots: bool,
+        force: bool,
+        purge: bool,
+    ) -> Result<()> {
+        self.check_may::<DeleteVolumes>()?;
+        if purge {
+            self.check_may::<weir_wire::names::PurgeVolumes>()?;
+        }
+        let found = match self.volume(volume).await {
+            Ok(found) => found,
+            // The deletion itself tells a volume that is gone from one that has been renamed, and purges it.
+            Err(why)
+                if volume.id.is_some()
+                    && matches!(why.code, ErrorCode::NoSuchVolume | ErrorCode::VolumeChanged) =>
+            {
+                return self
+                    .delete_volumes(Delete { volumes: vec![volume.clone()], force, purge })
+                    .await
+                    .map(drop);
+            }
+            Err(why) if why.code == ErrorCode::NoSuchVolume => return Ok(()),
+            Err(why) => return Err(why),
+        };
+        let has_snapshots = with_snapshots && found.snapshots > 0;
+        if has_snapshots {
+            if !force {
+                self.check_unused(&found).await?;
+            }
+            self.delete_snapshots_of(&found, "", force).await?;
+        }
+        let deleted = self.delete_volumes(Delete { volumes: vec![found.named()], force, purge }).await;
+        deleted.map(drop).map_err(|why| {
+            if has_snapshots { why.context("its snapshots are deleted").in_part() } else { why }
+        })
+    }
+
+    async fn check_unused(&self, volume: &Volume) -> Result<()> {
+        let (name, clients) = (&volume.name, self.list_clients(&volume.named()).await?);
+        if volume.attachments().next().is_some() || !clients.clients.is_empty() {
+            return Err(refusal!(VolumeInUse, "volume '{name}' is attached or has clients: end that use")
+                .volume(name));
+        }
+        Ok(())
+    }
+
+    /// Grows a volume, and returns once every gateway that serves it has the new size.
+    pub async fn grow_for_clients(&self, volume: &Named, size_bytes: u64) -> Result<Volume> {
+        self.check_may::<AnnounceVolume>()?;
+        let volume = self.volume(volume).await?;
+        self.grow_volume(&volume.named(), size_bytes).await?;
+        self.announce(&volume).await.map_err(AdminError::in_part)?;
+        self.volume(&volume.named()).await.map_err(AdminError::in_part)
+    }
+
+    async fn announce(&self, volume: &Volume) -> Result<()> {
+        let call = AnnounceVolume { gate: self.gate().await?, volume: volume.id };
+        let (cell, deadline) = (self.cell_numbered(volume.cell).await?, self.host().now() + ANNOUNCED_WITHIN);
+        loop {
+            match cell.ask(&call).await?? {
+                silent if silent.is_empty() => return Ok(()),
+                silent if self.host().now() >= deadline => {
+                    let why = refusal!(
+                        ChangePending,
+                        "'{}' has grown, but {} has not confirmed it",
+                        volume.name,
+                        some_of(&silent)
+                    );
+                    return Err(why.volume(&volume.name).naming(Subject::Gateway, silent));
+                }
+                _ => self.host().sleep(BETWEEN_TRIES).await,
+            }
+        }
+    }
+}

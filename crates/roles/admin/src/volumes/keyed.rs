@@ -1,0 +1,92 @@
+//! Attachments that their maker knows by a key of its own, such as the name of a host. So it need store nothing, and can end
+//! one without knowing how a migration has gone.
+
+use weir_core::compat::Gate;
+use weir_wire::admin::{AttachmentChange, ChangeAttachments};
+use weir_wire::writers::{AttachmentId, Attachments};
+use weir_wire::{AdminError, ErrorCode, refusal};
+
+use super::attach::change;
+use super::{Attach, Attachment, Ensured};
+use crate::{Client, Named, Result};
+
+/// A change is tried this often while others keep changing the volume's attachments.
+const MAX_TRIES: usize = 64;
+
+impl Client {
+    /// Makes an attachment, unless there is one under its key.
+    pub async fn ensure_attachment(&self, attach: Attach) -> Result<Ensured<Attachment>> {
+        self.check_may::<ChangeAttachments>()?;
+        let made_for = attach.made_for.get().cloned().unwrap_or_default();
+        let key = made_for.key.ok_or_else(|| refusal!(InvalidRequest, "the attachment needs a key"))?;
+        let (name, mut is_new) = (&attach.volume.name, false);
+        for _ in 0..MAX_TRIES {
+            let (cell, volume) = self.describe(&attach.volume).await?;
+            if let Some(found) = volume.attachments.all().find(|it| it.key() == Some(&key)) {
+                let hypervisor = made_for.hypervisor.as_ref().or(attach.gateways.first());
+                if !found.gateways().eq(&attach.gateways)
+                    || hypervisor.is_none_or(|it| it != found.hypervisor())
+                {
+                    let why = refusal!(
+                        AttachmentConflict,
+                        "'{name}' has an attachment '{key}' with other gateways or another hypervisor"
+                    );
+                    return Err(why.volume(name));
+                }
+                if !is_new {
+                    change(cell, &volume, await_fence()).await?;
+                }
+                return Ok(Ensured { it: Attachment::new(self, name, found), is_new });
+            }
+            if is_new {
+                return Err(refusal!(
+                    Overtaken,
+                    "attachment '{key}' of '{name}' has been made, and ended again"
+                )
+                .volume(name));
+            }
+            let revision = attach.revision.or(Some(volume.attachments.revision));
+            match self.attach(&self.new_request(), Attach { revision, ..attach.clone() }).await {
+                Ok(_) => is_new = true,
+                Err(why) if why.code == ErrorCode::AttachmentsChanged && attach.revision.is_none() => {}
+                Err(why) => return Err(why),
+            }
+        }
+        Err(keeps_changing(name).in_part())
+    }
+
+    /// Ends the attachment with that key and no other, if there is one. It returns once that can write no more.
+    pub async fn end_attachment(&self, volume: &Named, key: &str, revision: Option<u64>) -> Result<()> {
+        self.check_may::<ChangeAttachments>()?;
+        let gate = self.gate().await?;
+        for _ in 0..MAX_TRIES {
+            let (cell, mut report) = self.describe(volume).await?;
+            report.attachments.revision = revision.unwrap_or(report.attachments.revision);
+            match change(cell, &report, ending(&report.attachments, key, gate)).await {
+                // The first write of a migration's target changes the attachments, and not their revision.
+                Err(why) if why.code == ErrorCode::AttachmentConflict => {}
+                Err(why) if why.code == ErrorCode::AttachmentsChanged && revision.is_none() => {}
+                outcome => return outcome,
+            }
+        }
+        Err(keeps_changing(&volume.name))
+    }
+}
+
+fn keeps_changing(name: &str) -> AdminError {
+    refusal!(Busy, "others keep changing the attachments of '{name}'").volume(name)
+}
+
+/// This changes nothing. It waits for the fence of an earlier try, which may have been interrupted.
+fn await_fence() -> AttachmentChange {
+    AttachmentChange::DetachOne(Gate::ALWAYS, AttachmentId::HIDDEN)
+}
+
+fn ending(attachments: &Attachments, key: &str, gate: Gate<10>) -> AttachmentChange {
+    let Some(found) = attachments.all().find(|it| it.key() == Some(key)) else { return await_fence() };
+    match (attachments.holder.as_ref() == Some(found), attachments.successors.first()) {
+        (false, _) => AttachmentChange::DetachOne(Gate::ALWAYS, found.id),
+        (true, Some(next)) => AttachmentChange::CompleteMigration(gate, next.id),
+        (true, None) => AttachmentChange::Detach,
+    }
+}

@@ -1,0 +1,81 @@
+//! Puts the routes together, with the OpenAPI document that describes them.
+
+use axum::http::{Method, StatusCode, Uri};
+use axum::routing::get;
+use axum::{Json, Router};
+use utoipa::OpenApi;
+use utoipa::openapi::{self, Content, Ref, ResponseBuilder};
+use utoipa_axum::router::OpenApiRouter;
+use weir_wire::refusal;
+
+use crate::failure::Failure;
+use crate::input::{Id, Name};
+
+#[derive(OpenApi)]
+#[openapi(
+    info(
+        title = "Weir",
+        version = "1",
+        description = "Volumes, snapshots and attachments. Every request needs a client certificate of the cluster's \
+            authority, and can be repeated safely. `api.md` is the manual.",
+    ),
+    components(schemas(Failure, Id, Name))
+)]
+struct Frame;
+
+/// Any operation may fail in any of these ways.
+const FAILURES: [(&str, &str); 5] = [
+    ("400", "The request is malformed, or a value is out of range."),
+    ("403", "The caller's role does not allow it."),
+    ("404", "Something that it names does not exist."),
+    ("409", "The state of the cluster does not allow it, or there is no room."),
+    ("503", "It cannot be done now, or is not known to be done. Repeat it."),
+];
+
+fn routes_and_document() -> (Router, openapi::OpenApi) {
+    let (router, mut document) =
+        OpenApiRouter::with_openapi(Frame::openapi()).merge(crate::routes::all()).split_for_parts();
+    for item in document.paths.paths.values_mut() {
+        for operation in
+            [&mut item.get, &mut item.put, &mut item.post, &mut item.delete].into_iter().flatten()
+        {
+            for (status, meaning) in FAILURES {
+                let content = Content::new(Some(Ref::from_schema_name("Failure")));
+                let response =
+                    ResponseBuilder::new().description(meaning).content("application/json", content);
+                operation.responses.responses.insert(status.into(), response.build().into());
+            }
+        }
+    }
+    (router, document)
+}
+
+fn no_such_operation(method: Method, uri: Uri) -> Failure {
+    refusal!(NoSuchOperation, "there is no {method} {}: see /v1/openapi.json", uri.path()).into()
+}
+
+pub fn router() -> Router {
+    let (router, document) = routes_and_document();
+    router
+        .route("/v1/openapi.json", get(async || Json(document)))
+        .fallback(async |method, uri| no_such_operation(method, uri))
+        .method_not_allowed_fallback(async |method, uri| {
+            (StatusCode::METHOD_NOT_ALLOWED, no_such_operation(method, uri))
+        })
+}
+
+#[cfg(test)]
+mod tests {
+    #[test]
+    fn the_reference_page_lists_every_operation_as_it_is() {
+        let path = concat!(env!("CARGO_MANIFEST_DIR"), "/../../../docs/reference/openapi.json");
+        let document = super::routes_and_document().1.to_pretty_json().unwrap() + "\n";
+        if std::env::var_os("WEIR_WRITE_SAMPLES").is_some() {
+            std::fs::write(path, &document).unwrap();
+        }
+        assert!(
+            std::fs::read_to_string(path).unwrap() == document,
+            "docs/reference/openapi.json is out of date: run `make samples`"
+        );
+    }
+}

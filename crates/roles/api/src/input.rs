@@ -1,0 +1,133 @@
+//! Reads a request's path, query and body. Whatever is wrong with them gets an error with a code.
+
+use std::collections::BTreeMap;
+use std::time::{SystemTime, UNIX_EPOCH};
+
+use axum::extract::rejection::{JsonRejection, PathRejection};
+use axum::extract::{FromRequest, FromRequestParts, Json, Path, Query, Request};
+use axum::http::request::Parts;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Deserializer};
+use utoipa::{IntoParams, ToSchema};
+use weir_admin::Named;
+use weir_core::{CellId, VolumeId, is_plain_name};
+use weir_wire::pages::Window;
+use weir_wire::{AdminError, refusal};
+
+use crate::failure::Failure;
+
+/// No name of anything is longer. The cluster has the exact limit for each kind.
+const MAX_NAME_BYTES: usize = 255;
+const MAX_PAGE: u32 = 1000;
+const USUAL_PAGE: u32 = 100;
+
+/// Letters, digits, `-`, `_` and `.`, starting with a letter or a digit.
+#[derive(Clone, ToSchema)]
+#[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]*$", max_length = 255)]
+pub struct Name(pub String);
+
+fn check_name(name: &str) -> Result<(), AdminError> {
+    is_plain_name(name, MAX_NAME_BYTES).then_some(()).ok_or_else(|| {
+        refusal!(
+            InvalidName,
+            "{name:?} is not a name: use letters, digits, '-', '_' and '.', starting with a letter or digit"
+        )
+    })
+}
+
+impl<'de> Deserialize<'de> for Name {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(from)?;
+        check_name(&name).map(|()| Self(name)).map_err(serde::de::Error::custom)
+    }
+}
+
+/// The identifier of a volume or a snapshot: its cell, a dot and a number.
+#[derive(Clone, Copy, ToSchema)]
+#[schema(value_type = String, pattern = "^[0-9]{1,5}[.][0-9]{1,10}$", example = "0.17")]
+pub struct Id(pub VolumeId);
+
+impl<'de> Deserialize<'de> for Id {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let text = String::deserialize(from)?;
+        let parts = text.split_once('.').filter(|_| !text.contains('+'));
+        let id = parts.and_then(|(cell, serial)| {
+            Some(VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? })
+        });
+        id.map(Self)
+            .ok_or_else(|| serde::de::Error::custom(format!("{text:?} is not an identifier, such as 0.17")))
+    }
+}
+
+/// Returns what is meant by a name, and perhaps by an identifier too.
+pub fn named(name: String, id: Option<Id>) -> Named {
+    Named { name, id: id.map(|id| id.0) }
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Guard {
+    /// The volume's `lasting_id`. With it, a late repeat cannot act on another volume that has been given the name.
+    pub id: Option<Id>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+pub struct Nothing {}
+
+pub fn window(after: Option<String>, limit: Option<u32>, tenant: Option<Name>) -> Result<Window, AdminError> {
+    match limit.unwrap_or(USUAL_PAGE) {
+        limit @ 1..=MAX_PAGE => Ok(Window { after, limit, tenant: tenant.map(|name| name.0) }),
+        limit => Err(refusal!(InvalidRequest, "a page has 1 to {MAX_PAGE} items, not {limit}")),
+    }
+}
+
+/// The time in seconds since 1970, for the age of snapshots.
+pub fn now() -> u64 {
+    SystemTime::now().duration_since(UNIX_EPOCH).unwrap_or_default().as_secs()
+}
+
+/// The names in the path.
+pub struct At<T>(pub T);
+
+impl<T: DeserializeOwned + Send, S: Send + Sync> FromRequestParts<S> for At<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, state: &S) -> Result<Self, Failure> {
+        let invalid = |why: PathRejection| refusal!(InvalidName, "{}", why.body_text());
+        let Path(all) =
+            Path::<BTreeMap<String, String>>::from_request_parts(parts, state).await.map_err(invalid)?;
+        all.values().try_for_each(|name| check_name(name))?;
+        Ok(Self(Path::from_request_parts(parts, state).await.map_err(invalid)?.0))
+    }
+}
+
+pub struct Asking<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequestParts<S> for Asking<T> {
+    type Rejection = Failure;
+
+    async fn from_request_parts(parts: &mut Parts, _: &S) -> Result<Self, Failure> {
+        let query =
+            Query::try_from_uri(&parts.uri).map_err(|why| refusal!(InvalidRequest, "{}", why.body_text()))?;
+        Ok(Self(query.0))
+    }
+}
+
+pub struct Body<T>(pub T);
+
+impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
+    type Rejection = Failure;
+
+    async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
+        let invalid = |why: JsonRejection| refusal!(InvalidRequest, "{}", why.body_text());
+        let Json(bytes) =
+            Json::<Box<serde_json::value::RawValue>>::from_request(request, state).await.map_err(invalid)?;
+        // serde would take an array for a struct, by the order of its fields.
+        if !bytes.get().starts_with('{') {
+            return Err(refusal!(InvalidRequest, "the body must be a JSON object").into());
+        }
+        Ok(Self(Json::from_bytes(bytes.get().as_bytes()).map_err(invalid)?.0))
+    }
+}

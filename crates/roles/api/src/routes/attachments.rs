@@ -1,0 +1,171 @@
+//! Gives a volume to a host, and takes it back.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use weir_admin::Client;
+use weir_admin::volumes::{self, Attach, Detach, Ending};
+use weir_core::compat::Added;
+use weir_wire::admin::AttachMode;
+use weir_wire::refusal;
+use weir_wire::writers::MadeFor;
+
+use super::{Gone, Made, Reply, made};
+use crate::caller::Caller;
+use crate::input::{Asking, At, Body, Guard, Id, Name, named};
+
+#[derive(Serialize, ToSchema)]
+pub struct Attachment {
+    /// It is null for one that has been made on the command line.
+    #[schema(required)]
+    key: Option<String>,
+    /// The name in the credentials of the hypervisor that may open it.
+    hypervisor: String,
+    /// The one that clients should prefer comes first.
+    gateways: Vec<String>,
+    /// It is null for a caller that may not change attachments.
+    #[schema(required)]
+    nbd: Option<NbdTarget>,
+    /// It is null for such a caller too, and if the gateways served no NVMe/TCP when the attachment was made.
+    #[schema(required)]
+    nvme: Option<NvmeTarget>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct NbdTarget {
+    /// It leads to the first gateway.
+    uri: String,
+    export: String,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct NvmeTarget {
+    /// This is a secret: whoever knows it, and can reach a portal, can read and write the volume.
+    nqn: String,
+    /// The UUID of the subsystem's only namespace.
+    uuid: String,
+    /// There is a `HOST:PORT` for each gateway.
+    portals: Vec<String>,
+}
+
+impl From<volumes::Attachment> for Attachment {
+    fn from(it: volumes::Attachment) -> Self {
+        let volumes::Attachment { key, hypervisor, gateway, standbys, uri, export, nvme, .. } = it;
+        let nvme = nvme.map(|it| NvmeTarget { nqn: it.nqn, uuid: it.uuid, portals: it.portals });
+        let nbd = export.map(|export| NbdTarget { uri, export });
+        Self { key, hypervisor, gateways: [vec![gateway], standbys].concat(), nbd, nvme }
+    }
+}
+
+/// Show an attachment
+#[utoipa::path(get, path = "/v1/volumes/{volume}/attachments/{key}", params(("volume" = Name, Path), ("key" = Name, Path, description = "The caller's own name for the attachment, such as that of a host."), Guard),
+    responses((status = 200, description = "The attachment.", body = Attachment)))]
+pub async fn get_attachment(
+    caller: Caller,
+    At((name, key)): At<(String, String)>,
+    Asking(Guard { id }): Asking<Guard>,
+) -> Reply<Attachment> {
+    let volume = caller.run(async move |client| client.volume(&named(name, id)).await).await?;
+    let found = volume.attachments().find(|it| it.key.as_ref() == Some(&key)).cloned();
+    let missing =
+        || refusal!(NoSuchAttachment, "'{}' has no attachment '{key}'", volume.name).volume(&volume.name);
+    Ok(Json(found.ok_or_else(missing)?.into()))
+}
+
+/// What becomes of the attachments that a volume has already. With `exclusive` there must be none, unless the volume is
+/// shared. With `migrate` they end at the first write of the new one. With `force` they end now.
+#[derive(Default, Deserialize, ToSchema)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    #[default]
+    Exclusive,
+    Migrate,
+    Force,
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewAttachment {
+    /// The gateways through which it may be used. Clients prefer the first.
+    #[schema(min_items = 1, max_items = 4)]
+    gateways: Vec<Name>,
+    /// The name in the credentials of the hypervisor that may open it. By default it is that of the first gateway.
+    hypervisor: Option<Name>,
+    #[serde(default)]
+    mode: Mode,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Seen {
+    /// The volume's `lasting_id`. With it, a late repeat cannot act on another volume that has been given the name.
+    id: Option<Id>,
+    /// The volume's `attachments_revision`. With it, a late repeat cannot undo a change that has been made since.
+    revision: Option<u64>,
+}
+
+/// Attach a volume
+///
+/// It returns once the attachments that it ends can write no more.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/attachments/{key}", params(("volume" = Name, Path), ("key" = Name, Path, description = "The caller's own name for the attachment, such as that of a host."), Seen), request_body = NewAttachment, responses(
+    (status = 201, description = "It has been made.", body = Attachment),
+    (status = 200, description = "It was there already.", body = Attachment),
+))]
+pub async fn attach(
+    caller: Caller,
+    At((name, key)): At<(String, String)>,
+    Asking(Seen { id, revision }): Asking<Seen>,
+    Body(new): Body<NewAttachment>,
+) -> Made<Attachment> {
+    let made_for = MadeFor { key: Some(key), hypervisor: new.hypervisor.map(|name| name.0) };
+    let mode = match new.mode {
+        Mode::Exclusive => AttachMode::Exclusive,
+        Mode::Migrate => AttachMode::Migrate,
+        Mode::Force => AttachMode::Force,
+    };
+    let attach = async move |client: &Client| {
+        let attach = Attach {
+            volume: named(name, id),
+            gateways: new.gateways.into_iter().map(|name| name.0).collect(),
+            address: None,
+            mode,
+            accepts_late_writes: false,
+            made_for: Added::new(client.gate().await?, made_for),
+            revision,
+        };
+        client.ensure_attachment(attach).await
+    };
+    made(caller.run(attach).await?)
+}
+
+/// End one attachment
+///
+/// It returns once that can write no more. Ending the source of a migration completes it, and ending the target aborts it.
+#[utoipa::path(delete, path = "/v1/volumes/{volume}/attachments/{key}", params(("volume" = Name, Path), ("key" = Name, Path, description = "The caller's own name for the attachment, such as that of a host."), Seen),
+    responses((status = 204, description = "It has ended, or was not there.")))]
+pub async fn detach(
+    caller: Caller,
+    At((name, key)): At<(String, String)>,
+    Asking(Seen { id, revision }): Asking<Seen>,
+) -> Gone {
+    caller.run(async move |client| client.end_attachment(&named(name, id), &key, revision).await).await?;
+    Ok(StatusCode::NO_CONTENT)
+}
+
+/// End every attachment of a volume
+#[utoipa::path(delete, path = "/v1/volumes/{volume}/attachments", params(("volume" = Name, Path), Seen),
+    responses((status = 204, description = "None can write any more.")))]
+pub async fn detach_all(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Seen { id, revision }): Asking<Seen>,
+) -> Gone {
+    caller
+        .run(async move |client| {
+            client.detach(Detach { volume: named(name, id), ending: Ending::All, revision }).await
+        })
+        .await?;
+    Ok(StatusCode::NO_CONTENT)
+}

@@ -1,0 +1,102 @@
+//! What a scheduler needs to know of the cluster: its room, and its gateways.
+
+use std::collections::BTreeSet;
+
+use axum::Json;
+use serde::Serialize;
+use utoipa::ToSchema;
+use weir_admin::Client;
+use weir_admin::capacity::CellCapacity;
+use weir_wire::admin::GetStatus;
+
+use super::Reply;
+use crate::caller::Caller;
+use crate::input::{Asking, Nothing};
+
+/// The policies share the disks, so what is written under one is lost to the other.
+#[derive(Serialize, ToSchema)]
+pub struct Room {
+    copies: u8,
+    /// How much new data will be accepted from now on, whatever its stripe. Room to rebuild a node is kept besides.
+    free_bytes: u64,
+    /// The usual stripe for so many copies.
+    #[schema(required)]
+    stripe: Option<String>,
+    /// About how much new data will fit if it is given time to become that stripe. This is not a promise.
+    free_once_striped_bytes: u64,
+}
+
+#[derive(Default, Serialize, ToSchema)]
+pub struct Space {
+    volumes: u64,
+    /// The sum of the volumes' sizes.
+    provisioned_bytes: u64,
+    /// What the volumes hold, besides what they share with snapshots.
+    stored_bytes: u64,
+    policies: Vec<Room>,
+}
+
+impl Space {
+    fn plus(mut self, CellCapacity { provisioned, free }: &CellCapacity) -> Self {
+        self.volumes += provisioned.volumes;
+        self.provisioned_bytes = self.provisioned_bytes.saturating_add(provisioned.size_bytes);
+        self.stored_bytes += provisioned.stored_bytes;
+        for (nth, free) in free.iter().enumerate() {
+            if nth == self.policies.len() {
+                let (copies, stripe) = (free.policy.copies(), free.policy.stripe().map(|it| it.to_string()));
+                self.policies.push(Room { copies, stripe, free_bytes: 0, free_once_striped_bytes: 0 });
+            }
+            self.policies[nth].free_bytes += free.bytes;
+            self.policies[nth].free_once_striped_bytes += free.once_striped_bytes;
+        }
+        self
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct CellSpace {
+    cell: u16,
+    /// It is null if the cell does not answer.
+    #[schema(required)]
+    space: Option<Space>,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Capacity {
+    /// The sum of the cells that answer.
+    total: Space,
+    /// A volume lives in one cell.
+    cells: Vec<CellSpace>,
+}
+
+/// Show the usable space for each policy, and what has been provisioned
+///
+/// It fails only if no cell answers.
+#[utoipa::path(get, path = "/v1/capacity", responses((status = 200, description = "The cluster's space.", body = Capacity)))]
+pub async fn get_capacity(caller: Caller, _: Asking<Nothing>) -> Reply<Capacity> {
+    let cells = caller.run(async |client| client.capacity().await).await?;
+    let answers = || cells.iter().filter_map(|(_, answer)| answer.as_ref().ok());
+    if let (None, Some((_, Err(why)))) = (answers().next(), cells.first()) {
+        return Err(why.clone().into());
+    }
+    let each = cells.iter().map(|(cell, answer)| CellSpace {
+        cell: cell.0,
+        space: answer.as_ref().ok().map(|it| Space::default().plus(it)),
+    });
+    Ok(Json(Capacity { total: answers().fold(Space::default(), Space::plus), cells: each.collect() }))
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Gateways {
+    /// The names of those that have a session in a cell that answers.
+    running: Vec<String>,
+}
+
+/// List the gateways that are running
+#[utoipa::path(get, path = "/v1/gateways", responses((status = 200, description = "The gateways.", body = Gateways)))]
+pub async fn list_gateways(caller: Caller, _: Asking<Nothing>) -> Reply<Gateways> {
+    let (cells, _) = caller.run(async |client: &Client| client.ask_those_up(&GetStatus).await).await?;
+    Ok(Json(Gateways {
+        running: BTreeSet::from_iter(cells.into_iter().flat_map(|it| it.gateways)).into_iter().collect(),
+    }))
+}

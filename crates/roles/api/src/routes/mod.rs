@@ -1,0 +1,44 @@
+//! The operations. What they take and give is the API's own, so that it stays as it is when the library changes.
+
+mod attachments;
+mod cluster;
+mod settings;
+mod snapshots;
+mod tenants;
+mod volumes;
+
+use axum::Json;
+use axum::http::StatusCode;
+use utoipa_axum::router::OpenApiRouter;
+use utoipa_axum::routes;
+use weir_admin::volumes::Ensured;
+
+use crate::failure::Failure;
+
+type Reply<T> = Result<Json<T>, Failure>;
+type Made<T> = Result<(StatusCode, Json<T>), Failure>;
+type Gone = Result<StatusCode, Failure>;
+
+fn made<T: Into<Shown>, Shown>(Ensured { it, is_new }: Ensured<T>) -> Made<Shown> {
+    Ok((if is_new { StatusCode::CREATED } else { StatusCode::OK }, Json(it.into())))
+}
+
+pub fn all() -> OpenApiRouter {
+    OpenApiRouter::new()
+        .routes(routes!(volumes::list_volumes))
+        .routes(routes!(volumes::get_volume, volumes::create_volume, volumes::delete_volume))
+        .routes(routes!(settings::grow_volume))
+        .routes(routes!(settings::cap_volume))
+        .routes(routes!(settings::set_policy))
+        .routes(routes!(settings::set_tenant))
+        .routes(routes!(snapshots::list_snapshots))
+        .routes(routes!(snapshots::get_snapshot, snapshots::take_snapshot, snapshots::delete_snapshot))
+        .routes(routes!(snapshots::roll_back))
+        .routes(routes!(attachments::get_attachment, attachments::attach, attachments::detach))
+        .routes(routes!(attachments::detach_all))
+        .routes(routes!(tenants::list_tenants))
+        .routes(routes!(tenants::get_tenant))
+        .routes(routes!(tenants::set_quota))
+        .routes(routes!(cluster::get_capacity))
+        .routes(routes!(cluster::list_gateways))
+}

@@ -1,0 +1,137 @@
+//! Changes a volume's size, caps, policy and tenant.
+
+use std::num::NonZeroU64;
+
+use axum::Json;
+use serde::{Deserialize, Serialize};
+use utoipa::ToSchema;
+use weir_admin::{Client, Named};
+use weir_wire::{AdminError, usage};
+
+use super::Reply;
+use super::volumes::Volume;
+use crate::caller::Caller;
+use crate::input::{Asking, At, Body, Guard, Name, named};
+
+/// Makes a change, and returns the volume as it is afterwards.
+async fn changed<T>(
+    caller: Caller,
+    volume: Named,
+    change: impl AsyncFnOnce(&Client, &Named) -> weir_admin::Result<T> + Send + 'static,
+) -> Reply<Volume> {
+    let command = async move |client: &Client| {
+        change(client, &volume).await?;
+        client.volume(&volume).await.map_err(AdminError::in_part)
+    };
+    Ok(Json(caller.run(command).await?.into()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewSize {
+    /// A multiple of 512, up to 64 TiB.
+    #[schema(minimum = 512, maximum = 70368744177664u64, multiple_of = 512)]
+    size_bytes: u64,
+}
+
+/// Grow a volume
+///
+/// It returns once every gateway that serves the volume has the new size.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/size", params(("volume" = Name, Path), Guard), request_body = NewSize, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn grow_volume(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+    Body(new): Body<NewSize>,
+) -> Reply<Volume> {
+    Ok(Json(
+        caller
+            .run(async move |client| client.grow_for_clients(&named(name, id), new.size_bytes).await)
+            .await?
+            .into(),
+    ))
+}
+
+/// Limits on all of a volume's clients together. One that is null or left out is lifted.
+#[derive(Serialize, Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Caps {
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    ops_per_second: Option<NonZeroU64>,
+    #[schema(value_type = Option<u64>, minimum = 1)]
+    bytes_per_second: Option<NonZeroU64>,
+}
+
+impl From<usage::Caps> for Caps {
+    fn from(caps: usage::Caps) -> Self {
+        Self { ops_per_second: caps.ops_per_second, bytes_per_second: caps.bytes_per_second }
+    }
+}
+
+impl From<Caps> for usage::Caps {
+    fn from(Caps { ops_per_second, bytes_per_second }: Caps) -> Self {
+        Self { ops_per_second, bytes_per_second }
+    }
+}
+
+/// Replace a volume's caps
+#[utoipa::path(put, path = "/v1/volumes/{volume}/caps", params(("volume" = Name, Path), Guard), request_body = Caps, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn cap_volume(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+    Body(new): Body<Caps>,
+) -> Reply<Volume> {
+    changed(caller, named(name, id), async |client, volume| client.cap_volume(volume, new.into()).await).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewPolicy {
+    #[schema(minimum = 2, maximum = 3)]
+    copies: u8,
+    /// By default it is `4+2` after 3 copies, and `4+1` after 2.
+    #[schema(pattern = "^(none|[0-9]+[+][0-9]+)$")]
+    stripe: Option<String>,
+}
+
+/// Give a volume other copies or another stripe
+///
+/// It returns once new writes have the policy. The data is converted in the background.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/policy", params(("volume" = Name, Path), Guard), request_body = NewPolicy, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn set_policy(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+    Body(new): Body<NewPolicy>,
+) -> Reply<Volume> {
+    let policy = weir_admin::volumes::policy_of(new.copies, new.stripe.as_deref())?;
+    let stripe = policy.stripe().map_or("none".into(), |stripe| stripe.to_string());
+    let change = async move |client: &Client, volume: &Named| {
+        client.change_policy(volume, Some(new.copies), Some(&stripe), None).await
+    };
+    changed(caller, named(name, id), change).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewTenant {
+    /// With null, the volume belongs to no tenant.
+    #[serde(deserialize_with = "Option::deserialize")]
+    #[schema(required)]
+    tenant: Option<Name>,
+}
+
+/// Give a volume and its snapshots to another tenant
+///
+/// It returns once the old tenant's clients have been disconnected. Attachments stay.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/tenant", params(("volume" = Name, Path), Guard), request_body = NewTenant, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn set_tenant(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+    Body(new): Body<NewTenant>,
+) -> Reply<Volume> {
+    let tenant = new.tenant.map(|name| name.0);
+    changed(caller, named(name, id), async |client, volume| client.set_tenant(volume, tenant).await).await
+}

@@ -1,0 +1,195 @@
+//! Lists, takes and deletes snapshots, and rolls volumes back to them.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use weir_admin::snapshots::{self, Found};
+use weir_admin::{Client, RequestId};
+use weir_wire::snapshots::DeleteSnapshots;
+use weir_wire::{AdminError, ErrorCode};
+
+use super::volumes::Volume;
+use super::{Gone, Made, Reply, made};
+use crate::caller::Caller;
+use crate::input::{Asking, At, Body, Guard, Id, Name, Nothing, named, now, window};
+
+#[derive(Serialize, ToSchema)]
+pub struct Snapshot {
+    /// `VOLUME@NAME`.
+    name: String,
+    id: String,
+    volume: String,
+    #[schema(required)]
+    tenant: Option<String>,
+    /// When it was taken, in seconds since 1970.
+    created: u64,
+    size_bytes: u64,
+    stored_bytes: u64,
+    /// The data that deleting this snapshot alone would free.
+    frees_bytes: u64,
+    /// How many volumes have been cloned from it, and still share its data.
+    clones: u64,
+}
+
+impl From<snapshots::Snapshot> for Snapshot {
+    fn from(it: snapshots::Snapshot) -> Self {
+        let snapshots::Snapshot {
+            name,
+            volume,
+            tenant,
+            created,
+            size_bytes,
+            stored_bytes,
+            frees_bytes,
+            clones,
+            ..
+        } = it;
+        Self {
+            name,
+            id: it.id.to_string(),
+            volume,
+            tenant,
+            created,
+            size_bytes,
+            stored_bytes,
+            frees_bytes,
+            clones,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct SnapshotPage {
+    items: Vec<Snapshot>,
+    /// What to give as `after` for the next page. It is null on the last.
+    #[schema(required)]
+    next: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    /// Only names that come after this one. Give the `next` of the page before.
+    after: Option<String>,
+    /// The most items on the page. By default it is 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<u32>,
+    /// Only this tenant's snapshots.
+    tenant: Option<Name>,
+    /// Only the snapshots of this volume, which must exist.
+    volume: Option<Name>,
+}
+
+/// List snapshots, in the order of their names
+#[utoipa::path(get, path = "/v1/snapshots", params(Listing), responses((status = 200, description = "One page.", body = SnapshotPage)))]
+pub async fn list_snapshots(caller: Caller, Asking(listing): Asking<Listing>) -> Reply<SnapshotPage> {
+    let Listing { after, limit, tenant, volume } = listing;
+    let (window, volume) = (window(after, limit, tenant)?, volume.map(|name| name.0));
+    let list = async move |client: &Client| {
+        if let Some(volume) = &volume {
+            client.volume(&volume.into()).await?;
+        }
+        client.page_of_snapshots(volume.as_deref().map(|volume| (volume, "")), &window, now()).await
+    };
+    let page = caller.run(list).await?;
+    Ok(Json(SnapshotPage { items: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+}
+
+/// Show a snapshot
+#[utoipa::path(get, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(("volume" = Name, Path), ("snapshot" = Name, Path)),
+    responses((status = 200, description = "The snapshot.", body = Snapshot)))]
+pub async fn get_snapshot(
+    caller: Caller,
+    At((volume, own)): At<(String, String)>,
+    _: Asking<Nothing>,
+) -> Reply<Snapshot> {
+    Ok(Json(
+        caller
+            .run(async move |client| client.snapshot(&format!("{volume}@{own}").into(), now()).await)
+            .await?
+            .into(),
+    ))
+}
+
+/// Take a snapshot
+#[utoipa::path(put, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(("volume" = Name, Path), ("snapshot" = Name, Path), Guard), responses(
+    (status = 201, description = "It has been taken.", body = Snapshot),
+    (status = 200, description = "The volume had one of that name, which stays as it is.", body = Snapshot),
+))]
+pub async fn take_snapshot(
+    caller: Caller,
+    At((volume, own)): At<(String, String)>,
+    Asking(Guard { id }): Asking<Guard>,
+) -> Made<Snapshot> {
+    made(caller.run(async move |client| client.ensure_snapshot(&named(volume, id), &own, now()).await).await?)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Deleting {
+    /// The snapshot's `id`. With it, a late repeat cannot delete another snapshot that has been given the name.
+    id: Option<Id>,
+    /// Delete it even if it has clients.
+    #[serde(default)]
+    force: bool,
+}
+
+/// Delete a snapshot
+///
+/// Its clones are not affected.
+#[utoipa::path(delete, path = "/v1/volumes/{volume}/snapshots/{snapshot}", params(("volume" = Name, Path), ("snapshot" = Name, Path), Deleting),
+    responses((status = 204, description = "It is gone, or was not there.")))]
+pub async fn delete_snapshot(
+    caller: Caller,
+    At((volume, own)): At<(String, String)>,
+    Asking(Deleting { id, force }): Asking<Deleting>,
+) -> Gone {
+    let delete = async move |client: &Client| {
+        client.check_may::<DeleteSnapshots>()?;
+        match client.snapshot(&named(format!("{volume}@{own}"), id), now()).await {
+            Ok(snapshot) => client.delete_snapshots(&[snapshot.found()], force).await.map(drop),
+            Err(why)
+                if matches!(
+                    why.code,
+                    ErrorCode::NoSuchVolume | ErrorCode::NoSuchSnapshot | ErrorCode::VolumeChanged
+                ) =>
+            {
+                Ok(())
+            }
+            Err(why) => Err(why),
+        }
+    };
+    caller.run(delete).await.map(|()| StatusCode::NO_CONTENT)
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Rollback {
+    /// The snapshot's own name, without the volume's.
+    snapshot: Name,
+    /// The volume's present `id`. A rollback changes it, so a repeat never discards what has been written since.
+    volume_id: Id,
+}
+
+/// Make a volume as it was at a snapshot
+///
+/// The volume must have no attachment and no client. It gets the snapshot's size.
+#[utoipa::path(post, path = "/v1/volumes/{volume}/rollback", params(("volume" = Name, Path)), request_body = Rollback,
+    responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn roll_back(
+    caller: Caller,
+    At(volume): At<String>,
+    _: Asking<Nothing>,
+    Body(to): Body<Rollback>,
+) -> Reply<Volume> {
+    let roll_back = async move |client: &Client| {
+        let snapshot = client.snapshot(&format!("{volume}@{}", to.snapshot.0).into(), now()).await?;
+        let found = Found { volume_id: to.volume_id.0, ..snapshot.found() };
+        client.roll_back(&RequestId(found.volume_id.to_string()), &[found]).await?;
+        client.volume(&volume.into()).await.map_err(AdminError::in_part)
+    };
+    Ok(Json(caller.run(roll_back).await?.into()))
+}

@@ -1,0 +1,194 @@
+//! Lists, makes and deletes volumes.
+
+use axum::Json;
+use axum::http::StatusCode;
+use serde::{Deserialize, Serialize};
+use utoipa::{IntoParams, ToSchema};
+use weir_admin::volumes::{self, Create, WantedClone, policy_of};
+use weir_core::CellId;
+use weir_wire::refusal;
+
+use super::attachments::Attachment;
+use super::settings::Caps;
+use super::{Gone, Made, Reply, made};
+use crate::caller::Caller;
+use crate::input::{Asking, At, Body, Guard, Id, Name, Nothing, named, now, window};
+
+#[derive(Serialize, ToSchema)]
+pub struct Volume {
+    name: String,
+    /// A rollback changes this.
+    id: String,
+    /// This stays for as long as the volume does, and no other volume gets it.
+    lasting_id: String,
+    cell: u16,
+    size_bytes: u64,
+    /// The size of the blocks that it held at its last checkpoint.
+    stored_bytes: u64,
+    copies: u8,
+    /// What its data becomes once it is cold, such as `4+2`. It is null if the data stays as copies.
+    #[schema(required)]
+    stripe: Option<String>,
+    /// Whether several attachments may write at once.
+    shared: bool,
+    #[schema(required)]
+    tenant: Option<String>,
+    caps: Caps,
+    /// The snapshot that it was cloned from, which may have been deleted since.
+    #[schema(required)]
+    origin: Option<String>,
+    /// How many snapshots it has.
+    snapshots: u64,
+    attachments: Vec<Attachment>,
+    /// This rises with each change that is made to the attachments.
+    attachments_revision: u64,
+}
+
+impl From<volumes::Volume> for Volume {
+    fn from(it: volumes::Volume) -> Self {
+        Self {
+            attachments: it.attachments().cloned().map(Into::into).collect(),
+            name: it.name,
+            id: it.id.to_string(),
+            lasting_id: it.lasting_id.to_string(),
+            cell: it.cell.0,
+            size_bytes: it.size_bytes,
+            stored_bytes: it.stored_bytes,
+            copies: it.copies,
+            stripe: it.stripe,
+            shared: it.shared,
+            tenant: it.tenant,
+            caps: it.caps.into(),
+            origin: it.origin,
+            snapshots: it.snapshots,
+            attachments_revision: it.attachments_revision,
+        }
+    }
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct VolumePage {
+    items: Vec<Volume>,
+    /// What to give as `after` for the next page. It is null on the last.
+    #[schema(required)]
+    next: Option<String>,
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Listing {
+    /// Only names that come after this one. Give the `next` of the page before.
+    after: Option<String>,
+    /// The most items on the page. By default it is 100.
+    #[param(minimum = 1, maximum = 1000)]
+    limit: Option<u32>,
+    /// Only this tenant's volumes.
+    tenant: Option<Name>,
+}
+
+/// List volumes, in the order of their names
+///
+/// It fails while a cell does not answer.
+#[utoipa::path(get, path = "/v1/volumes", params(Listing), responses((status = 200, description = "One page.", body = VolumePage)))]
+pub async fn list_volumes(
+    caller: Caller,
+    Asking(Listing { after, limit, tenant }): Asking<Listing>,
+) -> Reply<VolumePage> {
+    let window = window(after, limit, tenant)?;
+    let page = caller.run(async move |client| client.page_of_volumes(&window).await).await?;
+    Ok(Json(VolumePage { items: page.items.into_iter().map(Into::into).collect(), next: page.next }))
+}
+
+/// Show a volume
+#[utoipa::path(get, path = "/v1/volumes/{volume}", params(("volume" = Name, Path), Guard), responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn get_volume(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+) -> Reply<Volume> {
+    Ok(Json(caller.run(async move |client| client.volume(&named(name, id)).await).await?.into()))
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct NewVolume {
+    /// A multiple of 512, up to 64 TiB. A clone needs none, and is never smaller than its source.
+    #[schema(minimum = 512, maximum = 70368744177664u64, multiple_of = 512)]
+    size_bytes: Option<u64>,
+    /// What to clone: a snapshot as `VOLUME@NAME`, or a volume as it is now. A clone has the copies, the stripe and the
+    /// cell of its source.
+    #[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]*(@[A-Za-z0-9][A-Za-z0-9._-]*)?$")]
+    source: Option<String>,
+    /// By default it is 3.
+    #[schema(minimum = 2, maximum = 3)]
+    copies: Option<u8>,
+    /// By default it is `4+2` after 3 copies, and `4+1` after 2.
+    #[schema(pattern = "^(none|[0-9]+[+][0-9]+)$")]
+    stripe: Option<String>,
+    /// Whether several attachments may write at once. It cannot be changed later.
+    #[serde(default)]
+    shared: bool,
+    /// By default it is the tenant of the caller or of the source, or none.
+    tenant: Option<Name>,
+    /// By default it is the cell with the most room.
+    cell: Option<u16>,
+}
+
+/// Create a volume, empty or as a clone
+///
+/// If the name has a volume that is not like this one, the code is `name_taken`.
+#[utoipa::path(put, path = "/v1/volumes/{volume}", params(("volume" = Name, Path)), request_body = NewVolume, responses(
+    (status = 201, description = "It has been made.", body = Volume),
+    (status = 200, description = "It was there already.", body = Volume),
+))]
+pub async fn create_volume(
+    caller: Caller,
+    At(name): At<String>,
+    _: Asking<Nothing>,
+    Body(new): Body<NewVolume>,
+) -> Made<Volume> {
+    let NewVolume { size_bytes, source, copies, stripe, shared, tenant, cell } = new;
+    let tenant = tenant.map(|name| name.0).or(caller.tenant());
+    let create = async move |client: &weir_admin::Client| match (source, size_bytes) {
+        (Some(_), _) if copies.is_some() || stripe.is_some() || cell.is_some() => {
+            Err(refusal!(InvalidRequest, "a clone has the copies, the stripe and the cell of its source"))
+        }
+        (Some(source), _) => {
+            client.ensure_clone(WantedClone { name, source, size_bytes, shared, tenant }, now()).await
+        }
+        (None, Some(size_bytes)) => {
+            let (policy, cell) = (policy_of(copies.unwrap_or(3), stripe.as_deref())?, cell.map(CellId));
+            client.ensure_volume(Create { names: vec![name], size_bytes, policy, shared, tenant, cell }).await
+        }
+        (None, None) => Err(refusal!(InvalidRequest, "a volume needs size_bytes or a source")),
+    };
+    made(caller.run(create).await?)
+}
+
+#[derive(Deserialize, IntoParams)]
+#[into_params(parameter_in = Query)]
+#[serde(deny_unknown_fields)]
+pub struct Deleting {
+    /// The volume's `lasting_id`. With it, a late repeat cannot delete another volume that has been given the name.
+    id: Option<Id>,
+    /// Delete its snapshots too. They cannot be brought back. Its clones are not affected.
+    #[serde(default)]
+    with_snapshots: bool,
+    /// Delete it even if it is attached or has clients.
+    #[serde(default)]
+    force: bool,
+    /// Free its space now. Otherwise an operator can bring it back for a while, by default a day.
+    #[serde(default)]
+    purge: bool,
+}
+
+/// Delete a volume
+#[utoipa::path(delete, path = "/v1/volumes/{volume}", params(("volume" = Name, Path), Deleting), responses((status = 204, description = "It is gone, or was not there.")))]
+pub async fn delete_volume(caller: Caller, At(name): At<String>, Asking(how): Asking<Deleting>) -> Gone {
+    let Deleting { id, with_snapshots, force, purge } = how;
+    caller
+        .run(async move |client| client.ensure_deleted(&named(name, id), with_snapshots, force, purge).await)
+        .await?;
+    Ok(StatusCode::NO_CONTENT)
+}

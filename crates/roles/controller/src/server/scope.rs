@@ -1,0 +1,111 @@
+//! Keeps a change to the volumes and snapshots that its caller may touch. See [`Scope`].
+//!
+//! A call is checked in the same turn in which it is taken, and finds its volumes then. One that waits before it acts on
+//! identifiers is left only those that exist now, since the next ones can be guessed.
+
+use weir_core::VolumeId;
+use weir_wire::admin::{AdminCall, Outcome};
+use weir_wire::control::{NotActive, VolumeInfo};
+use weir_wire::rpc::{Call, Responder};
+use weir_wire::scope::Scope;
+use weir_wire::snapshots::volume_name_of;
+use weir_wire::{AdminError, refusal};
+
+use super::commands::Commands;
+use crate::state::ControllerState;
+
+/// Answers a call that reaches beyond its caller's scope, and returns any other.
+pub fn restrict(commands: &Commands, call: AdminCall) -> Option<AdminCall> {
+    match call {
+        AdminCall::CreateVolumes(call, to) => {
+            check(commands, to, |it| it.scope.check_creates_for(call.tenant.as_deref()))
+                .map(|to| AdminCall::CreateVolumes(call, to))
+        }
+        AdminCall::DeleteVolumes(call, to) => {
+            check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::DeleteVolumes(call, to))
+        }
+        AdminCall::FindBearers(call, to) => {
+            check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::FindBearers(call, to))
+        }
+        AdminCall::GrowVolume(call, to) => {
+            check(commands, to, |it| it.check_names([&call.name])).map(|to| AdminCall::GrowVolume(call, to))
+        }
+        AdminCall::CloneSnapshot(call, to) => check(commands, to, |it| {
+            it.scope.check_creates_for(call.tenant.as_deref().or(it.scope.tenant()))?;
+            it.check_names([&call.snapshot])
+        })
+        .map(|to| AdminCall::CloneSnapshot(call, to)),
+        AdminCall::FindSnapshots(call, to) => {
+            check(commands, to, |it| it.check_names(&call.names)).map(|to| AdminCall::FindSnapshots(call, to))
+        }
+        AdminCall::CreateSnapshots(call, to) => check(commands, to, |it| {
+            call.names.iter().try_for_each(|name| it.scope.check_snapshot_name(name))?;
+            it.check_names(call.names.iter().map(|name| volume_name_of(name)))
+        })
+        .map(|to| AdminCall::CreateSnapshots(call, to)),
+        AdminCall::DeleteSnapshots(mut call, to) => check(commands, to, |it| {
+            call.snapshots.retain(|&id| it.visible(id).is_some());
+            let mut snapshots = call.snapshots.iter().filter_map(|&id| it.visible(id));
+            snapshots.try_for_each(|snapshot| it.scope.check_snapshot_name(&snapshot.name))
+        })
+        .map(|to| AdminCall::DeleteSnapshots(call, to)),
+        AdminCall::RollBack(call, to) => check(commands, to, |it| {
+            call.targets.iter().try_for_each(|target| {
+                it.check_id(target.snapshot)?;
+                // After the first try, the volume has another identifier.
+                it.state.volumes().get(target.volume).map_or(Ok(()), |_| it.check_id(target.volume))
+            })
+        })
+        .map(|to| AdminCall::RollBack(call, to)),
+        AdminCall::ChangeAttachments(call, to) => check(commands, to, |it| it.check_id(call.volume))
+            .map(|to| AdminCall::ChangeAttachments(call, to)),
+        AdminCall::AnnounceVolume(call, to) => {
+            check(commands, to, |it| it.check_id(call.volume)).map(|to| AdminCall::AnnounceVolume(call, to))
+        }
+        other => Some(other),
+    }
+}
+
+/// Returns the responder unless `rule` has refused the call.
+fn check<C: Call<Reply = Outcome<T>>, T: 'static>(
+    commands: &Commands,
+    to: Responder<C>,
+    rule: impl FnOnce(Sight) -> Result<(), AdminError>,
+) -> Option<Responder<C>> {
+    let (scope, leader) = (Scope::of(to.caller()), commands.0.leader.borrow().clone());
+    let Some(leader) = leader.filter(|_| !matches!(scope, Scope::Everything)) else { return Some(to) };
+    match leader.look(|state| state.knows_all_names().then(|| rule(Sight { scope, state }))) {
+        Some(Ok(())) => return Some(to),
+        Some(Err(refusal)) => commands.refuse(to, refusal),
+        None => to.reply(Err(NotActive)),
+    }
+    None
+}
+
+/// The cell, as one caller sees it.
+struct Sight<'a> {
+    scope: Scope,
+    state: &'a ControllerState,
+}
+
+impl Sight<'_> {
+    fn visible(&self, id: VolumeId) -> Option<&VolumeInfo> {
+        self.state.volumes().get(id).map(|volume| &volume.record.info).filter(|info| self.scope.sees(info))
+    }
+
+    fn check_id(&self, id: VolumeId) -> Result<(), AdminError> {
+        self.visible(id)
+            .map(drop)
+            .ok_or_else(|| refusal!(VolumeChanged, "the volume or snapshot has been deleted"))
+    }
+
+    /// A name that nothing has is left for the call itself to refuse, in the same words.
+    fn check_names(&self, names: impl IntoIterator<Item: AsRef<str>>) -> Result<(), AdminError> {
+        names.into_iter().try_for_each(|name| {
+            match self.state.volumes().named(name.as_ref()).map(|it| &it.record.info) {
+                Some(info) if !self.scope.sees(info) => Err(weir_wire::scope::unseen(&info.name)),
+                _ => Ok(()),
+            }
+        })
+    }
+}

@@ -1,0 +1,71 @@
+//! Attachments that are known by their keys.
+
+use std::collections::BTreeSet;
+
+use super::{User, export_of, start};
+
+const WRITE: &str = "write 0 4k";
+
+#[test]
+fn ending_an_attachment_by_its_key_ends_no_other_however_its_migration_has_gone() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    let line = |key, mode| {
+        format!(r#"PUT volumes/disk/attachments/{key} {{"gateways": ["g0", "g1"], "mode": "{mode}"}}"#)
+    };
+    let attach = |key, mode| export_of(&user.expect(201, &line(key, mode)));
+    let detach = |key| user.expect(204, &format!("DELETE volumes/disk/attachments/{key}"));
+
+    let h1 = attach("h1", "exclusive");
+    assert_eq!(export_of(&user.expect(200, &line("h1", "exclusive"))), h1);
+    user.is_refused(409, "already_attached", &line("h2", "exclusive"));
+    user.is_refused(409, "attachment_conflict", r#"PUT volumes/disk/attachments/h1 {"gateways": ["g1"]}"#);
+
+    let aborted = attach("h2", "migrate");
+    detach("h2");
+    assert!(!user.can(&aborted, WRITE) && user.can(&h1, WRITE));
+
+    let never_wrote = attach("h2", "migrate");
+    detach("h1");
+    assert!(never_wrote != aborted && !user.can(&h1, WRITE) && user.can(&never_wrote, WRITE));
+
+    let wrote = attach("h3", "migrate");
+    assert!(user.can(&wrote, WRITE));
+    detach("h2");
+    assert!(!user.can(&never_wrote, WRITE) && user.can(&wrote, WRITE));
+
+    let late = format!(
+        "DELETE volumes/disk/attachments/h3?revision={}",
+        user.get("volumes/disk")["attachments_revision"]
+    );
+    user.expect(204, &late);
+    let again = attach("h3", "exclusive");
+    user.is_refused(409, "attachments_changed", &late);
+    assert!(!user.can(&wrote, WRITE) && user.can(&again, WRITE));
+}
+
+#[test]
+fn callers_that_attach_at_once_get_one_attachment_for_each_key() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", r#", "shared": true"#);
+    let attach = |nth: usize| {
+        let user = User { server: ["a0", "a1"][nth % 2], ..user.clone() };
+        let (status, answer) =
+            user.send(&format!(r#"PUT volumes/disk/attachments/h{} {{"gateways": ["g0"]}}"#, nth / 4));
+        assert!(matches!(status, 200 | 201), "{answer}");
+        export_of(&answer)
+    };
+    let exports: BTreeSet<_> = std::thread::scope(|scope| {
+        let callers = Vec::from_iter((0..16).map(|nth| scope.spawn(move || attach(nth))));
+        callers.into_iter().map(|caller| caller.join().unwrap()).collect()
+    });
+    assert_eq!(
+        exports,
+        user.get("volumes/disk")["attachments"].as_array().unwrap().iter().map(export_of).collect()
+    );
+    assert_eq!(exports.len(), 4);
+    user.expect(204, "DELETE volumes/disk/attachments/h0");
+    assert_eq!(exports.iter().filter(|export| user.can(export, WRITE)).count(), 3);
+}

@@ -1,0 +1,102 @@
+//! The API while processes die and freeze.
+
+use std::process::Stdio;
+use std::sync::atomic::{AtomicUsize, Ordering};
+
+use serde_json::Value;
+
+use super::{MIB, User, start};
+use crate::support::{eventually, items};
+
+impl User<'_> {
+    /// Repeats a request for as long as the answer says so.
+    #[track_caller]
+    fn insist(&self, line: &str) -> Value {
+        let mut last = (0, Value::Null);
+        eventually(line, || {
+            last = self.send(line);
+            last.1["error"]["retry"] != true
+        });
+        assert!((200..300).contains(&last.0), "{line}: {}", last.1);
+        last.1
+    }
+}
+
+#[test]
+fn requests_that_are_repeated_through_failovers_are_each_carried_out_once() {
+    let cluster = start(2, "metadata = \"etcd\"");
+    let user = User::new(&cluster, "platform", "cloud");
+    let (rounds, last_round) = (AtomicUsize::new(0), AtomicUsize::new(usize::MAX));
+    std::thread::scope(|scope| {
+        let worker = scope.spawn(|| {
+            for nth in (0..).take_while(|&nth| nth < last_round.load(Ordering::SeqCst)) {
+                let user = User { server: ["a0", "a1"][nth % 2], ..user.clone() };
+                user.insist(&format!(r#"PUT volumes/v{nth} {{"size_bytes": {MIB}}}"#));
+                user.insist(&format!("PUT volumes/v{nth}/snapshots/s"));
+                user.insist(&format!(
+                    r#"PUT volumes/c{nth} {{"source": "v{nth}", "size_bytes": {}}}"#,
+                    2 * MIB
+                ));
+                user.insist(&format!(r#"PUT volumes/c{nth}/attachments/h {{"gateways": ["g0"]}}"#));
+                user.insist(&format!("DELETE volumes/v{nth}?with_snapshots=true"));
+                rounds.fetch_add(1, Ordering::SeqCst);
+            }
+        });
+        let _stop = scopeguard::guard((), |()| last_round.store(0, Ordering::SeqCst));
+        let go_on = || {
+            let wanted = rounds.load(Ordering::SeqCst) + 3;
+            eventually("more rounds are done", || {
+                worker.is_finished() || rounds.load(Ordering::SeqCst) >= wanted
+            });
+        };
+        for cell in 0..2 {
+            go_on();
+            let status = cluster.await_status("the cell has a leader", |it| {
+                it["cells"][cell]["active_controller"].is_string()
+            });
+            cluster.kill(&[status["cells"][cell]["active_controller"].as_str().unwrap()]);
+        }
+        for directory in ["d0", "d1", "d2"] {
+            go_on();
+            cluster.kill(&[directory]);
+            cluster.run(&format!("up --detach {directory}"));
+        }
+        go_on();
+    });
+    let volumes = user.insist("GET volumes?limit=1000");
+    assert_eq!(items(&volumes["items"]).len(), rounds.into_inner());
+    for clone in items(&volumes["items"]) {
+        assert!(clone["size_bytes"] == 2 * MIB && items(&clone["attachments"]).len() == 1, "{clone}");
+    }
+    assert!(user.names("snapshots?limit=9").is_empty());
+}
+
+#[test]
+fn while_a_cell_is_down_no_list_leaves_its_volumes_out_in_silence() {
+    let cluster = start(2, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("here", r#", "cell": 0"#);
+    user.create("there", r#", "cell": 1"#);
+    cluster.kill(&["c1"]);
+    for line in ["GET volumes", "GET tenants", "DELETE volumes/there"] {
+        assert_eq!(user.expect(503, line)["error"]["retry"], true);
+    }
+    user.get("volumes/here");
+    let capacity = user.get("capacity");
+    assert!(capacity["total"]["volumes"] == 1 && capacity["cells"][1]["space"].is_null(), "{capacity}");
+}
+
+#[test]
+fn a_growth_returns_only_once_a_gateway_with_a_client_has_heard_of_it_or_has_lost_its_lease() {
+    let cluster = start(1, "");
+    let user = User::new(&cluster, "platform", "cloud");
+    user.create("disk", "");
+    let mut client = user.qemu_io("disk").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
+    eventually("the client is connected", || cluster.run("volume clients disk").contains("cloud"));
+    cluster.freeze("g0");
+    user.insist(&format!(r#"PUT volumes/disk/size {{"size_bytes": {}}}"#, 128 * MIB));
+    let gateways = user.get("gateways");
+    cluster.thaw("g0");
+    client.kill().and_then(|()| client.wait()).unwrap();
+    assert!(items(&gateways["running"]).iter().all(|name| name != "g0"), "{gateways}");
+}

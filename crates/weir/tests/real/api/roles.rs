@@ -1,0 +1,240 @@
+//! What each role may do, at the API and past it, and what the log says of it.
+
+use std::fs;
+
+use weir_core::{CellId, Identity, Role, VolumeId};
+use weir_host::Host;
+use weir_wire::admin::{
+    AttachmentChange, ChangeAttachments, DeleteVolumes, DrainNode, GrowVolume, ListVolumes,
+};
+use weir_wire::rpc::{Call, Link, LinkError};
+use weir_wire::snapshots::{CloneSnapshot, DeleteSnapshots, RollBack, RollbackTarget};
+
+use super::{User, export_of, start};
+use crate::support::{Cluster, holding, refuse, succeed};
+
+const WRITE: &str = "write 0 4k";
+const READ: &str = "read 0 4k";
+
+/// Has volumes `red` and `blue`, of tenants with those names, and a snapshot `@s` of each.
+fn with_tenants(cells: usize) -> Cluster {
+    let cluster = start(cells, "");
+    for tenant in ["red", "blue"] {
+        cluster.run(&format!("volume create {tenant} --size 64MiB --tenant {tenant}"));
+        cluster.run(&format!("snapshot create {tenant}@s"));
+    }
+    cluster
+}
+
+#[test]
+fn a_hypervisor_opens_its_own_attachments_of_any_tenant_and_nothing_else() {
+    let cluster = with_tenants(1);
+    let platform = User::new(&cluster, "platform", "cloud");
+    let [h1, h2, g0] = ["h1", "h2", "g0"].map(|name| User::new(&cluster, "hypervisor", name));
+    platform.create("other", "");
+    let attach = |volume: &str, hypervisor: &str| {
+        let body = format!(r#"{{"gateways": ["g0"], "hypervisor": "{hypervisor}"}}"#);
+        export_of(&platform.expect(201, &format!("PUT volumes/{volume}/attachments/vm {body}")))
+    };
+    let (red, blue, other) = (attach("red", "h1"), attach("blue", "h1"), attach("other", "h2"));
+    assert!(h1.can(&red, WRITE) && h1.can(&blue, WRITE) && h2.can(&other, WRITE));
+    for export in [&*other, "red", "red@s", "other"] {
+        assert!(!h1.can(export, READ), "{export}");
+    }
+    h1.is_refused(403, "forbidden", "DELETE volumes/red?force=true");
+    let refusal = refuse(&mut h1.command("volume delete other --force --yes"));
+    assert!(refusal.contains("hypervisor 'h1' may make no call here"), "{refusal}");
+
+    platform.expect(204, "DELETE volumes/red/attachments/vm");
+    assert!(!h1.can(&red, READ));
+    let by_default = cluster.json("volume attach red --gateway g0")["export"].as_str().unwrap().to_owned();
+    assert!(g0.can(&by_default, WRITE) && !h1.can(&by_default, READ));
+    let named = cluster.json("volume attach red --gateway g0 --force --hypervisor h2")["export"].clone();
+    assert!(h2.can(named.as_str().unwrap(), WRITE) && !g0.can(named.as_str().unwrap(), READ));
+}
+
+#[test]
+fn a_tenant_s_admin_manages_its_own_volumes_and_another_s_look_like_none() {
+    for cells in [1, 2] {
+        let cluster = with_tenants(cells);
+        let red = User::new(&cluster, "tenant-admin", "red");
+        assert_eq!(red.create("own", "")["tenant"], "red");
+        red.expect(201, r#"PUT volumes/copy {"source": "own", "size_bytes": 134217728}"#);
+        red.expect(201, r#"PUT volumes/old {"source": "red@s"}"#);
+        assert!(red.can(
+            &export_of(&red.expect(201, r#"PUT volumes/own/attachments/k {"gateways": ["g0"]}"#)),
+            WRITE
+        ));
+        red.expect(204, "DELETE volumes/own/attachments/k");
+        red.expect(204, "DELETE volumes/old");
+        let id = red.get("volumes/red")["id"].clone();
+        red.expect(200, &format!(r#"POST volumes/red/rollback {{"snapshot": "s", "volume_id": {id}}}"#));
+        assert_eq!(red.names("volumes?limit=2"), ["copy", "own", "red"]);
+        assert_eq!(red.names("snapshots?limit=2"), ["red@s"]);
+        assert_eq!(red.names("tenants?limit=2"), ["red"]);
+        assert!(red.names("volumes?tenant=blue").is_empty() && !red.can("blue", READ));
+
+        for line in [
+            "GET volumes/blue",
+            "PUT volumes/blue/snapshots/t",
+            r#"PUT volumes/blue/size {"size_bytes": 134217728}"#,
+            r#"PUT volumes/blue/attachments/k {"gateways": ["g0"]}"#,
+            r#"PUT volumes/stolen {"source": "blue"}"#,
+        ] {
+            red.is_refused(404, "no_such_volume", line);
+        }
+        red.expect(404, r#"PUT volumes/stolen {"source": "blue@s"}"#);
+        red.is_refused(409, "name_taken", r#"PUT volumes/blue {"size_bytes": 67108864}"#);
+        for line in [
+            r#"PUT volumes/new {"size_bytes": 4096, "tenant": "blue"}"#,
+            r#"PUT volumes/new {"source": "red@s", "tenant": "blue"}"#,
+            r#"PUT volumes/own/tenant {"tenant": null}"#,
+            "PUT volumes/own/caps {}",
+            "PUT tenants/red/quota {}",
+            "GET tenants/blue",
+            "GET capacity",
+            "DELETE volumes/own?purge=true",
+        ] {
+            red.is_refused(403, "forbidden", line);
+        }
+        red.expect(204, "DELETE volumes/blue/snapshots/s");
+        red.expect(204, "DELETE volumes/blue?force=true&with_snapshots=true");
+        cluster.run("volume show blue");
+        assert!(cluster.run("snapshot list").contains("blue@s"));
+        assert!(!succeed(&mut red.command("volume list")).contains("blue"));
+    }
+}
+
+/// Makes one call at a controller or the directory, with no check before it.
+fn call<C: Call>(
+    user: &User,
+    principal: Option<Role>,
+    process: &str,
+    call: &C,
+) -> Result<C::Reply, LinkError> {
+    let address = user.cluster.process(process)["address"].as_str().unwrap().to_owned();
+    let call = async |host: Host| {
+        let host = holding(&host, &user.credentials).in_cluster(user.cluster.name());
+        let host = principal
+            .into_iter()
+            .fold(host, |host, role| host.acting_for(Identity::new(role, "red").unwrap()));
+        Link::new(&host, &address).call(call).await
+    };
+    weir_linux::run(call).unwrap()
+}
+
+#[test]
+fn controllers_and_the_directory_refuse_what_a_role_may_not_do_whoever_has_checked_it_before() {
+    for (cells, decider) in [(1, "c0"), (2, "d0")] {
+        let cluster = with_tenants(cells);
+        cluster.run("volume create bare --size 64MiB --tenant blue");
+        let inventory = || {
+            ["volume list", "snapshot list"].map(|line| {
+                let all = cluster.json(line);
+                Vec::from_iter(
+                    all.as_array()
+                        .unwrap()
+                        .iter()
+                        .map(|it| [&it["name"], &it["id"], &it["size_bytes"]].map(Clone::clone)),
+                )
+            })
+        };
+        let (at_first, red) = (inventory(), User::new(&cluster, "tenant-admin", "red"));
+        let delete = DeleteVolumes { names: vec!["bare".into()], force: true, seen: Default::default() };
+        let grow = GrowVolume { name: "blue".into(), size_bytes: 1 << 30, seen: Default::default() };
+        let (snapshot, names, tenant) = ("blue@s".into(), vec!["stolen".into()], Some("red".into()));
+        let clone =
+            CloneSnapshot { request: 1, snapshot, names, shared: false, tenant, seen: Default::default() };
+        assert!(call(&red, None, decider, &delete).unwrap().unwrap().is_err());
+        assert!(call(&red, None, decider, &grow).unwrap().unwrap().is_err());
+        assert!(call(&red, None, decider, &clone).unwrap().unwrap().is_err());
+
+        let listed = cluster.json("snapshot list blue");
+        let [snapshot, volume] = ["id", "volume_id"].map(|field| {
+            let (cell, serial) = listed[0][field].as_str().unwrap().split_once('.').unwrap();
+            VolumeId { cell: CellId(cell.parse().unwrap()), serial: serial.parse().unwrap() }
+        });
+        let cell = format!("c{}", volume.cell);
+        let roll_back = RollBack { request: 1, targets: vec![RollbackTarget { volume, snapshot }] };
+        let detach = ChangeAttachments { volume, revision: 0, change: AttachmentChange::Detach };
+        assert!(call(&red, None, &cell, &roll_back).unwrap().unwrap().is_err());
+        assert!(call(&red, None, &cell, &detach).unwrap().unwrap().is_err());
+        call(&red, None, &cell, &DeleteSnapshots { snapshots: vec![snapshot], force: true })
+            .unwrap()
+            .unwrap()
+            .unwrap();
+
+        let [platform, reader, backup, api] =
+            ["platform", "reader", "backup", "api"].map(|role| User::new(&cluster, role, "x"));
+        let drain = DrainNode { name: "n0".into() };
+        let is_rejected = |error: Option<LinkError>| matches!(error, Some(LinkError::Rejected(_)));
+        for user in [&reader, &backup, &api] {
+            assert!(is_rejected(call(user, None, decider, &delete).err()));
+        }
+        assert!(is_rejected(call(&platform, None, "c0", &drain).err()));
+        assert!(is_rejected(call(&reader, Some(Role::Operator), decider, &delete).err()));
+        assert!(is_rejected(call(&api, Some(Role::Operator), "c0", &drain).err()));
+        assert!(is_rejected(call(&api, Some(Role::Controller), "c0", &ListVolumes).err()));
+        assert!(call(&api, Some(Role::TenantAdmin), decider, &delete).unwrap().unwrap().is_err());
+        assert_eq!(inventory(), at_first);
+    }
+}
+
+#[test]
+fn backups_read_only_snapshots_and_delete_only_their_own_and_a_reader_sees_no_data_or_token() {
+    let cluster = with_tenants(1);
+    let [backup, reader] = ["backup", "reader"].map(|role| User::new(&cluster, role, "x"));
+    let attached = cluster.json("volume attach red --gateway g0")["export"].as_str().unwrap().to_owned();
+    backup.expect(201, "PUT volumes/red/snapshots/backup-1");
+    assert!(backup.can("red@backup-1", READ) && backup.can("blue@s", READ));
+    assert!(!backup.can("blue", READ) && !backup.can(&attached, WRITE) && !reader.can("blue@s", READ));
+    for user in [&backup, &reader] {
+        for line in [
+            "PUT volumes/red/snapshots/other",
+            "DELETE volumes/red/snapshots/s",
+            "DELETE volumes/red?with_snapshots=true&force=true",
+            "DELETE volumes/red/attachments",
+            r#"PUT volumes/new {"source": "red"}"#,
+        ] {
+            user.is_refused(403, "forbidden", line);
+        }
+        let token = attached.split_once('/').unwrap().1;
+        let shown = [user.get("volumes"), user.get("volumes/red")].map(|it| it.to_string());
+        let printed =
+            ["volume list --json", "volume show red --json"].map(|line| succeed(&mut user.command(line)));
+        assert!(shown.iter().chain(&printed).all(|text| text.contains("g0") && !text.contains(token)));
+        succeed(&mut user.command("status"));
+    }
+    reader.is_refused(403, "forbidden", "DELETE volumes/red/snapshots/backup-1");
+    backup.expect(204, "DELETE volumes/red/snapshots/backup-1");
+    assert_eq!(reader.names("snapshots?limit=9"), ["blue@s", "red@s"]);
+}
+
+#[test]
+fn every_change_is_logged_with_its_caller_and_no_token_is() {
+    for cells in [1, 2] {
+        let cluster = with_tenants(cells);
+        let user = User::new(&cluster, "platform", "cloud");
+        user.create("disk", "");
+        let export = export_of(&user.expect(201, r#"PUT volumes/disk/attachments/h1 {"gateways": ["g0"]}"#));
+        user.is_refused(409, "volume_in_use", "DELETE volumes/disk");
+        user.expect(204, "DELETE volumes/red/snapshots/s");
+        cluster.run("volume delete red --yes");
+        cluster.run("node maintain n0");
+        refuse(cluster.command("volume create --size 1MiB").arg("a\nforged"));
+
+        let logs = fs::read_dir(cluster.path("cluster/logs")).unwrap();
+        let log: String = logs.map(|file| fs::read_to_string(file.unwrap().path()).unwrap()).collect();
+        for words in [
+            &["CreateVolumes", "platform 'cloud'", "api 'a0'", "disk", "67108864"][..],
+            &["ChangeAttachments", "platform 'cloud'", "disk", "key h1"],
+            &["change refused", "DeleteVolumes", "platform 'cloud'", "volume_in_use"],
+            &["DeleteSnapshots", "platform 'cloud'", "red@s"],
+            &["DeleteVolumes", "operator 'operator'", "red"],
+            &["MaintainNode", "operator 'operator'", "n0"],
+        ] {
+            assert!(log.lines().any(|line| words.iter().all(|word| line.contains(word))), "{words:?}");
+        }
+        assert!(!log.contains(export.split_once('/').unwrap().1) && !log.contains("\nforged"));
+    }
+}
