@@ -2,11 +2,14 @@
 //!
 //! ```text
 //! original    a b c d e f g h
-//! squeezed    [bitmap] b c f          slot f has the rank 2, and lies 2 places after the bitmap
+//! squeezed    [bitmap] b c f [twin]   slot f has the rank 2, and lies 2 places after the bitmap
 //! ```
 //!
 //! A slot keeps its number, so nothing that refers to it changes. The bitmap is the first slots of the very pieces that
 //! it describes. It is thus protected and repaired as they are, and it cannot be mistaken for that of other pieces.
+//!
+//! From version 10 on, the same slots are stored again at the end, as its **twin**. Otherwise one slot that is lost would
+//! take the whole extent with it. The stored length shows whether there is one.
 
 use std::fmt;
 use std::ops::Range;
@@ -14,6 +17,7 @@ use std::ops::Range;
 use bytes::{Bytes, BytesMut};
 use serde::{Deserialize, Serialize};
 
+use crate::compat::{Added, Gate};
 use crate::slot::{self, BLOCK_BYTES, MAX_EXTENT_SLOTS, SLOT_BYTES, TAG_BYTES, Tag};
 
 const WORD_BITS: u32 = u64::BITS;
@@ -25,13 +29,17 @@ const KIND: u8 = 15;
 
 /// A set of the slots of one extent.
 #[derive(Clone, PartialEq, Eq, Serialize, Deserialize)]
-#[serde(try_from = "(u32, Vec<u8>)", into = "(u32, Vec<u8>)")]
+#[serde(try_from = "Sent", into = "Sent")]
 pub struct SlotBitmap {
     original_slots: u32,
     words: Box<[u64]>,
     /// The number of bits that are set before each group of words, and lastly in all of them.
     counts: Box<[u32]>,
+    has_twin: bool,
 }
+
+/// The original length, the bits, and whether there is a twin.
+type Sent = (u32, Vec<u8>, Added<10, ()>);
 
 /// Collects the slots of a [`SlotBitmap`], in any order.
 pub struct SlotBitmapBuilder {
@@ -64,7 +72,8 @@ impl SlotBitmapBuilder {
             *total += ones_in(group);
             Some(*total)
         });
-        SlotBitmap { original_slots, counts: std::iter::once(0).chain(totals).collect(), words }
+        let counts = std::iter::once(0).chain(totals).collect();
+        SlotBitmap { original_slots, counts, words, has_twin: false }
     }
 }
 
@@ -89,9 +98,39 @@ impl SlotBitmap {
         self.original_slots
     }
 
-    /// The length of the squeezed extent, with its bitmap.
+    pub fn with_twin(self, _: Gate<10>) -> Self {
+        Self { has_twin: true, ..self }
+    }
+
+    /// How many of the squeezed extent's last slots are the twin.
+    pub fn twin_slots(&self) -> u32 {
+        if self.has_twin { Self::slots_needed(self.original_slots) } else { 0 }
+    }
+
+    /// Returns where the twin lies in an extent of these two lengths if it has one, or None if it is too short for that.
+    pub fn place_of_twin(original_slots: u32, stored_slots: u32) -> Option<u32> {
+        let count = Self::slots_needed(original_slots);
+        stored_slots.checked_sub(count).filter(|&place| place >= count)
+    }
+
+    /// The length of the squeezed extent, with its bitmap and any twin.
     pub fn stored_slots(&self) -> u32 {
-        self.place_from(self.original_slots)
+        self.place_from(self.original_slots) + self.twin_slots()
+    }
+
+    /// Returns the original number of the slot in each place. Those of the bitmap and its twin have none.
+    pub fn numbers(&self) -> impl Iterator<Item = Option<u32>> {
+        let none = |count: u32| std::iter::repeat_n(None, count as usize);
+        let first = none(Self::slots_needed(self.original_slots));
+        first.chain(self.slots().map(Some)).chain(none(self.twin_slots()))
+    }
+
+    /// Returns what is stored at a `place` of the bitmap or its twin.
+    pub fn own_slot(&self, place: u32) -> Option<Bytes> {
+        let nth =
+            place.checked_sub(self.place_from(self.original_slots)).filter(|&nth| nth < self.twin_slots());
+        let nth = nth.unwrap_or(place);
+        (nth < Self::slots_needed(self.original_slots)).then(|| slot::slice(&self.to_slots(), nth, 1))
     }
 
     pub fn live_slots(&self) -> u32 {
@@ -136,7 +175,7 @@ impl SlotBitmap {
         })
     }
 
-    /// Returns the first slots of the squeezed extent.
+    /// Returns the first slots of the squeezed extent, which are also those of the twin.
     pub fn to_slots(&self) -> Bytes {
         let mut slots = BytesMut::new();
         for (nth, block) in (0..).zip(self.to_bytes().chunks(BLOCK_BYTES)) {
@@ -145,8 +184,8 @@ impl SlotBitmap {
         slots.freeze()
     }
 
-    /// Reads the first `slots` of an extent whose record has these two lengths. Each squeeze shortens an extent, so the
-    /// lengths tell its present bitmap from any other that it has had.
+    /// Reads the first `slots` of an extent whose record has these two lengths, or their twin. Each squeeze shortens an
+    /// extent, so the lengths tell its present bitmap from any other that it has had.
     pub fn from_slots(slots: &[u8], original_slots: u32, stored_slots: u32) -> Result<Self, MalformedBitmap> {
         if !slot::are_intact(slots, Self::slots_needed(original_slots)) {
             return Err(MalformedBitmap);
@@ -154,7 +193,8 @@ impl SlotBitmap {
         let mut bytes =
             slots.chunks(SLOT_BYTES).map(|slot| &slot[..BLOCK_BYTES]).collect::<Vec<_>>().concat();
         bytes.truncate(original_slots.div_ceil(WORD_BITS) as usize * size_of::<u64>());
-        let bitmap = Self::try_from((original_slots, bytes))?;
+        let mut bitmap = Self::try_from((original_slots, bytes, Added::default()))?;
+        bitmap.has_twin = bitmap.stored_slots() < stored_slots;
         let are_tags_right = (0..).zip(slot::tags_of(slots)).all(|(nth, tag)| tag == bitmap.tag(nth));
         if are_tags_right && bitmap.stored_slots() == stored_slots {
             Ok(bitmap)
@@ -176,23 +216,26 @@ impl SlotBitmap {
     }
 }
 
-impl TryFrom<(u32, Vec<u8>)> for SlotBitmap {
+impl TryFrom<Sent> for SlotBitmap {
     type Error = MalformedBitmap;
 
-    fn try_from((original_slots, bytes): (u32, Vec<u8>)) -> Result<Self, MalformedBitmap> {
+    fn try_from((original_slots, bytes, twin): Sent) -> Result<Self, MalformedBitmap> {
         let (words, rest) = bytes.as_chunks();
         let words: Box<[u64]> = words.iter().copied().map(u64::from_le_bytes).collect();
         let is_well_formed = (1..=MAX_EXTENT_SLOTS).contains(&original_slots)
             && rest.is_empty()
             && words.len() == original_slots.div_ceil(WORD_BITS) as usize
             && words[words.len() - 1].unbounded_shr((original_slots - 1) % WORD_BITS + 1) == 0;
-        is_well_formed.then(|| SlotBitmapBuilder { original_slots, words }.finish()).ok_or(MalformedBitmap)
+        let bitmap = is_well_formed.then(|| SlotBitmapBuilder { original_slots, words }.finish());
+        Ok(Self { has_twin: twin.get().is_some(), ..bitmap.ok_or(MalformedBitmap)? })
     }
 }
 
-impl From<SlotBitmap> for (u32, Vec<u8>) {
+impl From<SlotBitmap> for Sent {
     fn from(bitmap: SlotBitmap) -> Self {
-        (bitmap.original_slots, bitmap.to_bytes())
+        // A twin comes from a gate, or from bytes that were written behind one.
+        let twin = if bitmap.has_twin { Added::new(Gate::early(), ()) } else { Added::default() };
+        (bitmap.original_slots, bitmap.to_bytes(), twin)
     }
 }
 
@@ -229,8 +272,10 @@ mod tests {
 
     #[test]
     fn a_bitmap_is_read_back_only_for_the_lengths_that_it_was_stored_with() {
-        for original in LENGTHS {
-            let bitmap = SlotBitmap::of(original, scattered(original));
+        let with_and_without_twin = |bitmap: SlotBitmap| [bitmap.clone().with_twin(Gate::early()), bitmap];
+        let bitmaps = LENGTHS.map(|original| SlotBitmap::of(original, scattered(original)));
+        for bitmap in bitmaps.into_iter().flat_map(with_and_without_twin) {
+            let original = bitmap.original_slots();
             let (slots, stored) = (bitmap.to_slots(), bitmap.stored_slots());
             assert_eq!(SlotBitmap::from_slots(&slots, original, stored), Ok(bitmap));
             for (original, stored) in [(original, stored - 1), (original + 1, stored), (0, 0), (u32::MAX, 1)]
@@ -243,7 +288,7 @@ mod tests {
     #[test]
     fn a_bitmap_with_a_slot_beyond_its_extent_is_refused() {
         let with = |original_slots, word: u64| {
-            SlotBitmap::try_from((original_slots, word.to_le_bytes().to_vec())).is_ok()
+            SlotBitmap::try_from((original_slots, word.to_le_bytes().to_vec(), Added::default())).is_ok()
         };
         assert_eq!([with(3, 0b100), with(3, 0b1000), with(64, u64::MAX)], [true, false, true]);
         assert_eq!([with(0, 0), with(65, 0)], [false, false]);

@@ -11,21 +11,62 @@ use std::ops::Range;
 
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
-use weir_core::{Epoch, ExtentNumber, Layout, PieceId, VolumeId};
+use weir_core::slot::MAX_EXTENT_SLOTS;
+use weir_core::{Epoch, ExtentNumber, Layout, PieceId, SlotBitmap, VolumeId};
 
 use crate::control::VolumeInfo;
 use crate::node::Source;
 
 /// Slots of one extent, by their original numbers, as runs in rising order.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(try_from = "StoredSlots", into = "StoredSlots")]
 pub struct LostSlots(Vec<Range<u32>>);
 
-impl LostSlots {
-    /// An extent with more runs than this is not salvaged, since its record would be too large.
-    pub const MAX_RUNS: usize = 4096;
+/// However many slots are lost, they add no more than 32 KiB to the record of their extent.
+#[derive(Serialize, Deserialize)]
+enum StoredSlots {
+    Runs(Vec<Range<u32>>),
+    Bitmap(SlotBitmap),
+}
 
+impl From<LostSlots> for StoredSlots {
+    fn from(LostSlots(runs): LostSlots) -> Self {
+        /// So many runs take nearly as much as the bitmap of a largest extent.
+        const MOST_RUNS: usize = 4096;
+        match runs.last().filter(|_| runs.len() > MOST_RUNS) {
+            Some(last) => Self::Bitmap(SlotBitmap::of(last.end, runs.iter().cloned().flatten())),
+            None => Self::Runs(runs),
+        }
+    }
+}
+
+impl TryFrom<StoredSlots> for LostSlots {
+    type Error = &'static str;
+
+    fn try_from(stored: StoredSlots) -> Result<Self, Self::Error> {
+        match stored {
+            StoredSlots::Bitmap(bitmap) => Ok(bitmap.slots().collect()),
+            StoredSlots::Runs(runs) => {
+                let are_sound = runs.iter().all(|run| run.start < run.end && run.end <= MAX_EXTENT_SLOTS)
+                    && runs.is_sorted_by(|one, next| one.end < next.start);
+                are_sound.then_some(Self(runs)).ok_or("lost slots must be runs of an extent, in order")
+            }
+        }
+    }
+}
+
+/// The slots must come in rising order.
+impl FromIterator<u32> for LostSlots {
+    fn from_iter<I: IntoIterator<Item = u32>>(slots: I) -> Self {
+        let mut lost = Self::default();
+        slots.into_iter().for_each(|slot| lost.push(slot));
+        lost
+    }
+}
+
+impl LostSlots {
     /// Adds a slot that is above all the others.
-    pub fn push(&mut self, slot: u32) {
+    fn push(&mut self, slot: u32) {
         match self.0.last_mut() {
             Some(run) if run.end == slot => run.end += 1,
             _ => self.0.push(slot..slot + 1),
@@ -135,4 +176,28 @@ pub struct Surveyed {
 
 impl Surveyed {
     pub const MAX_RANGES: usize = 16;
+}
+
+#[cfg(test)]
+mod tests {
+    use weir_core::compat;
+
+    use super::*;
+
+    #[test]
+    fn any_number_of_lost_slots_is_read_back_from_a_small_record() {
+        for step in [1, 2, 63, 64, 65, 100_000] {
+            let lost = LostSlots::from_iter((1..MAX_EXTENT_SLOTS).step_by(step));
+            let bytes = compat::encode(&lost);
+            assert!(bytes.len() < 33 << 10, "{} bytes", bytes.len());
+            assert_eq!(compat::decode::<LostSlots>(&bytes).ok(), Some(lost));
+        }
+    }
+
+    #[test]
+    fn runs_that_are_out_of_order_or_beyond_any_extent_are_refused() {
+        for runs in [[5..6, 1..2], [1..2, 2..3], [1..1, 3..4], [1..2, 3..u32::MAX]] {
+            assert!(compat::decode::<LostSlots>(&compat::encode(&StoredSlots::Runs(runs.into()))).is_err());
+        }
+    }
 }

@@ -1,5 +1,5 @@
 //! The slots that a job's new pieces hold. They are those of its source or, for a squeeze, a bitmap followed
-//! by the slots that it names.
+//! by the slots that it names, and its twin.
 
 use std::ops::Range;
 
@@ -22,6 +22,8 @@ pub enum Contents<'a> {
     },
     Squeezed {
         bitmap: Bytes,
+        /// This is the bitmap again, or is empty.
+        twin: Bytes,
         /// The position in the source of each slot that is kept, in rising order.
         places: Vec<u32>,
     },
@@ -46,14 +48,17 @@ impl<'a> Contents<'a> {
         } else {
             live.slots().collect()
         };
-        Ok(Self::Squeezed { bitmap: live.to_slots(), places })
+        let bitmap = live.to_slots();
+        Ok(Self::Squeezed { twin: slot::slice(&bitmap, 0, live.twin_slots()), bitmap, places })
     }
 
     pub fn slots(&self) -> u32 {
         match self {
             Self::Salvaged(salvager) => salvager.slots(),
             Self::Unchanged { slots } => *slots,
-            Self::Squeezed { places, .. } => self.bitmap_slots() + places.len() as u32,
+            Self::Squeezed { places, twin, .. } => {
+                self.bitmap_slots() + places.len() as u32 + slot::count(twin)
+            }
         }
     }
 
@@ -86,16 +91,21 @@ impl<'a> Contents<'a> {
         reader: &Reader<'_>,
         compute: &Compute,
     ) -> Result<Bytes, JobError> {
-        let (bitmap, places) = match self {
+        let (bitmap, places, twin) = match self {
             Self::Salvaged(salvager) => return salvager.read(range).await,
             Self::Unchanged { .. } => return reader.extent(range).await,
-            Self::Squeezed { bitmap, places } => (bitmap, places),
+            Self::Squeezed { bitmap, places, twin } => (bitmap, places, twin),
         };
-        let split = self.bitmap_slots();
-        let of_bitmap = range.start.min(split)..range.end.min(split);
+        // This gives the part of the range that lies among `count` slots, counted from the `first` of those.
+        let among = |first: u32, count: u32| {
+            let nth = |place: u32| place.saturating_sub(first).min(count);
+            nth(range.start)..nth(range.end)
+        };
+        let (split, kept) = (self.bitmap_slots(), places.len() as u32);
+        let (of_bitmap, of_kept) = (among(0, split), among(split, kept));
+        let of_twin = among(split + kept, slot::count(twin));
         let mut parts = vec![slot::slice(bitmap, of_bitmap.start, of_bitmap.len() as u32)];
-        let wanted =
-            &places[(range.start.max(split) - split) as usize..(range.end.max(split) - split) as usize];
+        let wanted = &places[of_kept.start as usize..of_kept.end as usize];
         let are_read_together = |one: &u32, next: &u32| {
             next - one <= MAX_GAP_SLOTS && one / MAX_CALL_SLOTS == next / MAX_CALL_SLOTS
         };
@@ -107,6 +117,7 @@ impl<'a> Contents<'a> {
             // The runs are copied now, so that the dead slots between them do not stay in memory.
             parts.push(compute.concat(runs.collect()).await);
         }
+        parts.push(slot::slice(twin, of_twin.start, of_twin.len() as u32));
         Ok(compute.concat(parts).await)
     }
 }

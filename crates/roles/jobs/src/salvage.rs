@@ -1,5 +1,5 @@
 //! Reads an extent for a [salvage](weir_wire::lost_slots). A slot that neither the source nor a former layout can supply
-//! is read as a mark.
+//! is read as a mark. One of a bitmap is made again from its twin.
 
 use std::cell::RefCell;
 use std::ops::Range;
@@ -17,8 +17,8 @@ pub struct Salvager<'a> {
     salvage: &'a Salvage,
     present: Numbered<'a>,
     formers: Vec<Numbered<'a>>,
-    /// The original number of the slot at each place after the bitmap.
-    numbers: Vec<u32>,
+    /// The original number of the slot at each place. Those of a bitmap have none.
+    numbers: Vec<Option<u32>>,
     marked: RefCell<Vec<u32>>,
 }
 
@@ -30,7 +30,7 @@ struct Numbered<'a> {
 }
 
 impl<'a> Numbered<'a> {
-    /// Returns `None` if the source's bitmap is lost.
+    /// Returns `None` if the source's bitmap is lost, and so is any twin.
     async fn open(
         shared: &'a Shared,
         build: &Build,
@@ -43,8 +43,15 @@ impl<'a> Numbered<'a> {
         let Some(original_slots) = remnant.squeezed_from else {
             return Ok(Some(Self { reader, slots: source.slots, bitmap: None }));
         };
-        let first_slots = reader.extent(0..SlotBitmap::slots_needed(original_slots)).await?;
-        let bitmap = SlotBitmap::from_slots(&first_slots, original_slots, source.slots).ok();
+        let mut slots = BytesMut::from(reader.extent(0..SlotBitmap::slots_needed(original_slots)).await?);
+        if let Some(twin) = SlotBitmap::place_of_twin(original_slots, source.slots) {
+            for (place, mark) in
+                (twin..).zip(slots.chunks_mut(SLOT_BYTES)).filter(|(_, it)| slot::is_lost(it))
+            {
+                mark.copy_from_slice(&reader.extent(place..place + 1).await?);
+            }
+        }
+        let bitmap = SlotBitmap::from_slots(&slots, original_slots, source.slots).ok();
         Ok(bitmap.map(|bitmap| Self { reader, slots: source.slots, bitmap: Some(bitmap) }))
     }
 
@@ -63,7 +70,10 @@ impl<'a> Salvager<'a> {
         for (source, remnant) in &salvage.formers {
             formers.extend(Numbered::open(shared, build, source, remnant).await?);
         }
-        let numbers = present.bitmap.as_ref().map_or_else(|| (0..slots).collect(), |it| it.slots().collect());
+        let numbers = match &present.bitmap {
+            Some(bitmap) => bitmap.numbers().collect(),
+            None => (0..slots).map(Some).collect(),
+        };
         Ok(Self { salvage, present, formers, numbers, marked: RefCell::default() })
     }
 
@@ -76,10 +86,13 @@ impl<'a> Salvager<'a> {
         if !slots.chunks(SLOT_BYTES).any(slot::is_lost) {
             return Ok(slots);
         }
-        let (mut slots, bitmap_slots) = (BytesMut::from(slots), self.slots() - self.numbers.len() as u32);
+        let mut slots = BytesMut::from(slots);
         for (place, mark) in places.zip(slots.chunks_mut(SLOT_BYTES)).filter(|(_, it)| slot::is_lost(it)) {
-            let nth = place.checked_sub(bitmap_slots).ok_or(JobError::Unreadable { at: place })?;
-            let number = self.numbers[nth as usize];
+            let Some(number) = self.numbers[place as usize] else {
+                let own = self.present.bitmap.as_ref().and_then(|bitmap| bitmap.own_slot(place));
+                mark.copy_from_slice(&own.expect("a place without a number is the bitmap's"));
+                continue;
+            };
             match self.find_in_formers(number).await? {
                 Some(found) => mark.copy_from_slice(&found),
                 None => self.marked.borrow_mut().push(number),
@@ -99,13 +112,9 @@ impl<'a> Salvager<'a> {
 
     /// Call this when all has been read. It fails unless the marks are where the controller will record them.
     pub fn check_marks(&self) -> Result<(), JobError> {
-        let (mut marked, mut lost) = (self.marked.take(), LostSlots::default());
+        let mut marked = self.marked.take();
         marked.sort_unstable();
-        marked.iter().for_each(|&number| lost.push(number));
-        match lost.runs().get(LostSlots::MAX_RUNS) {
-            Some(run) => Err(JobError::Unreadable { at: run.start }),
-            None if lost == self.salvage.lost => Ok(()),
-            None => Err(JobError::Lost(self.salvage.gate, lost)),
-        }
+        let lost = LostSlots::from_iter(marked);
+        if lost == self.salvage.lost { Ok(()) } else { Err(JobError::Lost(self.salvage.gate, lost)) }
     }
 }

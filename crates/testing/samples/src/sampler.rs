@@ -10,7 +10,7 @@ use std::marker::PhantomData;
 use serde::de::value::U32Deserializer;
 use serde::de::{self, DeserializeSeed, Visitor};
 use serde::{Deserialize, Serialize};
-use weir_core::compat::{ClusterVersion, LATER_ADDITION};
+use weir_core::compat::{ClusterVersion, Gate, LATER_ADDITION, with_format};
 use weir_core::{Layout, NodeId, Piece, PieceId, Policy, Scheme, SlotBitmap, Stripe};
 
 use crate::variants::Variants;
@@ -45,11 +45,14 @@ impl Examples {
     pub fn new(version: u8) -> Self {
         let piece = |number: u32| Piece { id: PieceId(300 + u64::from(number)), node: NodeId(number) };
         let mut examples = Self(BTreeMap::new());
-        examples.add(ClusterVersion::try_from(version).unwrap());
+        let cluster_version = ClusterVersion::try_from(version).unwrap();
+        examples.add(cluster_version);
         examples.add(Stripe::new(4, 2).unwrap());
         examples.add(Policy::new(3, Stripe::new(4, 2).ok()).unwrap());
         examples.add(Layout::new(Scheme::Copies(2), [1, 2].map(piece)).unwrap());
-        examples.add(SlotBitmap::of(20, [1, 2, 17]));
+        let bitmap = SlotBitmap::of(20, [1, 2, 17]);
+        let bitmap = if let Ok(gate) = Gate::open(cluster_version) { bitmap.with_twin(gate) } else { bitmap };
+        with_format(version, || examples.add(bitmap));
         examples
     }
 

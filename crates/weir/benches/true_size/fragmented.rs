@@ -48,7 +48,11 @@ impl Fragmented {
 
     pub fn root(&self) -> Root {
         let replay_from = Location::new(self.last(), 0);
-        Root { replay_from, summary: (0..self.summary_slots()).map(|slot| replay_from.plus(slot)).collect() }
+        Root {
+            replay_from,
+            summary: (0..self.summary_slots()).map(|slot| replay_from.plus(slot)).collect(),
+            ..Root::default()
+        }
     }
 
     /// The extent's copies are numbered from this.

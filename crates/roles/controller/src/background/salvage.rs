@@ -130,9 +130,7 @@ impl Salvages {
     pub fn note_failure(&mut self, id: ExtentId, error: Option<&JobError>) {
         match error {
             Some(JobError::Unreadable { .. }) => _ = self.wanted.entry(id).or_default(),
-            Some(JobError::Lost(_, found)) if found.runs().len() <= LostSlots::MAX_RUNS => {
-                self.wanted.insert(id, Some(found.clone()));
-            }
+            Some(JobError::Lost(_, found)) => _ = self.wanted.insert(id, Some(found.clone())),
             _ => {}
         }
     }

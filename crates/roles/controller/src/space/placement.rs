@@ -17,8 +17,8 @@ use crate::ownership::Volumes;
 const MIN_SLOTS: u32 = 16;
 /// Out of the GC reserve, a checkpoint or trim gets the size that it asks for up to this, and otherwise [`MIN_SLOTS`].
 const SMALL_WISH_SLOTS: u32 = 64;
-/// A checkpoint's index and summary follow the pages that are waiting.
-const END_OF_CHECKPOINT_SLOTS: u32 = 2;
+/// A checkpoint's index and the repeats of its summary follow the pages that are waiting.
+const END_OF_CHECKPOINT_SLOTS: u32 = 4;
 const QUIET_WAITING_SLOTS: u32 = 8;
 
 struct Placement {

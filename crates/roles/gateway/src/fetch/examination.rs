@@ -74,7 +74,7 @@ impl<'a> Examination<'a> {
             asked: (0..pieces.len()).collect(),
             pieces,
             rows: rows_of(extent.layout.scheme(), slots).into_iter(),
-            judge: Some(Judge { extent, slots, signer, numbers: Vec::new(), last_choice: None }),
+            judge: Some(Judge { extent, slots, signer, bitmap: None, last_choice: None }),
             findings: Findings { false_pieces: Vec::new(), is_complete: true },
         }
     }
@@ -139,8 +139,8 @@ struct Judge {
     extent: Extent,
     slots: u32,
     signer: Option<Signer>,
-    /// The original numbers of the slots that follow the bitmap, once that of a squeezed extent has been found true.
-    numbers: Vec<u32>,
+    /// The bitmap of a squeezed extent once it has been found true, with the original number of the slot in each place.
+    bitmap: Option<(SlotBitmap, Vec<Option<u32>>)>,
     /// The set of units from which a row was last made, with a bit for each.
     last_choice: Option<u32>,
 }
@@ -187,19 +187,23 @@ impl Judge {
                 .all(|(number, slot)| self.is_true_slot(number, slot));
         };
         // The whole of a bitmap lies in the first row.
-        let bitmap_slots = SlotBitmap::slots_needed(original_slots);
-        let (bitmap, rest) = row.split_at(if first == 0 { bitmap_slots as usize * SLOT_BYTES } else { 0 });
         if first == 0 {
+            let stored = &row[..SlotBitmap::slots_needed(original_slots) as usize * SLOT_BYTES];
             let signed = self.extent.key.get().zip(self.extent.bitmap_signature.get());
-            let is_signed = signed.is_some_and(|(key, &signature)| key.sign_bitmap(bitmap) == signature);
-            match SlotBitmap::from_slots(bitmap, original_slots, self.slots) {
-                Ok(bitmap) if is_signed => self.numbers = bitmap.slots().collect(),
+            let is_signed = signed.is_some_and(|(key, &signature)| key.sign_bitmap(stored) == signature);
+            match SlotBitmap::from_slots(stored, original_slots, self.slots) {
+                Ok(bitmap) if is_signed => {
+                    let numbers = bitmap.numbers().collect();
+                    self.bitmap = Some((bitmap, numbers));
+                }
                 _ => return false,
             }
         }
-        (first.saturating_sub(bitmap_slots) as usize..)
-            .zip(rest.chunks(SLOT_BYTES))
-            .all(|(nth, slot)| self.numbers.get(nth).is_some_and(|&number| self.is_true_slot(number, slot)))
+        let Some((bitmap, numbers)) = &self.bitmap else { return false };
+        (first..).zip(row.chunks(SLOT_BYTES)).all(|(place, slot)| match numbers[place as usize] {
+            Some(number) => self.is_true_slot(number, slot),
+            None => bitmap.own_slot(place).is_some_and(|own| own == slot),
+        })
     }
 
     /// A mark has no signature, and is true only where the controller has recorded one.

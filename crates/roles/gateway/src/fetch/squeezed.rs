@@ -73,21 +73,45 @@ impl ExtentReader {
         if let Some(bitmap) = self.bitmaps.get(key) {
             return Ok(Some(bitmap));
         }
+        let mut bitmap = self.read_bitmap(Location::new(number, 0), &extent, original_slots).await;
+        if let Some(twin) = SlotBitmap::place_of_twin(original_slots, extent.slots)
+            && let Err(failure) = bitmap
+        {
+            let twin = self.read_bitmap(Location::new(number, twin), &extent, original_slots).await;
+            // What lies there may be no twin, and then says nothing.
+            bitmap = twin.map_err(|other| if other == Failure::OutOfReach { other } else { failure });
+        }
+        Ok(Some(self.bitmaps.insert(key, bitmap?)))
+    }
+
+    /// Reads a bitmap or its twin, whose `first` slot is given by its place.
+    async fn read_bitmap(
+        &self,
+        first: Location,
+        extent: &ExtentLayout,
+        original_slots: u32,
+    ) -> Result<SlotBitmap, Failure> {
         // A bitmap is a 32,768th of its extent, and every gateway that reads the extent needs it first.
         let options = ReadOptions::map_page(Heat::HOTTEST, Class::Client).by_place(extent.slots);
-        let count = SlotBitmap::slots_needed(original_slots);
+        let (number, count) = (first.extent(), SlotBitmap::slots_needed(original_slots));
         let signed = self.extents.all().entry(number).and_then(|entry| entry.key.zip(entry.bitmap_signature));
         let is_true =
             |slots: &[u8]| signed.is_none_or(|(key, signature)| key.sign_bitmap(slots) == signature);
-        let mut slots = Box::pin(self.fetch(Location::new(number, 0), count, options)).await?;
+        let mut slots = Box::pin(self.fetch(first, count, options)).await?;
+        let is_first = first.slot() == 0;
         if !is_true(&slots) {
-            slots = Box::pin(self.find_true_bitmap(number, &extent, count, is_true)).await?;
+            // No node is blamed for the end of an extent that has no twin.
+            if !is_first {
+                return Err(Failure::Damaged);
+            }
+            slots = Box::pin(self.find_true_bitmap(number, extent, count, is_true)).await?;
         }
-        let bitmap = SlotBitmap::from_slots(&slots, original_slots, extent.slots).map_err(|error| {
-            tracing::error!(extent = %key.extent, "{error}");
+        SlotBitmap::from_slots(&slots, original_slots, extent.slots).map_err(|error| {
+            if is_first {
+                tracing::error!(extent = %self.extents.id_of(number), "{error}");
+            }
             Failure::Damaged
-        })?;
-        Ok(Some(self.bitmaps.insert(key, bitmap)))
+        })
     }
 
     /// Works like [`Self::fetch_metadata`], for a range that may include dead or lost slots. It returns those that

@@ -29,8 +29,9 @@ pub struct Accounting {
     ownership: Rc<Ownership>,
     extents: Rc<Extents>,
     map: Rc<PagedMap>,
-    /// The size of the last checkpoint's summary, and how many bytes of it are fragments of partial blocks.
-    summary: Cell<(u32, u64)>,
+    /// The size of the last checkpoint's summary with its repeats, how many bytes of each are fragments of partial blocks,
+    /// and how many repeats there are.
+    summary: Cell<(u32, u64, u8)>,
     reported_garbage: Cell<Garbage>,
     /// These extents have so few live slots left that the controller should not encode them.
     dying: RefCell<BTreeSet<ExtentNumber>>,
@@ -55,8 +56,8 @@ impl Accounting {
         }
     }
 
-    pub fn note_summary(&self, slots: u32, partial_bytes: u64) {
-        self.summary.set((slots, partial_bytes));
+    pub fn note_summary(&self, slots: u32, partial_bytes: u64, repeats: u8) {
+        self.summary.set((slots, partial_bytes, repeats));
     }
 
     pub fn note_rest(&self, is_at_rest: bool) {
@@ -66,10 +67,10 @@ impl Accounting {
 
     /// Returns how much of the last summary another checkpoint would only replace. It looks like garbage, and is not.
     fn needed_summary_slots(&self) -> u32 {
-        let ((slots, stored_bytes), current_bytes) =
+        let ((slots, stored_bytes, repeats), current_bytes) =
             (self.summary.get(), self.map.borrow().partial().data_bytes());
         let stale_bytes = stored_bytes - current_bytes.min(stored_bytes);
-        slots - (stale_bytes / BLOCK_BYTES as u64) as u32
+        slots - (stale_bytes / BLOCK_BYTES as u64) as u32 * u32::from(repeats)
     }
 
     /// Returns the sealed extents that the volume keeps, and their totals. It also brings up to date what the controller is told.

@@ -9,6 +9,7 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::{StreamExt, stream};
 use tokio::sync::{Mutex, MutexGuard};
+use weir_core::compat::Added;
 use weir_core::slot::{BLOCK_BYTES, SLOT_BYTES};
 use weir_core::{ExtentNumber, Heat, VolumeId};
 use weir_host::Instant;
@@ -65,8 +66,7 @@ pub struct Checkpointer {
     pub(super) cut_priority: CutPriority,
     pub(super) scatter: RefCell<Scatter>,
     running: Mutex<()>,
-    /// The slots of the last checkpoint's summary.
-    last_summary: RefCell<Vec<Location>>,
+    last_root: RefCell<Root>,
     serial: Cell<u64>,
     last_at: Cell<Instant>,
     is_requested: Cell<bool>,
@@ -96,7 +96,7 @@ impl Checkpointer {
             cut_priority: CutPriority::default(),
             scatter: RefCell::default(),
             running: Mutex::default(),
-            last_summary: RefCell::default(),
+            last_root: RefCell::default(),
             serial: Cell::new(0),
             is_requested: Cell::new(false),
             unfinished: Cell::new(0),
@@ -104,13 +104,13 @@ impl Checkpointer {
         }
     }
 
-    /// Says which summary the map was recovered from.
-    pub fn note_recovered(&self, summary: Vec<Location>) {
-        self.last_summary.replace(summary);
+    /// Says which checkpoint the map was recovered from.
+    pub fn note_recovered(&self, root: Root) {
+        self.last_root.replace(root);
     }
 
-    pub fn last_summary(&self) -> Vec<Location> {
-        self.last_summary.borrow().clone()
+    pub fn last_root(&self) -> Root {
+        self.last_root.borrow().clone()
     }
 
     /// Asks for a checkpoint soon, so that the map's changed pages can be evicted.
@@ -200,6 +200,10 @@ impl Checkpointer {
         self.store_pages(&mut image, &mut to).await?;
         let slots =
             slots_of(Record::Summary, self.ownership.info.id, image.summary.encode().chunks(BLOCK_BYTES));
+        let version = self.ownership.cell.settings().cluster_version;
+        let repeats = Added::if_switched_on(version, Root::repeats_for(slots.len() / SLOT_BYTES));
+        let times = repeats.get().copied().unwrap_or(1);
+        let slots = Bytes::from(slots.repeat(times.into()));
         let delete = self.map.borrow_mut().unused_extents(&image, deletable);
         let delete = delete.map_err(|broken| self.ownership.close_as_broken(broken))?;
         let (stored_bytes, holding) =
@@ -211,8 +215,8 @@ impl Checkpointer {
         self.check_sound()?;
         // A read that still wants one of these fails, and asks the map again.
         self.extents.remove(&delete);
-        self.accounting.note_summary(summary.len() as u32, partial_bytes);
-        self.last_summary.replace(summary);
+        self.accounting.note_summary(summary.len() as u32, partial_bytes, times);
+        self.last_root.replace(Root { replay_from, summary, repeats });
         Ok(self.commit_of(replay_from, delete, stored_bytes, holding))
     }
 
@@ -244,7 +248,7 @@ impl Checkpointer {
             volume: self.ownership.info.id,
             epoch: self.ownership.epoch,
             serial: self.serial.get(),
-            checkpoint: Root { replay_from, summary: self.last_summary.borrow().clone() }.encode(),
+            checkpoint: Root { replay_from, ..self.last_root() }.encode(),
             delete,
             garbage: self.extents.garbage(),
             stored_bytes,

@@ -38,7 +38,7 @@ pub async fn sign(host: &Host, nodes: &Nodes, order: Sign) -> Result<Option<NonZ
             let stored = row.get(..count * SLOT_BYTES).ok_or(NotSigned::Failed)?;
             let bitmap =
                 SlotBitmap::from_slots(stored, original_slots, slots).map_err(|_| NotSigned::Failed)?;
-            numbers = std::iter::repeat_n(None, count).chain(bitmap.slots().map(Some)).collect();
+            numbers = bitmap.numbers().collect();
             bitmap_signature = Some(key.sign_bitmap(stored));
         }
         for slot in row.chunks_mut(SLOT_BYTES) {

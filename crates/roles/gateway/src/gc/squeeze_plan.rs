@@ -37,7 +37,8 @@ impl SnapshotExtent {
     /// Returns the raw bytes that deleting or squeezing the extent would free, or zero if it is not worth a squeeze.
     pub fn garbage_bytes(&self) -> u64 {
         let raw_bytes = |slots| piece_bytes(self.scheme.piece_slots(slots)) * self.scheme.width() as u64;
-        let squeezed_slots = SlotBitmap::slots_needed(self.original_slots) + self.live_slots;
+        // It then has a bitmap and its twin.
+        let squeezed_slots = 2 * SlotBitmap::slots_needed(self.original_slots) + self.live_slots;
         let is_sparse = u64::from(squeezed_slots) * 100
             < u64::from(self.stored_slots) * SQUEEZE_UNDER_PERCENT
             && squeezed_slots + LEAST_FREED_SLOTS <= self.stored_slots;
@@ -98,7 +99,7 @@ mod tests {
         assert_eq!(plan.dead, [ExtentNumber(2)]);
         assert!(plan.sparse.iter().map(|extent| extent.number.0).eq([4, 1]));
         let freed = |from, to| 2 * (piece_bytes(from) - piece_bytes(to));
-        assert_eq!(plan.garbage_bytes, freed(1000, 701) + freed(500, 100));
+        assert_eq!(plan.garbage_bytes, freed(1000, 702) + freed(500, 101));
     }
 
     #[test]

@@ -10,6 +10,7 @@ use std::time::Duration;
 
 use futures::future::try_join;
 use futures::{StreamExt, TryStreamExt, stream};
+use weir_core::compat::Gate;
 use weir_core::size::MIB;
 use weir_core::{ExtentNumber, SlotBitmap};
 use weir_host::{Backoff, Signal};
@@ -163,6 +164,8 @@ impl Squeezer {
 
     async fn squeeze(&self, number: ExtentNumber, live: SlotBitmap) -> Result<(), IoError> {
         let Ownership { host, info, epoch, .. } = &*self.ownership;
+        let gate = Gate::open(self.ownership.cell.settings().cluster_version);
+        let live = if let Ok(gate) = gate { live.with_twin(gate) } else { live };
         let call = Squeeze { volume: info.id, epoch: *epoch, extent: self.extents.id_of(number), live };
         let unsqueezed =
             || self.extents.all().entry(number).filter(|entry| entry.slots > call.live.stored_slots());

@@ -160,6 +160,7 @@ impl BlockMap {
         let leaves = (self.changed.len() as u64 + more).min(blocks.div_ceil(FANOUT));
         let indexes = leaves.min(blocks.div_ceil(FANOUT * FANOUT));
         let summary = self.summary.expected_bytes(more + indexes).div_ceil(BLOCK_BYTES as u64);
+        let summary = summary.max(1) * u64::from(Root::repeats_for(summary.max(1) as usize));
         (leaves.div_ceil(2) + indexes.div_ceil(2) + summary + 1) as u32
     }
 

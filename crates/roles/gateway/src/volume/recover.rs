@@ -12,7 +12,8 @@ use futures::future::{join_all, select};
 use weir_wire::control::{ExtentState, Grant};
 use weir_wire::warning;
 
-use super::replay::{UnderReplicated, read_summary, replay};
+use super::read_summary::read_summary;
+use super::replay::{UnderReplicated, replay};
 use super::{Volume, tasks};
 use crate::blocks::BLOCK;
 use crate::caller::Caller;
@@ -91,7 +92,8 @@ pub async fn recover_and_serve(
 
 async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Result<(), RecoveryError> {
     let Volume { ownership, extents, .. } = &**volume;
-    let Root { replay_from, summary } = Root::decode(&grant.checkpoint)?;
+    let root = Root::decode(&grant.checkpoint)?;
+    let Root { replay_from, summary, .. } = &root;
     let mut lap_began = ownership.host.now();
     let mut lap = || ownership.host.now() - std::mem::replace(&mut lap_began, ownership.host.now());
     let loss = Loss::new(grant.next_extent);
@@ -99,7 +101,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
     let fencing = lap();
     ownership.note_progress();
     for end in &mut ended {
-        let checkpointed = checkpointed_slots(end.number, &summary);
+        let checkpointed = checkpointed_slots(end.number, summary);
         if !end.is_proven && checkpointed == u32::MAX {
             // The map may point anywhere into it, and those blocks must give an error if they are gone.
             end.slots = extents.all().entry(end.number).map_or(end.slots, |entry| entry.slots);
@@ -110,7 +112,7 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
 
     let stored = match summary.last() {
         None => Summary::default(),
-        Some(last) => read_summary(volume, &summary).await.inspect_err(|error| {
+        Some(last) => read_summary(volume, &root).await.inspect_err(|error| {
             let is_lost = matches!(error, RecoveryError::Lost);
             ownership.fail_early_requests(is_lost && loss.is_from_backup(last.extent()));
         })?,
@@ -121,8 +123,8 @@ async fn recover(volume: &Rc<Volume>, mut grant: Grant, warm: WarmPages) -> Resu
         .then(|| SnapshotMap { summary: stored.clone(), summary_slots: summary.clone() });
     *volume.map.borrow_mut() = BlockMap::new(stored);
     volume.map.borrow_mut().warm_up(warm);
-    volume.checkpointer.note_recovered(summary);
-    let under_replicated = replay(volume, &loss, replay_from, &ended).await.inspect_err(|error| {
+    volume.checkpointer.note_recovered(root.clone());
+    let under_replicated = replay(volume, &loss, &root, &ended).await.inspect_err(|error| {
         let is_lost = matches!(error, RecoveryError::Lost);
         ownership.fail_early_requests(is_lost && loss.is_from_backup(replay_from.extent()));
     })?;

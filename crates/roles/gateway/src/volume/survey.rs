@@ -123,8 +123,9 @@ impl Surveyor<'_> {
         };
 
         if ownership.info.is_snapshot {
-            let summary = checkpointer.last_summary();
-            for at in summary.into_iter().filter(|&at| self.is_harmed(at)) {
+            let root = checkpointer.last_root();
+            let parts = (0..root.summary_slots()).map(|nth| root.places_of(nth));
+            for at in parts.filter(|places| places.clone().all(|at| self.is_harmed(at))).flatten() {
                 (found.blocks, found.lacks_page) = (Vec::from([ALL_BLOCKS]), true);
                 found.needed.insert(at.extent());
             }

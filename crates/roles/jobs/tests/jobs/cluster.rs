@@ -8,6 +8,7 @@ use weir_core::compat::{Added, Gate};
 use weir_core::slot::{self, BLOCK_BYTES, SLOT_BYTES, TAG_BYTES};
 use weir_core::{Geometry, Heat, PieceId, Scheme, SlotBitmap};
 use weir_jobs::Jobs;
+use weir_wire::lost_slots::{LostSlots, Remnant, Salvage};
 use weir_wire::node::{
     Build, CheckParity, Class, Digest, DryRun, JobError, Selection, Source, Target, Witness,
 };
@@ -179,6 +180,16 @@ impl Cluster {
         self.build(&Build { selection, ..self.request(scheme(to), 0..scheme(to).width()) })
     }
 
+    /// Salvages a source of so many `original_slots`, of which all pieces answer. Returns the first new piece.
+    pub fn salvage(&self, original_slots: Option<u32>, lost: LostSlots) -> Result<Vec<u8>, JobError> {
+        let (gate, scheme) = (Gate::early(), self.source.scheme);
+        let present = Remnant { squeezed_from: original_slots, absent: Vec::new() };
+        let salvage = Added::new(gate, Box::new(Salvage { gate, lost, present, formers: Vec::new() }));
+        self.world
+            .block_on(self.jobs.build(&Build { salvage, ..self.request(scheme, 0..scheme.width()) }))?;
+        Ok(self.piece(NEW).clone())
+    }
+
     /// Replaces the old pieces, as if an earlier job had squeezed them.
     pub fn after_squeezing_to(mut self, live: &SlotBitmap) -> Self {
         for (index, piece) in pieces_of(&self.squeezed_to(live), self.source.scheme).into_iter().enumerate() {
@@ -190,7 +201,8 @@ impl Cluster {
 
     fn squeezed_to(&self, live: &SlotBitmap) -> Bytes {
         let kept = live.slots().map(|at| slot::slice(&self.extent, at, 1));
-        std::iter::once(live.to_slots()).chain(kept).collect::<Vec<_>>().concat().into()
+        let twin = slot::slice(&live.to_slots(), 0, live.twin_slots());
+        std::iter::once(live.to_slots()).chain(kept).chain([twin]).collect::<Vec<_>>().concat().into()
     }
 
     pub fn check_parity(&self) -> Result<Vec<PieceId>, JobError> {

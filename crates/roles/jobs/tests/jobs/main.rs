@@ -7,4 +7,5 @@ mod fake_node;
 mod faults;
 mod heat;
 mod parity;
+mod salvage;
 mod squeezing;

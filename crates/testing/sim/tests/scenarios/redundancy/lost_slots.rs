@@ -6,7 +6,10 @@ use weir_sim::{Cluster, Ledger, Shape};
 use weir_wire::WarningCode;
 use weir_wire::admin::ForgetNode;
 use weir_wire::names::UndeleteVolume;
+use weir_wire::node::InjectLatency;
+use weir_wire::rpc::Link;
 use weir_wire::snapshots::CloneSnapshot;
+use weir_wire::status::NodeState;
 
 use crate::{SECOND, copies, give_up};
 
@@ -53,9 +56,9 @@ pub fn until_whole(cluster: &Cluster) {
 }
 
 /// Returns the room that nodes which are up spend on other pieces than those of the extents.
-fn spare_bytes(cluster: &Cluster) -> u64 {
+pub fn spare_bytes(cluster: &Cluster) -> u64 {
     let (extents, mut nodes) = (cluster.extents(), cluster.status().nodes);
-    nodes.retain(|node| node.state == weir_wire::status::NodeState::Up);
+    nodes.retain(|node| node.state == NodeState::Up);
     let needed: u64 = extents.iter().map(|extent| extent.piece_bytes * extent.nodes.len() as u64).sum();
     nodes.iter().map(|node| node.used_bytes).sum::<u64>().abs_diff(needed)
 }
@@ -390,60 +393,27 @@ fn a_deleted_volume_that_is_kept_gets_its_lost_block_back() {
     assert_eq!(disk.lost(), NONE);
 }
 
-/// Flips a bit in each slot on the node's disks whose tag begins so.
-fn rot_slots_tagged(cluster: &Cluster, node: usize, tag: &[u8]) {
-    for drive in cluster.drives_of(node, "") {
-        let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
-        drive.find(tag).into_iter().filter(is_of_a_slot).for_each(|at| drive.flip_bit(at - 1));
+/// A job is abandoned when the node that is to check it fails, and that node may have no other part in it.
+#[test]
+fn a_salvage_begins_again_after_the_node_that_was_to_check_it_has_been_away() {
+    for (nth, seconds) in (0..4).flat_map(|nth| [2, 6, 10].map(|seconds| (nth, seconds))) {
+        let shape = Shape { checks_jobs: true, rebuild_after: 20 * SECOND, ..Shape::roomy(6) };
+        let cluster = Cluster::new(1, shape);
+        let (disk, nodes) = (settled(&cluster, copies(2)), cluster.first_extent_nodes());
+        let source = Link::new(&cluster.world.host(), &Node(nodes[0]).address());
+        cluster.wait("a node to slow down", source.call(&InjectLatency { added_latency: SECOND })).unwrap();
+        let has = |node: usize, state| {
+            cluster.status().nodes.iter().any(|it| it.name == Node(node).to_string() && it.state == state)
+        };
+        let dead = damage(&cluster, &disk, copies(2))[0];
+        cluster.wait_until("the node to be lost", || has(dead, NodeState::Lost));
+        cluster.world.run_for(seconds * SECOND);
+
+        let other = (0..6).filter(|node| !nodes.contains(node)).nth(nth).unwrap();
+        cluster.process(Node(other)).crash();
+        cluster.wait_until("another to be missed", || has(other, NodeState::Suspect));
+        cluster.ensure_running(Node(other));
+        until_whole(&cluster);
+        assert_eq!(disk.lost(), [0]);
     }
-}
-
-/// The cell's first extent, of 2 copies, loses the slots whose tags begin so.
-fn lose_slots_tagged(cluster: &Cluster, tag: &[u8]) {
-    cluster.world.run_for(30 * SECOND);
-    let nodes = cluster.first_extent_nodes();
-    rot_slots_tagged(cluster, nodes[0], tag);
-    cluster.process(Node(nodes[1])).crash();
-    cluster.world.run_for(100 * SECOND);
-}
-
-const SUMMARY_TAG: [u8; 5] = [4, 0, 0, 0, 0];
-
-#[test]
-fn an_owner_replaces_a_summary_that_is_lost() {
-    let cluster = cell(false);
-    let disk = settled(&cluster, copies(2));
-    let client = disk.connect();
-    cluster.wait("a read", client.read(0, 4096)).unwrap();
-    lose_slots_tagged(&cluster, &SUMMARY_TAG);
-    cluster.restart(Gateway(0));
-    cluster.world.run_for(SECOND);
-    assert_eq!(disk.lost(), NONE);
-}
-
-// P65: only the summary says where the pages of the map are.
-#[test]
-#[should_panic(expected = "intact blocks are not served")]
-fn a_lost_summary_of_a_closed_volume_costs_no_block() {
-    let cluster = cell(false);
-    let disk = settled(&cluster, copies(2));
-    lose_slots_tagged(&cluster, &SUMMARY_TAG);
-    let read = cluster.world.try_block_on(100 * SECOND, disk.connect().read(0, 4096));
-    assert!(matches!(read, Some(Ok(_))), "intact blocks are not served");
-}
-
-// P65: only the bitmap says which slots a squeezed extent has.
-#[test]
-#[should_panic(expected = "the extent is not repaired")]
-fn a_lost_bitmap_does_not_stop_the_repair_of_a_squeezed_extent() {
-    let cluster = cell(false);
-    let volume = cluster.create_volume("disk", BLOCKS as u32, copies(2), false);
-    let mut disk = Ledger::new(&cluster, "disk", BLOCKS);
-    disk.write(0..BLOCKS);
-    disk.trim(4..BLOCKS);
-    cluster.snapshot(&volume, "sparse");
-    cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
-    cluster.close_volumes();
-    lose_slots_tagged(&cluster, &[15, 0, 0, 0]);
-    assert_eq!(cluster.status().degraded_bytes, 0, "the extent is not repaired");
 }

@@ -5,6 +5,7 @@ mod endless_waits;
 pub mod false_slots;
 mod lost_pages;
 mod lost_slots;
+mod lost_summaries;
 mod repair;
 mod repair_pace;
 mod unsigned_data;

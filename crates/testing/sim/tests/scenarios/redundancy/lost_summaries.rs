@@ -1,0 +1,115 @@
+//! A lost slot costs nothing if it held a checkpoint's summary, or the bitmap of a squeezed extent.
+
+use std::ops::RangeBounds;
+
+use weir_core::slot::SLOT_BYTES;
+use weir_sim::Machine::{Gateway, Node};
+use weir_sim::{Cluster, Ledger};
+
+use super::lost_slots::{NONE, cell, spare_bytes, until_whole, warns_of_loss};
+use crate::{SECOND, copies};
+
+const BLOCKS: u64 = 48;
+const SUMMARY_TAG: [u8; 5] = [4, 0, 0, 0, 0];
+const BITMAP_TAG: [u8; 4] = [15, 0, 0, 0];
+
+/// The cell's first extent, of 2 copies, loses `some` of the slots whose tags begin so, counted in the order in which
+/// they lie. Returns the node that has died.
+fn lose_slots_tagged(cluster: &Cluster, tag: &[u8], some: impl RangeBounds<usize>) -> usize {
+    cluster.world.run_for(30 * SECOND);
+    let (nodes, mut count) = (cluster.first_extent_nodes(), 0);
+    for drive in cluster.drives_of(nodes[0], "") {
+        let is_of_a_slot = |at: &u64| at.is_multiple_of(16) && drive.read(at - 64, 64) == [0; 64];
+        let tags = Vec::from_iter(drive.find(tag).into_iter().filter(is_of_a_slot));
+        for run in tags.chunk_by(|one, next| next - one < 16 * SLOT_BYTES as u64) {
+            for (_, at) in run.iter().enumerate().filter(|(nth, _)| some.contains(nth)) {
+                drive.flip_bit(at - 1);
+                count += 1;
+            }
+        }
+    }
+    assert_ne!(count, 0, "no such slot has been found");
+    cluster.process(Node(nodes[1])).crash();
+    nodes[1]
+}
+
+fn written(cluster: &Cluster) -> Ledger<'_> {
+    cluster.create_volume("disk", BLOCKS as u32, copies(2), false);
+    let mut disk = Ledger::new(cluster, "disk", BLOCKS);
+    disk.write(0..BLOCKS);
+    disk
+}
+
+#[test]
+fn an_owner_replaces_a_summary_of_which_every_repeat_is_lost() {
+    let cluster = cell(false);
+    let disk = written(&cluster);
+    cluster.close_volumes();
+    let client = disk.connect();
+    cluster.wait("a read", client.read(0, 4096)).unwrap();
+    lose_slots_tagged(&cluster, &SUMMARY_TAG, ..);
+    cluster.world.run_for(100 * SECOND);
+    cluster.restart(Gateway(0));
+    cluster.world.run_for(SECOND);
+    assert_eq!(disk.lost(), NONE);
+}
+
+/// A bad sector takes two slots that lie side by side.
+#[test]
+fn a_bad_sector_in_the_summary_of_a_closed_volume_or_a_snapshot_costs_no_block() {
+    for (checks_jobs, sector) in [(false, 0..2), (false, 1..3), (true, 0..2), (true, 1..3)] {
+        for (is_snapshot, is_repaired_first) in [(false, false), (false, true), (true, false), (true, true)] {
+            let cluster = cell(checks_jobs);
+            let mut disk = written(&cluster);
+            if is_snapshot {
+                disk = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "old").name);
+            }
+            cluster.close_volumes();
+            lose_slots_tagged(&cluster, &SUMMARY_TAG, sector.clone());
+            if is_repaired_first {
+                until_whole(&cluster);
+            }
+            assert_eq!(disk.unreadable(), NONE);
+            until_whole(&cluster);
+            cluster.wait_until("the loss to cost nothing", || !warns_of_loss(&cluster));
+            cluster.close_volumes();
+            assert_eq!(disk.lost(), NONE);
+        }
+    }
+}
+
+#[test]
+fn a_volume_whose_summary_is_lost_in_every_repeat_is_served_again_when_the_node_returns() {
+    let cluster = cell(false);
+    let disk = written(&cluster);
+    cluster.close_volumes();
+    let dead = lose_slots_tagged(&cluster, &SUMMARY_TAG, ..);
+    let read = cluster.world.try_block_on(100 * SECOND, disk.connect().read(0, 4096));
+    assert!(!matches!(read, Some(Ok(_))), "a block is served without a map");
+    cluster.ensure_running(Node(dead));
+    cluster.wait_until("the blocks to return", || disk.unreadable().is_empty());
+}
+
+#[test]
+fn a_squeezed_extent_is_read_and_repaired_whole_if_either_end_has_lost_the_bitmap() {
+    for (checks_jobs, end) in [(false, 0..1), (false, 1..2), (true, 0..1), (true, 1..2)] {
+        let cluster = cell(checks_jobs);
+        let mut disk = written(&cluster);
+        disk.trim(2..BLOCKS);
+        cluster.snapshot(&disk.handle(copies(2)), "sparse");
+        cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+        cluster.close_volumes();
+        lose_slots_tagged(&cluster, &BITMAP_TAG, end);
+        cluster.restart(Gateway(0));
+        assert_eq!(disk.unreadable(), NONE);
+        until_whole(&cluster);
+        assert!(!warns_of_loss(&cluster));
+
+        cluster.wait_until("the old pieces to go", || spare_bytes(&cluster) == 0);
+        cluster.scrub();
+        assert_eq!(cluster.status().scrub.damaged_pieces, 0);
+        cluster.process(Node(cluster.first_extent_nodes()[0])).crash();
+        cluster.restart(Gateway(0));
+        assert_eq!(disk.lost(), NONE);
+    }
+}
