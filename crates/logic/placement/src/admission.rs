@@ -27,6 +27,8 @@ pub enum Mode {
     /// Requires only distinct domains and physical room. It is for garbage collection and checkpoints once a
     /// loss has already broken the headroom, when refusing them would only keep it broken.
     RoomOnly,
+    /// This is the same, and one node that [takes only repairs](Availability::OnlyRepairs) may get a piece too.
+    RoomOnlyWith(NodeId),
 }
 
 /// A scheme in use, whose free bytes other placements must protect.
@@ -114,13 +116,15 @@ impl SpaceMap {
     fn admit_change(&self, change: WhatIf, mode: Mode) -> Result<(), Refusal> {
         let WhatIf { taking, piece_bytes, .. } = change;
         let needed = taking.len();
-        let count = |bytes| (0..needed).filter(|&at| self.can_take(taking[at], bytes, &taking[..at])).count();
+        let count = |bytes| {
+            (0..needed).filter(|&at| self.can_take_in(mode, taking[at], bytes, &taking[..at])).count()
+        };
         match (count(0), count(piece_bytes)) {
             (available, _) if available < needed => {
                 return Err(Refusal::TooFewAvailable { needed, available });
             }
             (_, with_room) if with_room < needed => return Err(Refusal::NoRoom { needed, with_room }),
-            _ if mode == Mode::RoomOnly => return Ok(()),
+            _ if mode != Mode::KeepHeadroom => return Ok(()),
             _ => {}
         }
         let before_switch = change.retired.map(|_| WhatIf { transient: true, retired: None, ..change });

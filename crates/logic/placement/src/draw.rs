@@ -35,7 +35,8 @@ impl Candidates {
         let mut able: Vec<_> = space_map
             .members()
             .filter(|(node, _)| {
-                !request.avoid.contains(node) && space_map.can_take(*node, request.piece_bytes, &[])
+                !request.avoid.contains(node)
+                    && space_map.can_take_in(request.mode, *node, request.piece_bytes, &[])
             })
             .collect();
         able.sort_by_key(|(_, account)| (account.domain, Reverse(account.free_bytes())));

@@ -73,10 +73,13 @@ impl SpaceMap {
     }
 
     /// Returns what the nodes that accept pieces could take if no room were kept for a rebuild, once each of `taking`
-    /// had been given `piece_bytes`. Returns None if they are in too few domains for the scheme.
+    /// had been given `piece_bytes`. Those count as accepting. Returns None if they are in too few domains for the scheme.
     pub fn bare_room_bytes(&self, scheme: Scheme, taking: &[NodeId], piece_bytes: u64) -> Option<u64> {
         let mut frees = vec![None; self.domain_count()];
-        for (node, account) in self.members().filter(|(_, it)| it.availability == Availability::Accepting) {
+        let accepting = self.members().filter(|(node, account)| {
+            account.availability == Availability::Accepting || taking.contains(node)
+        });
+        for (node, account) in accepting {
             let taken_bytes = if taking.contains(&node) { piece_bytes } else { 0 };
             let sum: &mut u64 = frees[account.domain].get_or_insert(0);
             *sum = sum.saturating_add(account.free_bytes().saturating_sub(taken_bytes));

@@ -18,7 +18,7 @@ use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
 use weir_core::NodeId;
 
-use crate::Narrowing;
+use crate::{Mode, Narrowing};
 use demand::{Domain, DomainSet};
 use widths::OfWidth;
 
@@ -263,8 +263,20 @@ impl SpaceMap {
     /// Whether `node` could be given a piece of an extent whose other pieces are on `siblings`. A piece of no
     /// bytes needs no room of either kind.
     pub fn can_take(&self, node: NodeId, piece_bytes: u64, siblings: &[NodeId]) -> bool {
+        self.can_take_in(Mode::KeepHeadroom, node, piece_bytes, siblings)
+    }
+
+    pub(crate) fn can_take_in(
+        &self,
+        mode: Mode,
+        node: NodeId,
+        piece_bytes: u64,
+        siblings: &[NodeId],
+    ) -> bool {
         self.account(node).is_some_and(|account| {
-            account.availability == Availability::Accepting
+            let is_let_in =
+                mode == Mode::RoomOnlyWith(node) && account.availability == Availability::OnlyRepairs;
+            (account.availability == Availability::Accepting || is_let_in)
                 && (piece_bytes == 0 || self.has_room(node, piece_bytes))
                 && siblings.iter().all(|&sibling| self.domain_of(sibling) != account.domain)
         })

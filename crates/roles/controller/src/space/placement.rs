@@ -181,8 +181,10 @@ impl SpaceAccounts {
             })
         };
         let sizes = std::iter::successors(Some(most_slots), smaller);
-        let placement =
-            self.last_reserve_limits(cx.now, volumes, extents, policy, open).iter().find_map(|limits| {
+        let placement = self
+            .last_reserve_limits(cx.now, nodes, volumes, extents, policy, open)
+            .iter()
+            .find_map(|limits| {
                 sizes.clone().find_map(|slots| self.best_placement(cx, nodes, volumes, slots, open, limits))
             })?;
         self.grant_reserve(cx.now, volumes, open.volume);

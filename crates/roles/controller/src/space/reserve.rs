@@ -20,6 +20,7 @@ use weir_wire::control::{Open, Purpose};
 use super::SpaceAccounts;
 use super::admission::Level;
 use crate::extents::Extents;
+use crate::membership::Membership;
 use crate::ownership::Volumes;
 
 /// A holder of the reserve that has had nothing open for this long is taken to have died, or to have nothing to commit.
@@ -67,6 +68,7 @@ impl SpaceAccounts {
     pub(super) fn last_reserve_limits(
         &self,
         now: Instant,
+        nodes: &Membership,
         volumes: &Volumes,
         extents: &Extents,
         policy: Policy,
@@ -79,7 +81,7 @@ impl SpaceAccounts {
             return SmallVec::new();
         }
         if self.is_broken(policy) {
-            return Self::last_of_bare_room(level, open.purpose).into_iter().collect();
+            return Self::last_of_bare_room(level, nodes, open.purpose).collect();
         }
         let floor: fn(&Level) -> u64 = match open.purpose {
             _ if !self.is_tight() => return SmallVec::new(),
@@ -100,7 +102,8 @@ impl SpaceAccounts {
             }
         };
         let within = Limits::above(Mode::KeepHeadroom, self.floors(volumes, floor));
-        let beyond = Self::last_of_bare_room(level, open.purpose).filter(|_| level.has_lost_its_reserve(now));
+        let beyond =
+            Self::last_of_bare_room(level, nodes, open.purpose).filter(|_| level.has_lost_its_reserve(now));
         [within].into_iter().chain(beyond).collect()
     }
 
@@ -131,14 +134,24 @@ impl SpaceAccounts {
         2 * extent_bytes + (volumes.heads() as u64 * OWN_MAP_BYTES).min(MOST_EXTENTS_FOR_MAPS * extent_bytes)
     }
 
-    fn last_of_bare_room(level: &Level, purpose: Purpose) -> Option<Limits> {
-        match purpose {
-            Purpose::Gc => Some(Limits::in_bare_room(0)),
-            Purpose::Trims => Some(Limits::in_bare_room(level.extent_bytes / 4)),
+    /// A node in maintenance gets back the room of what is cleaned, so the others would run out if it took none of the
+    /// output. Only one such node gets a piece, since all of them may stop.
+    fn last_of_bare_room(
+        level: &Level,
+        nodes: &Membership,
+        purpose: Purpose,
+    ) -> impl Iterator<Item = Limits> {
+        let floor_bytes = match purpose {
+            Purpose::Gc => Some(0),
+            Purpose::Trims => Some(level.extent_bytes / 4),
             // A victim may give its room back on other nodes than those that have run out.
-            Purpose::Cleaning { .. } => Some(Limits::in_bare_room(level.extent_bytes / 2)),
+            Purpose::Cleaning { .. } => Some(level.extent_bytes / 2),
             Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => None,
-        }
+        };
+        let in_maintenance =
+            nodes.iter().filter(|(_, node)| node.could_take_pieces() && !node.takes_pieces());
+        let modes = in_maintenance.map(|(id, _)| Mode::RoomOnlyWith(id)).chain([Mode::RoomOnly]);
+        modes.filter_map(move |mode| Some(Limits { mode, ..Limits::in_bare_room(floor_bytes?) }))
     }
 
     /// Whether a placement leaves the bare room that `limits` ask for, to the most copies that can still be written.

@@ -228,9 +228,8 @@ fn trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_no
     }
 }
 
-// P20: cleaning moves data off the node in maintenance, and so uses up the room that repair has left on the others.
+/// Cleaning gives room back on the node in maintenance, so it must put some of its output there too.
 #[test]
-#[should_panic(expected = "a Trim failed: no space left")]
 fn trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work() {
     for seed in 0..4 {
         let cluster = Cluster::new(seed, shape(&[16, 16, 8, 8, 8, 8], 32));
