@@ -733,6 +733,9 @@ pub struct Open {
     pub lagging: Vec<NodeId>,
     /// The nodes of the log's last extent. They are left out on the same terms, so that the log can leave any of them.
     pub apart_from: Added<10, Vec<NodeId>>,
+    /// The most that the volume's next checkpoint can take, once it has filled the extent with trims or with blocks that
+    /// it has moved. It is left out while room is ample.
+    pub checkpoint_slots: Added<10, u32>,
     pub garbage: Garbage,
 }
 

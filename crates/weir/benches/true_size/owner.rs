@@ -112,6 +112,7 @@ impl Owner<'_> {
                 avoid: Vec::new(),
                 lagging: Vec::new(),
                 apart_from: Default::default(),
+                checkpoint_slots: Default::default(),
                 garbage,
             };
             match rig.controllers.call(&open).await? {

@@ -1,6 +1,8 @@
 //! The cell's space: what is used on each node, which writes are admitted, and where new pieces go.
 //!
-//! - `admission` decides how full the cell is, and `reserve` how far each kind of work may draw on what is left.
+//! - `level` says how full the cell is, `admission` which writes it takes, and `reserve` how far each kind of work may draw
+//!   on what is left.
+//! - `offers` works out the free space that is reported, and `sharing` whether there is room for a snapshot.
 //! - `placement` chooses the size and the nodes of a new extent, and `piece_ids` names its pieces.
 //! - `pending_frees` counts the space that nodes have yet to give back.
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
@@ -10,7 +12,9 @@
 
 mod admission;
 mod garbage;
+mod level;
 mod narrowing;
+mod offers;
 mod pending_frees;
 mod piece_ids;
 mod placement;
@@ -19,12 +23,13 @@ mod reserve;
 mod rewrites;
 mod settings;
 mod shared_trims;
+mod sharing;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
 
-use admission::Level;
 use garbage::GarbagePlan;
+use level::Level;
 use pending_frees::PendingFrees;
 use refusals::Waits;
 use reserve::ReserveGrant;

@@ -6,7 +6,7 @@
 use weir_core::{ExtentId, NodeId, Scheme};
 use weir_placement::{Mode, Narrowing, Nodes};
 
-use super::admission::Level;
+use super::level::Level;
 use super::{Limits, SpaceAccounts};
 use crate::context::Context;
 use crate::extents::{Extents, slots};

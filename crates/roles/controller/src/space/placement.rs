@@ -106,7 +106,7 @@ impl SpaceAccounts {
     }
 
     fn allowed_slots(&self, volumes: &Volumes, policy: Policy, grade: Grade, open: &Open) -> Option<u32> {
-        let level = self.level(policy.copies());
+        let level = self.level(policy.copies()).for_opening(open);
         let wish = open.slots.min(self.settings.max_extent_slots);
         let part_of = |bytes: u64, parts: u64| {
             (bytes / parts / SLOT_BYTES as u64).max(MIN_SLOTS.into()).min(wish.into()) as u32

@@ -3,7 +3,8 @@
 //! Freeing room takes room: a cleaner needs an extent for the live slots, and then a checkpoint. If volumes shared the
 //! last of it, each could hold a part and none finish. So everybody stops at the **last reserve**, which is granted to
 //! one volume at a time, until its checkpoint. Floors are checked by admission, against what would be left, and for
-//! every number of copies in use. A cleaner gets the last reserve only if its first victim fits whole.
+//! every number of copies in use. A cleaner gets the last reserve only if its first victim fits whole. Each opening says
+//! how much its volume's next checkpoint can take, and what is placed in the last reserve must leave that.
 //!
 //! Nothing is placed in the headroom unless a fault has broken it already, or has taken the last reserve.
 //! What is left then is **bare room**, which is all that the nodes which accept pieces could take. It has a last reserve too, of one largest
@@ -18,7 +19,7 @@ use weir_placement::{Mode, OWN_MAP_BYTES, ProtectedScheme};
 use weir_wire::control::{Open, Purpose};
 
 use super::SpaceAccounts;
-use super::admission::Level;
+use super::level::Level;
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::Volumes;
@@ -74,7 +75,7 @@ impl SpaceAccounts {
         policy: Policy,
         open: &Open,
     ) -> SmallVec<[Limits; 2]> {
-        let level = self.level(policy.copies());
+        let level = &self.level(policy.copies()).for_opening(open);
         if self.is_reserve_granted_to_another(now, volumes, open.volume)
             || self.may_free_nothing(open.purpose)
         {
@@ -101,7 +102,8 @@ impl SpaceAccounts {
                 return SmallVec::new();
             }
         };
-        let within = Limits::above(Mode::KeepHeadroom, self.floors(volumes, floor));
+        let within =
+            Limits::above(Mode::KeepHeadroom, self.floors(volumes, |level| floor(&level.for_opening(open))));
         let beyond =
             Self::last_of_bare_room(level, nodes, open.purpose).filter(|_| level.has_lost_its_reserve(now));
         [within].into_iter().chain(beyond).collect()
@@ -143,9 +145,9 @@ impl SpaceAccounts {
     ) -> impl Iterator<Item = Limits> {
         let floor_bytes = match purpose {
             Purpose::Gc => Some(0),
-            Purpose::Trims => Some(level.extent_bytes / 4),
+            Purpose::Trims => Some(level.bare_checkpoint_bytes()),
             // A victim may give its room back on other nodes than those that have run out.
-            Purpose::Cleaning { .. } => Some(level.extent_bytes / 2),
+            Purpose::Cleaning { .. } => Some(level.bare_checkpoint_bytes() + level.extent_bytes / 4),
             Purpose::Writes | Purpose::Growth | Purpose::CopyingOut => None,
         };
         let in_maintenance =
@@ -215,14 +217,14 @@ impl SpaceAccounts {
 
     /// Returns the floors that a placement must keep. There are none while room is ample, since each costs a search and
     /// no one extent could reach it.
-    fn floors(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
+    fn floors(&self, volumes: &Volumes, floor: impl Fn(&Level) -> u64) -> Vec<ProtectedScheme> {
         if self.is_tight() { self.placeable_schemes(volumes, floor) } else { Vec::new() }
     }
 
     pub(super) fn placeable_schemes(
         &self,
         volumes: &Volumes,
-        floor: fn(&Level) -> u64,
+        floor: impl Fn(&Level) -> u64,
     ) -> Vec<ProtectedScheme> {
         let mut protected = self.schemes_in_use(volumes, floor);
         protected.retain(|protected| self.domains > protected.scheme.width());
@@ -231,7 +233,7 @@ impl SpaceAccounts {
 
     /// Returns the schemes in use with their floors. Copies come first, since new writes need them. Stripes have no
     /// reserve, but their room must not be wasted.
-    pub fn schemes_in_use(&self, volumes: &Volumes, floor: fn(&Level) -> u64) -> Vec<ProtectedScheme> {
+    pub fn schemes_in_use(&self, volumes: &Volumes, floor: impl Fn(&Level) -> u64) -> Vec<ProtectedScheme> {
         let copies = volumes.copies_in_use().map(|copies| ProtectedScheme {
             scheme: Scheme::Copies(copies),
             floor_bytes: floor(self.level(copies)),

@@ -77,6 +77,7 @@ impl Extents {
             avoid,
             lagging,
             apart_from: Added::if_switched_on(cell.settings().cluster_version, apart_from),
+            checkpoint_slots: self.checkpoint_slots_after(slots),
             garbage: self.garbage(),
         };
         let seen = cell.seen();
@@ -108,6 +109,14 @@ impl Extents {
                 cell.set_space(space);
                 Err(OpenError::Nowhere(purpose))
             }
+        }
+    }
+
+    /// Measuring goes through all of the volume's extents, so it is done only where the answer may matter.
+    fn checkpoint_slots_after(&self, slots: u32) -> Added<10, u32> {
+        match self.checkpoint_size.get().filter(|_| !self.ownership.has_ample_room()) {
+            Some(size) => Added::if_switched_on(self.ownership.cell.settings().cluster_version, size(slots)),
+            None => Added::default(),
         }
     }
 

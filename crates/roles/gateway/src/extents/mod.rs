@@ -6,7 +6,7 @@ mod location;
 mod signer;
 mod table;
 
-use std::cell::{Cell, Ref, RefCell};
+use std::cell::{Cell, OnceCell, Ref, RefCell};
 use std::collections::BTreeMap;
 use std::rc::Rc;
 
@@ -45,6 +45,8 @@ pub struct Extents {
     garbage: Cell<Garbage>,
     /// The volume's factor on the cell's garbage allowance, which comes with each new extent.
     garbage_weight: Cell<f32>,
+    /// Gives the most slots that the next checkpoint can take, after so many more records.
+    pub checkpoint_size: OnceCell<Box<dyn Fn(u32) -> u32>>,
 }
 
 fn entry_of(extent: &Extent, written_at: Instant) -> Entry {
@@ -83,6 +85,7 @@ impl Extents {
             last_opening_was_refused: Cell::new(false),
             garbage: Cell::default(),
             garbage_weight: Cell::new(1.0),
+            checkpoint_size: OnceCell::new(),
             ownership,
             next: Cell::new(grant.next_extent.max(ExtentNumber(1))),
         }

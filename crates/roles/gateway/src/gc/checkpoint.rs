@@ -84,6 +84,12 @@ impl Checkpointer {
         accounting: Rc<Accounting>,
         scheduler: Rc<Scheduler>,
     ) -> Self {
+        // The map reads through the extents, so they must not keep it alive.
+        let measured = Rc::downgrade(&map);
+        let size = move |more: u32| {
+            measured.upgrade().map_or(0, |map| map.borrow().most_checkpoint_slots(more.into()))
+        };
+        extents.checkpoint_size.get_or_init(|| Box::new(size));
         Self {
             last_at: ownership.host.now().into(),
             ownership,

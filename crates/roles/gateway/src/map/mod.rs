@@ -159,9 +159,25 @@ impl BlockMap {
     pub fn expected_checkpoint_slots(&self, more: u64, blocks: u64) -> u32 {
         let leaves = (self.changed.len() as u64 + more).min(blocks.div_ceil(FANOUT));
         let indexes = leaves.min(blocks.div_ceil(FANOUT * FANOUT));
-        let summary = self.summary.expected_bytes(more + indexes).div_ceil(BLOCK_BYTES as u64);
-        let summary = summary.max(1) * u64::from(Root::repeats_for(summary.max(1) as usize));
-        (leaves.div_ceil(2) + indexes.div_ceil(2) + summary + 1) as u32
+        (leaves.div_ceil(2) + indexes.div_ceil(2) + self.summary_slots(more + indexes) + 1) as u32
+    }
+
+    /// Returns the most slots that a checkpoint can take, after so many `more` blocks have been moved or trimmed. Each of
+    /// those changes a leaf and an index page, but makes no new one, and adds at most two runs to each.
+    pub fn most_checkpoint_slots(&self, more: u64) -> u32 {
+        const HALF_A_SLOT: u64 = BLOCK_BYTES as u64 / 2;
+        const FOUR_RUNS_BYTES: u64 = 32;
+        let changed = (self.changed.len() + self.deferred_blocks()) as u64;
+        let all_pages = (self.summary.page_bytes() + more * FOUR_RUNS_BYTES).div_ceil(HALF_A_SLOT);
+        // Leaves and index pages each begin a slot of their own.
+        let pages = changed + more.min(all_pages) + 2;
+        u32::try_from(pages + self.summary_slots(changed + 1)).unwrap_or(u32::MAX)
+    }
+
+    /// Returns the length of the summary with its repeats, once it has so many `more` entries.
+    fn summary_slots(&self, more: u64) -> u64 {
+        let slots = self.summary.expected_bytes(more).div_ceil(BLOCK_BYTES as u64).max(1);
+        slots * u64::from(Root::repeats_for(slots as usize))
     }
 
     pub fn pin(&self, leaves: Range<u64>) -> LeafPin {

@@ -12,6 +12,8 @@ struct Backed {
     map: BlockMap,
     blocks: BTreeMap<Location, Vec<u8>>,
     appended: u32,
+    /// What the pages that have been stored would have taken, had they been packed together.
+    page_slots: usize,
 }
 
 impl Backed {
@@ -40,6 +42,7 @@ impl Backed {
     }
 
     fn store(&mut self, image: &mut Image, changes: Vec<Change>) {
+        self.page_slots += page::pack(changes.iter().map(|page| (page.key, &*page.entries))).blocks.len();
         for Change { key, entries } in changes {
             let mut packed = page::pack([(key, &*entries)]);
             let location = packed.blocks.pop().map(|block| {
@@ -363,4 +366,24 @@ fn an_excerpt_that_differs_from_its_leaf_is_a_broken_invariant() {
     backed.forget();
     backed.locate(9);
     assert_eq!(backed.map.check(), Err(BrokenInvariant::StaleExcerpt(0)));
+}
+
+#[test]
+fn a_checkpoint_fits_in_what_was_asked_for_before_blocks_were_moved_or_trimmed() {
+    const BLOCKS: u64 = 6000;
+    for (stride, more) in
+        [1, 7, FANOUT, 16 * FANOUT].into_iter().flat_map(|it| [(it, 1), (it, 30), (it, 3000)])
+    {
+        let (mut backed, block) = (Backed::default(), |nth: u64| nth * 997 % BLOCKS * stride);
+        (0..BLOCKS).for_each(|nth| _ = backed.set(block(nth), true));
+        backed.checkpoint_around(|_| ());
+        (0..3).for_each(|nth| _ = backed.set(block(nth), true));
+
+        let asked = backed.map.most_checkpoint_slots(more) as usize;
+        (0..more).for_each(|nth| _ = backed.set(block(BLOCKS - 1 - 2 * nth), nth % 2 == 0));
+        backed.page_slots = 0;
+        let summary_slots = backed.checkpoint_around(|_| ()).encode().len().div_ceil(BLOCK_BYTES);
+        let taken = backed.page_slots + summary_slots * usize::from(Root::repeats_for(summary_slots));
+        assert!(taken <= asked, "{taken} slots were taken of {asked}, for {more} blocks {stride} apart");
+    }
 }

@@ -1,8 +1,9 @@
 use std::time::Duration;
 
-use weir_core::{ExtentNumber, Policy};
+use weir_core::compat::{Added, Gate};
+use weir_core::{ExtentNumber, Policy, slot};
 use weir_wire::admin::MaintainNode;
-use weir_wire::control::{Garbage, Grade, Notification, Opened, Purpose, WriteAdmission};
+use weir_wire::control::{Garbage, Grade, Notification, Open, Opened, Purpose, WriteAdmission};
 
 use super::rig::*;
 use crate::extents::slots;
@@ -56,6 +57,20 @@ fn the_last_reserve_is_granted_to_one_volume_until_its_checkpoint_for_which_clea
     rig.delete(first, cleaned[cleaned.len() - 1..].into());
     assert!(rig.open(second, Purpose::Gc).is_some());
     assert!(rig.open(first, Purpose::Gc).is_none());
+}
+
+#[test]
+fn cleaning_leaves_all_the_room_that_its_gateway_has_asked_for_the_checkpoint() {
+    let (mut rig, [first, _]) = overwritten();
+    let asked_slots = slot::slots_in(rig.cell.space.level(2).gc_bytes, SLOTS) as u32 * 2 / 5;
+    let checkpoint_slots = Added::new(Gate::early(), asked_slots);
+    loop {
+        let call = Open { checkpoint_slots, ..rig.open_call(first, CLEANING) };
+        let Opened::Extent { .. } = rig.cell.open(call).unwrap() else { break };
+        rig.flush();
+    }
+    let for_the_checkpoint = std::iter::from_fn(|| rig.open(first, Purpose::Gc));
+    assert!(for_the_checkpoint.map(|(extent, _)| slots(&extent) + 1).sum::<u32>() >= asked_slots);
 }
 
 #[test]

@@ -520,6 +520,7 @@ impl Rig {
             avoid: vec![],
             lagging: vec![],
             apart_from: Default::default(),
+            checkpoint_slots: Default::default(),
             garbage,
         }
     }

@@ -253,21 +253,20 @@ fn trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cle
 }
 
 /// Fills a cell with blocks at random multiples of `stride_bytes`, and then overwrites them.
-fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
-    const PLACES: u64 = 131_072;
+fn check_takes_overwrites_of_blocks_at(cluster: &Cluster, stride_bytes: u64) {
     const AT_ONCE: usize = 32;
-    let cluster = Cluster::new(1, shape(&[96; 6], 256));
+    let count = cluster.shape.capacities[0] / 768;
     cluster.create_volume("thin", 1, Policy::with_usual_stripe(2).unwrap(), false);
     let grow =
-        GrowVolume { name: "thin".into(), size_bytes: PLACES * stride_bytes, seen: Default::default() };
+        GrowVolume { name: "thin".into(), size_bytes: count * stride_bytes, seen: Default::default() };
     cluster.ask(&grow).unwrap();
-    let (client, mut rng) = (plain_client(&cluster, 0, "thin"), cluster.world.host().rng());
+    let (client, mut rng) = (plain_client(cluster, 0, "thin"), cluster.world.host().rng());
     let are_taken = |places: &[u64]| {
         let writes = places.iter().map(|place| client.write(place * stride_bytes, vec![1; 4096].into()));
         let answers = cluster.world.try_block_on(75 * SECOND, join_all(writes));
         answers.is_some_and(|answers| answers.iter().all(Result::is_ok))
     };
-    let mut places = Vec::from_iter(0..PLACES);
+    let mut places = Vec::from_iter(0..count);
     places.shuffle(&mut rng);
     let written = places.chunks(AT_ONCE).take_while(|places| are_taken(places)).count() * AT_ONCE;
     assert!((places.len() / 4..places.len()).contains(&written), "the cell took {written} blocks");
@@ -279,14 +278,14 @@ fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
 
 #[test]
 fn a_full_cell_takes_overwrites_of_a_volume_that_was_written_at_random() {
-    check_takes_overwrites_of_blocks_at(4096);
+    check_takes_overwrites_of_blocks_at(&Cluster::new(1, shape(&[96; 6], 256)), 4096);
 }
 
 // P20: the cleaner stores the map's pages again and again, and hardly gets to the blocks.
 #[test]
 #[should_panic(expected = "an overwrite was refused or had no answer")]
 fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
-    check_takes_overwrites_of_blocks_at(16 << 20);
+    check_takes_overwrites_of_blocks_at(&Cluster::new(1, shape(&[96; 6], 256)), 16 << 20);
 }
 
 fn assert_trims_are_refused_only_during(fault: impl Fn(&Cluster)) {

@@ -1,0 +1,189 @@
+//! How full the cell is for one number of copies, and where each kind of work must stop.
+//!
+//! ```text
+//!   free bytes
+//!     |  everything
+//!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
+//!     |  overwrites
+//!     +- halfway       nothing else is admitted, unless room that is sure to come back would lift us above this
+//!     |  overwrites
+//!     +- GC reserve    client writes wait
+//!     |  GC and trims
+//!     +- half of it        the last reserve, which `reserve.rs` grants to one volume at a time
+//!     0
+//! ```
+
+use std::time::Duration;
+
+use weir_core::slot::{self, BLOCK_BYTES};
+use weir_host::Instant;
+use weir_placement::{OWN_MAP_BYTES, less_block_maps};
+use weir_wire::control::{Open, WriteAdmission};
+
+/// This is longer than it takes for idle extents to be sealed, and for nodes to confirm it.
+const RESERVE_LOST_AFTER: Duration = Duration::from_secs(2);
+/// A volume may hold this much garbage that is too little to clean or to report.
+const GC_FLOOR_SLOTS: u32 = 16;
+
+/// The state of the cell for one number of copies. Bytes are those of one copy.
+#[derive(Clone, Copy, Debug)]
+pub struct Level {
+    pub free_bytes: u64,
+    /// The part of those that lies on nodes which take new pieces.
+    pub(super) reachable_bytes: u64,
+    /// What the nodes could take if no room were kept for a rebuild, unless too few of them take anything.
+    pub(super) bare_room_bytes: Option<u64>,
+    pub growth_bytes: u64,
+    pub gc_bytes: u64,
+    /// The size of a largest extent.
+    pub(super) extent_bytes: u64,
+    /// The room for the checkpoint of the volume that is [asking](Self::for_opening) for an extent, if it has said.
+    asked_checkpoint_bytes: u64,
+    /// The room that has been promised to the conversions that a change of policy has begun.
+    pub(super) conversion_bytes: u64,
+    /// The room that is kept for [trims of shared blocks](super::shared_trims).
+    pub(super) shared_trim_bytes: u64,
+    /// Whether that is gone, and what is left is needed for overwrites or for other trims.
+    pub(super) is_scarce: bool,
+    /// What the cell could hold above its growth reserve after losing its largest failure domain, and its two largest.
+    pub(super) capacity_after_losses: [u64; 2],
+    pub write_admission: WriteAdmission,
+    /// Since when headroom has been short without getting better, and by how much.
+    pub(super) shortage: Option<(Instant, u64)>,
+    /// Since when only encoding could make room for overwrites, and has made no progress.
+    pub(super) stalled_at: Option<Instant>,
+    /// When there was a fault, if the last reserve has not been whole since.
+    pub(super) fault_at: Option<Instant>,
+    /// Whether new blocks would be admitted if all the room in open extents turned out to be unwritten.
+    pub(super) could_grow: bool,
+    /// Whether they will be admitted once the garbage of snapshots has been freed.
+    pub(super) awaits_squeezing: bool,
+    /// Since when new blocks have been asked for, without the write admission ever allowing them.
+    pub(super) growth_wanted_since: Option<Instant>,
+    /// Whether `could_grow` has held at some time since then. The estimate dips while the extents that a cleaner is
+    /// emptying are not yet garbage.
+    pub(super) growth_was_in_sight: bool,
+}
+
+impl Default for Level {
+    fn default() -> Self {
+        Self {
+            free_bytes: 0,
+            reachable_bytes: 0,
+            bare_room_bytes: None,
+            growth_bytes: 0,
+            gc_bytes: 0,
+            extent_bytes: 0,
+            asked_checkpoint_bytes: 0,
+            conversion_bytes: 0,
+            shared_trim_bytes: 0,
+            is_scarce: false,
+            capacity_after_losses: [0; 2],
+            write_admission: WriteAdmission::Paused,
+            shortage: None,
+            stalled_at: None,
+            fault_at: None,
+            could_grow: false,
+            awaits_squeezing: false,
+            growth_wanted_since: None,
+            growth_was_in_sight: false,
+        }
+    }
+}
+
+impl Level {
+    pub(super) fn note_fault(&mut self, now: Instant) {
+        self.fault_at.get_or_insert(now);
+    }
+
+    /// Returns the last reserve. In a small cell it takes more than half to clean a largest extent.
+    pub fn last_bytes(&self) -> u64 {
+        (self.extent_bytes + self.checkpoint_bytes()).clamp(self.gc_bytes / 2, self.gc_bytes)
+    }
+
+    /// Returns the level as it is for one opening, which gets an extent only if the room for its checkpoint is left too.
+    /// A gateway asks for the worst case, and that must not keep all cleaning out of the last reserve.
+    pub(super) fn for_opening(self, open: &Open) -> Self {
+        // A checkpoint may take two extents, and each piece takes a page besides its slots.
+        let asked_bytes =
+            open.checkpoint_slots.get().map_or(0, |&slots| slot::bytes_of(slots.saturating_add(2)));
+        Self { asked_checkpoint_bytes: asked_bytes.min(self.gc_bytes / 2), ..self }
+    }
+
+    /// Returns the part of the last reserve that is kept for the checkpoint, without which nothing is ever freed. It is
+    /// never less than a share of the reserve, for other volumes and for gateways that do not say what they need.
+    pub(super) fn checkpoint_bytes(&self) -> u64 {
+        (self.gc_bytes / 8 + OWN_MAP_BYTES).min(self.gc_bytes / 4).max(self.asked_checkpoint_bytes)
+    }
+
+    /// Returns the same for a cell whose headroom is broken.
+    pub(super) fn bare_checkpoint_bytes(&self) -> u64 {
+        (self.extent_bytes / 4).max(self.asked_checkpoint_bytes.min(self.extent_bytes * 3 / 4))
+    }
+
+    pub(super) fn can_clean(&self, live_slots: u32) -> bool {
+        self.free_bytes >= slot::piece_bytes(live_slots) + self.checkpoint_bytes()
+    }
+
+    /// Whether a fault has taken the last reserve, and what was under way has not brought it back.
+    pub(super) fn has_lost_its_reserve(&self, now: Instant) -> bool {
+        self.fault_at.is_some_and(|at| now - at >= RESERVE_LOST_AFTER)
+    }
+
+    pub(super) fn is_open(&self) -> bool {
+        self.write_admission == WriteAdmission::Everything
+    }
+
+    pub(super) fn may_grow_soon(&self) -> bool {
+        self.write_admission == WriteAdmission::Everything || self.awaits_squeezing
+    }
+
+    pub(super) fn has_stalled_for(&self, time: Duration, now: Instant) -> bool {
+        self.stalled_at.is_some_and(|at| now - at >= time)
+    }
+
+    /// Whether nothing that is under way or could be done is sure to make room for overwrites.
+    pub(super) fn is_short(&self) -> bool {
+        self.shortage.is_some()
+    }
+
+    pub(super) fn writable_bytes(&self, volumes: usize, extent_slots: u32) -> u64 {
+        let gc_floor_bytes = (volumes as u64 * slot::bytes_of(GC_FLOOR_SLOTS)).min(self.growth_bytes / 8);
+        let slots = slot::slots_in(
+            self.reachable_bytes
+                .saturating_sub(self.growth_bytes + gc_floor_bytes)
+                .saturating_sub(self.shared_trim_bytes),
+            extent_slots,
+        );
+        if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
+    }
+
+    /// Returns the free bytes that new data must leave.
+    pub(super) fn new_data_floor_bytes(&self) -> u64 {
+        (self.growth_bytes + self.conversion_bytes).saturating_add(self.shared_trim_bytes)
+    }
+
+    /// Returns the free bytes that conversions, snapshots and clones must leave to overwrites. New data
+    /// may have gone somewhat below its own floor, since it is admitted a whole extent at a time, so this lies lower.
+    pub(super) fn overwrite_floor_bytes(&self) -> u64 {
+        self.gc_bytes.midpoint(self.growth_bytes)
+    }
+
+    /// Returns the free bytes that trims of shared blocks must leave. They need room below where new data may have stopped.
+    pub(super) fn shared_trim_floor_bytes(&self) -> u64 {
+        self.gc_bytes.midpoint(self.overwrite_floor_bytes())
+    }
+
+    pub(super) fn tight_bytes(&self) -> u64 {
+        (self.growth_bytes + self.growth_bytes / 2).saturating_add(self.shared_trim_bytes)
+    }
+
+    /// Whether new blocks are about to be refused, so that all that can be encoded should be.
+    pub fn is_tight(&self) -> bool {
+        self.free_bytes < self.tight_bytes()
+    }
+
+    pub(super) fn is_under_pressure(&self) -> bool {
+        self.free_bytes <= self.gc_bytes + (self.growth_bytes - self.gc_bytes) / 8
+    }
+}

@@ -1,0 +1,56 @@
+//! The free space that status reports.
+
+use weir_core::slot::{self, BLOCK_BYTES};
+use weir_core::{NodeId, Policy, Scheme, Stripe};
+use weir_placement::{less_block_maps, less_copied_leaves};
+
+use super::{Backlog, SpaceAccounts};
+use crate::ownership::Volumes;
+
+impl SpaceAccounts {
+    /// Returns how many bytes of new user data will be accepted, even if the `suspects` are lost.
+    pub fn writable_bytes(
+        &self,
+        backlog: Backlog,
+        volumes: &Volumes,
+        copies: u8,
+        suspects: &[NodeId],
+    ) -> u64 {
+        let shared_bytes = volumes.inherited_bytes();
+        let converting_bytes = backlog.conversion_bytes / u64::from(copies);
+        let writable = |copies: u8| {
+            let mut level = *self.level(copies);
+            if !suspects.is_empty() {
+                let left_bytes = self.map.free_bytes_without(suspects, Scheme::Copies(copies));
+                level.reachable_bytes = level.reachable_bytes.min(left_bytes);
+            }
+            let bytes = level.writable_bytes(volumes.heads(), self.settings.max_extent_slots);
+            less_copied_leaves(bytes, shared_bytes).saturating_sub(converting_bytes)
+        };
+        let level = self.level(copies);
+        let Some(wider) = self.wider_level(volumes, copies) else { return writable(copies) };
+        // While the same raw bytes set both levels, three for two, they fall in step. Otherwise all that is sure
+        // is that a new extent lowers the wider level by no more than its two pieces.
+        let are_in_step = level.free_bytes / 16 * 10 <= wider.free_bytes;
+        writable(copies).min(writable(copies + 1) / 2 * if are_in_step { 3 } else { 1 })
+    }
+
+    /// An estimate of the new user data that will fit, if it and all that is stored already is striped as it goes cold.
+    /// It is for the most compact stripe that a volume with these copies has, or else for the usual one.
+    pub fn writable_once_striped_bytes(&self, backlog: Backlog, volumes: &Volumes, copies: u8) -> u64 {
+        let in_use = volumes.policies().filter(|policy| policy.copies() == copies).filter_map(Policy::stripe);
+        let usual = || Policy::with_usual_stripe(copies).ok()?.stripe();
+        let stripe = in_use.min_by_key(|stripe| 1000 * stripe.width() / stripe.data()).or_else(usual);
+        let (level, promised_bytes) =
+            (self.level(copies), self.writable_bytes(backlog, volumes, copies, &[]));
+        let is_useful = |&stripe: &Stripe| self.map.stripe_gain(stripe, copies).is_ok() && !level.is_short();
+        let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
+        // New data arrives as copies, so it is their reserve that stays free.
+        let kept_bytes = level.growth_bytes * u64::from(copies) + backlog.conversion_bytes;
+        let gained_bytes = backlog.encoding_gain_bytes as f64 - kept_bytes as f64;
+        let room_bytes = self.map.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
+        let piece_slots = scheme.piece_slots(self.settings.max_extent_slots);
+        let block_bytes = slot::slots_in(room_bytes as u64, piece_slots) * BLOCK_BYTES as u64;
+        less_block_maps(block_bytes).max(promised_bytes)
+    }
+}
