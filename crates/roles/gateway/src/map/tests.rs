@@ -99,7 +99,7 @@ proptest! {
                 model.extend(during.iter().map(|&(block, mapped)| (block, backed.set(block, mapped))));
                 backed.forget();
             });
-            let mut reopened = Backed { map: BlockMap::new(summary), blocks: backed.blocks.clone(), appended: 1 << 20 };
+            let mut reopened = Backed { map: BlockMap::new(summary), blocks: backed.blocks.clone(), appended: 1 << 20, page_slots: 0 };
             for (&block, &location) in &expected {
                 prop_assert_eq!(reopened.locate(block), location);
                 reopened.set(block, false);

@@ -253,39 +253,41 @@ fn trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cle
 }
 
 /// Fills a cell with blocks at random multiples of `stride_bytes`, and then overwrites them.
-fn check_takes_overwrites_of_blocks_at(cluster: &Cluster, stride_bytes: u64) {
+fn check_takes_overwrites_of_blocks_at(stride_bytes: u64) {
+    const PLACES: u64 = 131_072;
     const AT_ONCE: usize = 32;
-    let count = cluster.shape.capacities[0] / 768;
+    let cluster = Cluster::new(1, shape(&[96; 6], 256));
     cluster.create_volume("thin", 1, Policy::with_usual_stripe(2).unwrap(), false);
     let grow =
-        GrowVolume { name: "thin".into(), size_bytes: count * stride_bytes, seen: Default::default() };
+        GrowVolume { name: "thin".into(), size_bytes: PLACES * stride_bytes, seen: Default::default() };
     cluster.ask(&grow).unwrap();
-    let (client, mut rng) = (plain_client(cluster, 0, "thin"), cluster.world.host().rng());
-    let are_taken = |places: &[u64]| {
+    let (client, mut rng) = (plain_client(&cluster, 0, "thin"), cluster.world.host().rng());
+    let are_taken = |places: &[u64], within| {
         let writes = places.iter().map(|place| client.write(place * stride_bytes, vec![1; 4096].into()));
-        let answers = cluster.world.try_block_on(75 * SECOND, join_all(writes));
+        let answers = cluster.world.try_block_on(within, join_all(writes));
         answers.is_some_and(|answers| answers.iter().all(Result::is_ok))
     };
-    let mut places = Vec::from_iter(0..count);
+    let mut places = Vec::from_iter(0..PLACES);
     places.shuffle(&mut rng);
-    let written = places.chunks(AT_ONCE).take_while(|places| are_taken(places)).count() * AT_ONCE;
+    let written =
+        places.chunks(AT_ONCE).take_while(|places| are_taken(places, 75 * SECOND)).count() * AT_ONCE;
     assert!((places.len() / 4..places.len()).contains(&written), "the cell took {written} blocks");
     for _ in 0..60 {
         let chosen = Vec::from_iter(places[..written].choose_multiple(&mut rng, AT_ONCE).copied());
-        assert!(are_taken(&chosen), "an overwrite was refused or had no answer");
+        assert!(are_taken(&chosen, 15 * SECOND), "an overwrite was refused or had no answer");
     }
 }
 
 #[test]
 fn a_full_cell_takes_overwrites_of_a_volume_that_was_written_at_random() {
-    check_takes_overwrites_of_blocks_at(&Cluster::new(1, shape(&[96; 6], 256)), 4096);
+    check_takes_overwrites_of_blocks_at(4096);
 }
 
 // P20: the cleaner stores the map's pages again and again, and hardly gets to the blocks.
 #[test]
 #[should_panic(expected = "an overwrite was refused or had no answer")]
 fn a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf() {
-    check_takes_overwrites_of_blocks_at(&Cluster::new(1, shape(&[96; 6], 256)), 16 << 20);
+    check_takes_overwrites_of_blocks_at(16 << 20);
 }
 
 fn assert_trims_are_refused_only_during(fault: impl Fn(&Cluster)) {
@@ -658,16 +660,31 @@ fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss() {
     check_takes_trims(&cluster, &clones, 7);
 }
 
-// P20: the loss leaves the headroom whole, and beside it only what overwrites need.
+/// The loss leaves the headroom whole, and beside it only what overwrites need. A trim of a shared block frees nothing.
 #[test]
-#[should_panic(expected = "a trim was refused")]
-fn a_full_cell_takes_trims_of_shared_blocks_after_a_loss_that_leaves_it_little_but_its_headroom() {
+fn trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has_taken_their_room() {
     let cluster = Cluster::new(1, shape(&[6, 32, 32, 32, 32, 32], 32));
     let clones = clone_many(&cluster, &scattered_snapshot(&cluster), 3);
-    fill_with_another_volume(&cluster);
+    let neighbour = fill_with_another_volume(&cluster);
     cluster.destroy(0);
     cluster.world.run_for(60 * SECOND);
-    check_takes_trims(&cluster, &clones, 1);
+    let refusal_in = |clone: &String| {
+        let client = plain_client(&cluster, 0, clone);
+        let trim = |block: u32| outcome_of(&cluster, client.trim(u64::from(block) * 4096, 4096));
+        (0..TEMPLATE_BLOCKS).map(trim).find(|answer| *answer != Some(Ok(())))
+    };
+    let refusal = clones.iter().find_map(refusal_in);
+    assert!(
+        matches!(refusal, Some(Some(Err(ClientError::Failed { errno: Errno::NoSpace, .. })))),
+        "{refusal:?}"
+    );
+
+    neighbour.write(0..16);
+    neighbour.trim(16..4000);
+    neighbour.verify(0..4100);
+    cluster.check_headroom();
+    cluster.world.run_for(60 * SECOND);
+    check_takes_trims(&cluster, &clones, 7);
 }
 
 #[test]
