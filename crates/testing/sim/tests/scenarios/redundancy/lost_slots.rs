@@ -16,8 +16,12 @@ use crate::{SECOND, copies, give_up};
 const BLOCKS: u64 = 48;
 pub const NONE: [u64; 0] = [];
 
+pub fn shape(checks_jobs: bool) -> Shape {
+    Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(10) }
+}
+
 pub fn cell(checks_jobs: bool) -> Cluster {
-    Cluster::new(1, Shape { checks_jobs, encode_after: 3 * SECOND, ..Shape::roomy(10) })
+    Cluster::new(1, shape(checks_jobs))
 }
 
 /// Runs the test with each policy, both with credentials and without.
@@ -302,15 +306,17 @@ fn a_clone_is_flattened_with_a_block_that_is_lost_for_good_and_the_block_counts_
     assert_eq!(changed.unwrap(), [7 * 4096..8 * 4096, 20 * 4096..21 * 4096]);
 }
 
-/// A salvage reads the slot from only one copy, so each node forges in turn.
+/// A salvage reads the slot from only one copy, so each node forges in turn. Which copy is read is a matter of chance.
 #[test]
 fn a_mark_that_one_node_has_forged_loses_no_block() {
-    assert!([0, 1, 2].map(check_forged_mark_loses_no_block).contains(&true), "no forgery has been read");
+    let runs =
+        (1..=4).flat_map(|seed| [0, 1, 2].map(|forger| check_forged_mark_loses_no_block(seed, forger)));
+    assert!(Vec::from_iter(runs).contains(&true), "no forgery has been read");
 }
 
 /// Returns whether the forgery has been noticed.
-fn check_forged_mark_loses_no_block(forger: usize) -> bool {
-    let cluster = cell(true);
+fn check_forged_mark_loses_no_block(seed: u64, forger: usize) -> bool {
+    let cluster = Cluster::new(seed, shape(true));
     let disk = settled(&cluster, copies(3));
     let nodes = cluster.first_extent_nodes();
     let mark = [&[0; 4096][..], &weir_core::slot::LOST].concat();

@@ -6,7 +6,7 @@ use weir_core::slot::SLOT_BYTES;
 use weir_sim::Machine::{Gateway, Node};
 use weir_sim::{Cluster, Ledger};
 
-use super::lost_slots::{NONE, cell, spare_bytes, until_whole, warns_of_loss};
+use super::lost_slots::{NONE, cell, shape, spare_bytes, until_whole, warns_of_loss};
 use crate::{SECOND, copies};
 
 const BLOCKS: u64 = 48;
@@ -112,4 +112,37 @@ fn a_squeezed_extent_is_read_and_repaired_whole_if_either_end_has_lost_the_bitma
         cluster.restart(Gateway(0));
         assert_eq!(disk.lost(), NONE);
     }
+}
+
+/// Returns a snapshot of two blocks, whose extent was squeezed before the upgrade.
+fn squeezed_by_version_9(cluster: &Cluster) -> Ledger<'_> {
+    let mut disk = written(cluster);
+    disk.trim(2..BLOCKS);
+    let snapshot = disk.copied_as(&cluster.snapshot(&disk.handle(copies(2)), "sparse").name);
+    cluster.wait_until("a squeeze", || cluster.status().counters.extents_squeezed > 0);
+    cluster.finish_upgrade();
+    cluster.close_volumes();
+    snapshot
+}
+
+#[test]
+fn what_version_9_has_squeezed_is_salvaged_without_a_twin() {
+    let cluster = Cluster::before_upgrade(1, shape(true));
+    let (snapshot, nodes) = (squeezed_by_version_9(&cluster), cluster.first_extent_nodes());
+    cluster.world.run_for(30 * SECOND);
+    snapshot.rot(nodes[0], 1);
+    cluster.process(Node(nodes[1])).crash();
+    until_whole(&cluster);
+    assert_eq!(snapshot.unreadable(), [1]);
+}
+
+// P65: nothing gives an older snapshot a second summary, or an older extent a twin.
+#[test]
+#[should_panic(expected = "the extent is not repaired")]
+fn a_lost_bitmap_of_version_9_does_not_stop_the_repair_of_its_extent() {
+    let cluster = Cluster::before_upgrade(1, shape(false));
+    squeezed_by_version_9(&cluster);
+    lose_slots_tagged(&cluster, &BITMAP_TAG, 0..1);
+    cluster.world.run_for(100 * SECOND);
+    assert_eq!(cluster.status().degraded_bytes, 0, "the extent is not repaired");
 }
