@@ -126,10 +126,11 @@ impl Accounting {
         let (policy, space) = (self.ownership.limits.policy(), self.ownership.cell.space());
         let becomes_copies =
             !is_replicated && space.useless_stripes.get().is_some_and(|it| it.contains(policy));
-        // The room between a checkpoint's pages looks dead, and cleaning would only write it again.
+        // The room between a checkpoint's pages looks dead, and cleaning would only write it again. So it would the
+        // summaries, of which a round stores two if its pages have filled the map's cache.
+        let page_slots = entry.record_slots().saturating_sub(2 * self.summary.get().0);
         let is_as_written = self.last_before_rest.get().is_some_and(|last| entry.number > last)
-            && live_bytes as f64
-                > LEAST_SHARE_OF_PAGES * f64::from(entry.record_slots()) * BLOCK_BYTES as f64;
+            && live_bytes as f64 > LEAST_SHARE_OF_PAGES * f64::from(page_slots) * BLOCK_BYTES as f64;
         Candidate {
             number: entry.number,
             slots: entry.record_slots(),
