@@ -32,6 +32,7 @@ fuzz_target!(|steps: Vec<Step>| {
         read_cache_bytes: 64 << 10,
         name: "g".into(),
         nbd: vec![NBD.into()],
+        nvme: None,
         listen: PEERS.into(),
         advertise: PEERS.into(),
         cluster: weir_gateway::Cluster::Controllers(vec![CONTROLLER.into()]),

@@ -4,6 +4,7 @@ use std::net::SocketAddr;
 use std::ops::RangeInclusive;
 use std::str::FromStr;
 
+use ipnet::IpNet;
 use weir_core::Labels;
 use weir_wire::control::Succession;
 
@@ -12,6 +13,7 @@ pub struct Config {
     pub name: String,
     /// The TCP addresses and Unix socket paths for clients.
     pub nbd: Vec<String>,
+    pub nvme: Option<NvmeConfig>,
     /// The address on which to listen for other gateways.
     pub listen: String,
     pub advertise: String,
@@ -25,12 +27,26 @@ pub struct Config {
     pub succession: Succession,
 }
 
+/// NVMe/TCP has no credentials, so it is served only to the hosts of `networks`.
+#[derive(Clone, Debug)]
+pub struct NvmeConfig {
+    pub listen: String,
+    pub networks: Vec<IpNet>,
+}
+
 impl Config {
-    /// Returns the address that the URIs of attachments name: the first for TCP, or else a Unix socket. A gateway
-    /// that listens on all interfaces is reached under the name that it advertises.
+    /// Returns the address that the URIs of attachments name: the first for TCP, or else a Unix socket.
     pub(crate) fn client_address(&self) -> String {
         let tcp = self.nbd.iter().find(|address| !address.contains('/'));
-        let address = tcp.or(self.nbd.first()).cloned().unwrap_or_default();
+        self.as_reached(tcp.or(self.nbd.first()).cloned().unwrap_or_default())
+    }
+
+    pub(crate) fn portal(&self) -> Option<String> {
+        self.nvme.as_ref().map(|nvme| self.as_reached(nvme.listen.clone()))
+    }
+
+    /// A gateway that listens on all interfaces is reached under the name that it advertises.
+    fn as_reached(&self, address: String) -> String {
         match (address.parse::<SocketAddr>(), self.advertise.rsplit_once(':')) {
             (Ok(any), Some((host, _))) if any.ip().is_unspecified() => format!("{host}:{}", any.port()),
             _ => address,

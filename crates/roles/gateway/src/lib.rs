@@ -1,4 +1,4 @@
-//! The gateway: it speaks NBD, and owns the volumes that are written through it. It keeps nothing durable.
+//! The gateway: it speaks NBD and NVMe/TCP, and owns the volumes that are written through it. It keeps nothing durable.
 //!
 //! The main thread carries out clients' handshakes and keeps the leases. Volumes are served by further threads, the
 //! shards, and each client's connection is handed to the shard that has its volume.
@@ -59,7 +59,7 @@ use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
-pub use config::{BadThreads, Cluster, Config, Threads};
+pub use config::{BadThreads, Cluster, Config, NvmeConfig, Threads};
 pub use extents::Location;
 use futures::future::join_all;
 pub use log::{Record, checkpointed_slots};
@@ -72,6 +72,7 @@ use weir_wire::status::Counters;
 use crate::discovery::CellLocator;
 use crate::dispatch::Dispatcher;
 use crate::front::Front;
+use crate::front::nvme::Nvme;
 
 /// How long a gateway that is told to stop spends on handing its volumes back.
 const SHUTDOWN_GRACE: Duration = Duration::from_millis(1800);
@@ -111,11 +112,13 @@ pub async fn run_monitored(
     };
     let peers = listen(&config.listen)?;
     let clients = config.nbd.iter().map(listen).collect::<Result<Vec<_>, _>>()?;
+    let hosts = config.nvme.as_ref().map(|nvme| listen(&nvme.listen)).transpose()?;
 
     let config = Arc::new(config);
     let dispatcher = Dispatcher::start(&host, config.clone()).map_err(StartError::Thread)?;
     let locator = Rc::new(CellLocator::new(&host, config, dispatcher.clone()));
     let front = Rc::new(Front::new(&host, locator.clone()));
+    let nvme = locator.config.nvme.clone().map(|config| Nvme::new(&front, config));
     let monitored = locator.clone();
     monitor.attach(move || health_report(&monitored));
     let called = dispatcher.clone();
@@ -131,6 +134,7 @@ pub async fn run_monitored(
     let accepting: Vec<_> = clients
         .into_iter()
         .map(|listener| host.spawn_scoped(front::nbd::serve(front.clone(), listener)))
+        .chain(nvme.clone().zip(hosts).map(|(nvme, listener)| host.spawn_scoped(nvme.serve(listener))))
         .collect();
     shutdown.await;
 
@@ -138,6 +142,7 @@ pub async fn run_monitored(
     let leave = async {
         dispatcher.prepare_to_leave().await;
         drop(accepting);
+        nvme.iter().for_each(|nvme| nvme.announce_leaving());
         host.sleep(SOCKETS_TAKEN_WITHIN).await;
         tracing::info!("disconnecting clients, and handing volumes back");
         dispatcher.leave().await;

@@ -81,13 +81,9 @@ impl Lane {
         let (mut offset, end) = (self.start_byte, self.offset_of(self.blocks));
         while offset < end {
             let bytes = (end - offset).min(SWEEP_BYTES) as u32;
-            let spans = match self.route.send(|client| client.status(offset, bytes)).await {
-                Err(ClientError::Failed { .. }) => return Ok(false),
-                answer => answer?,
-            };
-            match spans.first() {
-                Some(span) if !span.allocated && span.bytes > 0 => offset += u64::from(span.bytes),
-                _ => return Ok(false),
+            match self.route.send(async |client| client.blank_bytes(offset, bytes).await).await {
+                Ok(0) | Err(ClientError::Failed { .. }) => return Ok(false),
+                blank => offset += u64::from(blank?),
             }
         }
         Ok(true)
@@ -98,7 +94,7 @@ impl Lane {
         let end = self.offset_of(self.blocks);
         for offset in (self.start_byte..end).step_by(SWEEP_BYTES as usize) {
             let bytes = (end - offset).min(SWEEP_BYTES) as u32;
-            self.route.send(|client| client.zero(offset, bytes, false)).await?;
+            self.route.send(async |client| client.clear(offset, bytes).await).await?;
         }
         Ok(())
     }
@@ -119,7 +115,7 @@ impl Lane {
             self.pattern.fill(data, write.block as u64, write.version);
         }
         let data = Bytes::from(data);
-        let answer = self.route.send(|client| client.write(offset, data.clone())).await;
+        let answer = self.route.send(async |client| client.write(offset, &data).await).await;
         let mut history = self.history.borrow_mut();
         writes.into_iter().for_each(|write| history.end_write(write, answer.is_ok()));
         answer
@@ -129,7 +125,7 @@ impl Lane {
         let (offset, bytes) = (self.offset_of(blocks.start), (blocks.len() * BLOCK_BYTES) as u32);
         let oldest: Vec<_> =
             blocks.clone().map(|block| self.history.borrow().oldest_readable(block)).collect();
-        let data = self.route.send(|client| client.read(offset, bytes)).await?;
+        let data = self.route.send(async |client| client.read(offset, bytes).await).await?;
         let checks = blocks.zip(oldest).zip(data.chunks(BLOCK_BYTES));
         Ok(checks.filter_map(|((block, oldest), data)| self.describe_mismatch(block, oldest, data)).collect())
     }

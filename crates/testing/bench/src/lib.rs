@@ -1,9 +1,10 @@
-//! Load over NBD, with every read checked against the writes that were acknowledged.
+//! Load over NBD or NVMe/TCP, with every read checked against the writes that were acknowledged.
 //!
 //! The load is divided into **lanes**. A lane is one connection and a range of one volume that no other lane
 //! touches, so it keeps the history of its blocks alone, and threads share nothing but counters.
 
 mod args;
+mod client;
 mod history;
 mod lane;
 mod pattern;
@@ -27,7 +28,9 @@ use crate::report::Tally;
 
 #[derive(Debug, thiserror::Error)]
 pub enum BenchError {
-    #[error("'{0}' is not a volume's name, nbd://HOST[:PORT]/NAME or nbd+unix:///NAME?socket=PATH")]
+    #[error(
+        "'{0}' is not a volume's name, nbd://HOST[:PORT]/NAME, nbd+unix:///NAME?socket=PATH or nvme://HOST[:PORT]/NQN"
+    )]
     BadTarget(String),
     #[error("{0} is listed twice: for more connections to one volume, use --connections")]
     Repeated(String),

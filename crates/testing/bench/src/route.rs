@@ -6,9 +6,10 @@ use std::time::Duration;
 
 use tokio::sync::Mutex;
 use weir_host::Host;
-use weir_nbd::{Client, ClientError, ExportInfo};
+use weir_nbd::{ClientError, ExportInfo};
 
 use crate::Args;
+use crate::client::Client;
 use crate::target::Target;
 
 const PAUSE_BETWEEN_ATTEMPTS: Duration = Duration::from_millis(50);
@@ -25,15 +26,20 @@ pub struct Route {
 struct Connector {
     host: Host,
     target: Target,
+    depth: usize,
     timeout: Duration,
     attempts: Cell<usize>,
 }
 
 impl Connector {
     async fn connect_next(&self) -> Result<Client, ClientError> {
-        let Target { addresses, export, .. } = &self.target;
+        let addresses = &self.target.addresses;
         let address = &addresses[self.attempts.replace(self.attempts.get() + 1) % addresses.len()];
-        match self.host.timeout(self.timeout, Client::connect(&self.host, address, export)).await {
+        match self
+            .host
+            .timeout(self.timeout, Client::connect(&self.host, address, &self.target, self.depth))
+            .await
+        {
             Ok(Err(ClientError::Disconnected(why))) => {
                 Err(ClientError::Disconnected(format!("{address}: {why}")))
             }
@@ -49,6 +55,7 @@ impl Route {
         let connector = Connector {
             host: host.clone(),
             target: target.clone(),
+            depth: args.depth(),
             timeout: args.timeout,
             attempts: Cell::new(0),
         };
@@ -76,10 +83,10 @@ impl Route {
     }
 
     /// Sends a request until some server answers it, as QEMU does.
-    pub async fn send<T, F>(&self, request: impl Fn(&Client) -> F) -> Result<T, ClientError>
-    where
-        F: Future<Output = Result<T, ClientError>>,
-    {
+    pub async fn send<T>(
+        &self,
+        request: impl AsyncFn(&Client) -> Result<T, ClientError>,
+    ) -> Result<T, ClientError> {
         let Connector { host, timeout, .. } = &self.connector;
         let deadline = host.now() + self.give_up_after;
         loop {

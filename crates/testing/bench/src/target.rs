@@ -4,15 +4,23 @@ use std::collections::BTreeSet;
 
 use crate::{Args, BenchError};
 
-const DEFAULT_PORT: u16 = 10809;
+const NBD_PORT: u16 = 10809;
+const NVME_PORT: u16 = 4420;
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub struct Target {
     /// The volume as the user wrote it.
     pub label: String,
+    /// With NVMe, this is the subsystem's name.
     pub export: String,
     /// The addresses, in the order in which to try them. There is at least one.
     pub addresses: Vec<String>,
+}
+
+impl Target {
+    pub fn is_nvme(&self) -> bool {
+        self.label.starts_with("nvme://")
+    }
 }
 
 pub fn resolve(args: &Args, gateways: &[String]) -> Result<Vec<Target>, BenchError> {
@@ -45,9 +53,10 @@ fn parse_uri(uri: &str) -> Option<(String, &str)> {
     let (rest, query) = rest.split_once('?').unwrap_or((rest, ""));
     let (host, export) = rest.split_once('/').unwrap_or((rest, ""));
     let address = match scheme {
-        "nbd" | "nbds" if host.is_empty() || !query.is_empty() => return None,
-        "nbd" | "nbds" if host.contains(':') && !host.ends_with(']') => host.into(),
-        "nbd" | "nbds" => format!("{host}:{DEFAULT_PORT}"),
+        "nbd" | "nbds" | "nvme" if host.is_empty() || !query.is_empty() => return None,
+        "nbd" | "nbds" | "nvme" if host.contains(':') && !host.ends_with(']') => host.into(),
+        "nbd" | "nbds" => format!("{host}:{NBD_PORT}"),
+        "nvme" => format!("{host}:{NVME_PORT}"),
         "nbd+unix" | "nbds+unix" if host.is_empty() => match query.strip_prefix("socket=")? {
             // A slash is what marks an address as a path.
             path if path.contains('/') => path.into(),
@@ -67,6 +76,7 @@ mod tests {
         for (uri, address, export) in [
             ("nbd://gateway:7000/vm", "gateway:7000", "vm"),
             ("nbd://gateway/vm", "gateway:10809", "vm"),
+            ("nvme://gateway/nqn.2027-01.weir:1f", "gateway:4420", "nqn.2027-01.weir:1f"),
             ("nbd://[::1]", "[::1]:10809", ""),
             ("nbd+unix:///vm?socket=/run/weir.sock", "/run/weir.sock", "vm"),
             ("nbd+unix://?socket=here", "./here", ""),

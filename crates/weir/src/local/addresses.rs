@@ -12,6 +12,7 @@ use anyhow::{Context, Result};
 
 /// These run from NBD's own port to the start of Linux's ephemeral range.
 const NBD_PORTS: Range<u16> = 10809..20000;
+const NVME_PORTS: Range<u16> = 4420..10809;
 const INTERNAL_PORTS: Range<u16> = 20000..32768;
 
 /// Picks a random loopback address. It is never the broadcast address, nor in 127.0.0.0/16, where the machine's own
@@ -36,6 +37,10 @@ impl Allocator {
     pub fn internal(&mut self) -> Result<SocketAddr> {
         let ports = self.internal_ports.by_ref().map(|port| (self.ip, port).into());
         take_first_free(&mut self.taken, ports)
+    }
+
+    pub fn nvme(&mut self) -> Result<SocketAddr> {
+        take_first_free(&mut self.taken, NVME_PORTS.map(|port| (self.ip, port).into()))
     }
 
     pub fn nbd(&mut self, preferred: Option<SocketAddr>) -> Result<SocketAddr> {

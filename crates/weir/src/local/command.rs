@@ -102,6 +102,8 @@ impl Line {
         self.joining(gateway.labels(), member, manifest);
         self.flags("nbd", manifest.nbd(member).map(|address| address.to_string()));
         self.flags("nbd", manifest.nbd_socket(member));
+        self.flags("nvme", manifest.nvme(member).map(|address| address.to_string()));
+        self.flags("nvme-from", manifest.nvme(member).map(|_| "127.0.0.0/8"));
         self.flag("lock-file", manifest.root().join(format!("run/{member}.lock")));
         self.flags("threads", manifest.spec.gateway_threads.as_ref());
     }

@@ -42,11 +42,14 @@ pub(super) struct Addresses {
     /// Where it serves health, metrics and the dashboard. etcd serves its own on `listen`.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub http: Option<SocketAddr>,
+    /// Where a gateway serves NVMe/TCP, if that has ever been turned on.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    nvme: Option<SocketAddr>,
 }
 
 impl Addresses {
     pub fn all(self) -> impl Iterator<Item = SocketAddr> {
-        std::iter::once(self.listen).chain(self.second).chain(self.http)
+        std::iter::once(self.listen).chain(self.second).chain(self.http).chain(self.nvme)
     }
 }
 
@@ -110,7 +113,12 @@ impl Manifest {
             };
             let http =
                 (!matches!(member.role, Role::Etcd | Role::Api)).then(|| allocator.internal()).transpose()?;
-            self.addresses.insert(member.to_string(), Addresses { listen, second, http });
+            self.addresses.insert(member.to_string(), Addresses { listen, second, http, nvme: None });
+        }
+        for gateway in self.spec.members_of(Role::Gateway).filter(|_| self.spec.nvme) {
+            if let Some(Addresses { nvme: unset @ None, .. }) = self.addresses.get_mut(&gateway.to_string()) {
+                *unset = Some(allocator.nvme()?);
+            }
         }
         files::replace(&self.root.join(FILE), &serde_json::to_vec_pretty(&self)?)?;
         Ok(self)
@@ -193,6 +201,10 @@ impl Manifest {
 
     pub(super) fn nbd(&self, member: Member) -> Option<SocketAddr> {
         self.addresses(member).second.filter(|_| member.role == Role::Gateway)
+    }
+
+    pub(super) fn nvme(&self, member: Member) -> Option<SocketAddr> {
+        self.addresses(member).nvme.filter(|_| self.spec.nvme)
     }
 
     /// Returns a gateway's Unix socket. It has none if the cluster's directory makes the path too long.

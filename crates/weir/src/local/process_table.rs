@@ -41,6 +41,8 @@ pub struct Entry<'a> {
     #[serde(skip_serializing_if = "Option::is_none")]
     nbd_socket: Option<PathBuf>,
     #[serde(skip_serializing_if = "Option::is_none")]
+    nvme: Option<SocketAddr>,
+    #[serde(skip_serializing_if = "Option::is_none")]
     http: Option<SocketAddr>,
     log: PathBuf,
 }
@@ -92,6 +94,7 @@ impl ProcessTable {
             address: manifest.addresses(member).listen,
             dir: manifest.directory(member),
             nbd: manifest.nbd(member),
+            nvme: manifest.nvme(member),
             nbd_socket: manifest.nbd_socket(member),
             http: manifest.addresses(member).http,
             log: manifest.log(member),

@@ -50,6 +50,10 @@ pub struct Spec {
     /// How many servers of the HTTP API there are. They need `tls`.
     #[serde(skip_serializing_if = "is_zero")]
     api_servers: u8,
+    // It gains what `weir gateway --nvme` does, for hosts on this machine. It is off because any local user who learns an
+    // attachment's name can then use it, even with TLS. Turn it on to try NVMe. See journal/nvme.md.
+    #[serde(skip_serializing_if = "std::ops::Not::not")]
+    pub nvme: bool,
     nodes: Vec<NodeGroup>,
 }
 
@@ -71,6 +75,7 @@ impl Default for Spec {
             throttle: true,
             tls: false,
             api_servers: 0,
+            nvme: false,
             nodes: Vec::new(),
         }
     }

@@ -3,10 +3,11 @@
 
 use std::path::PathBuf;
 
-use anyhow::Result;
+use anyhow::{Result, ensure};
+use ipnet::IpNet;
 use weir_core::Role;
 use weir_core::size::Size;
-use weir_gateway::{Cluster, Config, Threads};
+use weir_gateway::{Cluster, Config, NvmeConfig, Threads};
 use weir_host::Host;
 use weir_observe::Dashboard;
 use weir_wire::control::Succession;
@@ -33,6 +34,15 @@ pub struct Gateway {
     /// Where to serve NBD: over TCP, or on a Unix socket if it has a slash in it. May be repeated
     #[arg(long, default_value = "127.0.0.1:10809", value_name = "HOST:PORT|PATH", value_parser = address::to_listen_on)]
     nbd: Vec<String>,
+    // It lets OpenStack and Proxmox attach volumes, with several paths. It is off because the protocol as they speak it has no
+    // credentials and no encryption. Turn it on where the hypervisors have a storage network that no guest reaches. See
+    // journal/nvme.md.
+    /// Where to serve attachments over NVMe/TCP, which has no credentials and no encryption [default: nowhere]
+    #[arg(long, requires = "nvme_from", value_name = "HOST:PORT", value_parser = portal)]
+    nvme: Option<String>,
+    /// The trusted networks whose hosts may connect to --nvme, such as 10.1.0.0/16
+    #[arg(long, requires = "nvme", value_delimiter = ',', value_name = "CIDR,...")]
+    nvme_from: Vec<IpNet>,
     /// Memory for the block maps of all volumes together. Petabytes need more, for their lists of extents
     #[arg(long, default_value = "384MiB", value_name = "SIZE")]
     map_cache: Size,
@@ -50,6 +60,11 @@ pub struct Gateway {
     /// takes its volumes back without waiting 6 s for its lease
     #[arg(long, env = "WEIR_GATEWAY_LOCK_FILE", value_name = "PATH")]
     lock_file: Option<PathBuf>,
+}
+
+fn portal(text: &str) -> Result<String> {
+    ensure!(!text.contains('/'), "NVMe is served only over TCP: give HOST:PORT");
+    crate::address::to_connect_to(text)
 }
 
 impl Gateway {
@@ -74,6 +89,7 @@ impl Gateway {
             name: self.common.name,
             listen: self.common.listen,
             nbd: self.nbd,
+            nvme: self.nvme.map(|listen| NvmeConfig { listen, networks: self.nvme_from }),
             labels: self.place.labels(),
             cluster: match self.directory.is_empty() {
                 true => Cluster::Controllers(self.controllers),

@@ -20,7 +20,7 @@ use crate::context::Context;
 const USAGE_SHOWN_FOR: Duration = Duration::from_millis(2500);
 
 impl Volumes {
-    /// Volumes are thin, so this takes no space. Clients hear of it when they next connect.
+    /// Volumes are thin, so this takes no space. NVMe hosts are told at once, and NBD clients when they next connect.
     pub fn grow_volume(
         &mut self,
         cx: &mut Context,
@@ -50,7 +50,9 @@ impl Volumes {
             }
             info.size_bytes = size_bytes;
             Ok(())
-        })
+        })?;
+        self.announce(cx, sessions, self.find(&name)?);
+        Ok(())
     }
 
     pub fn cap_volume(

@@ -25,6 +25,16 @@ impl ControllerState {
             )
         });
         let lease = self.sessions.renew_lease(&mut self.cx, &self.nodes, &renew, revives)?;
+        // An NVMe host does not use a path whose size is out of date, and the last term may not have got to say that.
+        if self.sessions.note_portal(&mut renew) {
+            for &volume in renew.in_use.get().into_iter().flatten() {
+                if let Some(info) =
+                    self.volumes.get(volume).map(|it| &it.record.info).filter(|it| it.revision > 0)
+                {
+                    self.sessions.tell(&mut self.cx, id, Notification::Altered(info.clone()));
+                }
+            }
+        }
         self.sessions.note_report(self.cx.now, &mut self.counters, &mut self.latencies, &mut renew);
         if let Some(in_use) = renew.in_use.get() {
             for &volume in in_use.iter().filter(|&&volume| self.volumes.get(volume).is_some()) {

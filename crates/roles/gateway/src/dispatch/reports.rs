@@ -69,7 +69,7 @@ impl Dispatcher {
             renew.has_codes = Added::if_switched_on(settings.cluster_version, ());
             renew.late_nodes = Added::if_switched_on(settings.cluster_version, Vec::from_iter(late_nodes));
             renew.hot_extents = Added::if_switched_on(settings.cluster_version, hot_extents);
-            renew.portal = Added::if_switched_on(settings.cluster_version, None);
+            renew.portal = Added::if_switched_on(settings.cluster_version, self.config.portal());
         }
         renew.in_use = Added::always(in_use);
         renew.unreached_nodes = Added::always(Vec::from_iter(unreached_nodes));

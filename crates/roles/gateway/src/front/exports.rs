@@ -12,7 +12,7 @@ use weir_core::{CellId, Identity, Role, SessionId};
 use weir_host::{ConnectionPermit, Instant, QuotaExceeded};
 use weir_wire::control::{LookedUp, Lookup, Standing, VolumeInfo};
 use weir_wire::snapshots::parse_snapshot_name;
-use weir_wire::writers::{AttachmentId, ConnectionId, WriteRefusal, parse_export_name};
+use weir_wire::writers::{Attachment, AttachmentId, ConnectionId, WriteRefusal, parse_export_name};
 
 use super::Front;
 use super::quota::{Principal, Quota};
@@ -32,7 +32,7 @@ pub struct Export {
     pub connecting: Connecting,
     pub info: VolumeInfo,
     pub connection: ConnectionId,
-    pub accepts_late_writes: bool,
+    pub attachment: Option<Attachment>,
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
@@ -155,9 +155,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         connecting,
         info,
         connection: ConnectionId { fencing_token, attachment },
-        accepts_late_writes: attachments
-            .all()
-            .any(|one| Some(one.id) == attachment && one.accepts_late_writes()),
+        attachment: attachments.all().find(|one| Some(one.id) == attachment).cloned(),
         is_read_only,
         quota,
         opened_at: front.host.now(),

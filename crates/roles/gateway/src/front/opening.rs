@@ -3,6 +3,7 @@
 use std::time::Duration;
 
 use futures::channel::oneshot;
+use weir_wire::writers::Attachment;
 
 use super::Front;
 use super::exports::Export;
@@ -24,7 +25,7 @@ pub async fn open_for_writes(front: &Front, export: &mut Export) {
 
 async fn open(front: &Front, export: &Export) -> Option<Opened> {
     let (cell, id, standing) = (export.guard.cell.shared.id, export.connection, export.standing);
-    let accepts_late_writes = export.accepts_late_writes;
+    let accepts_late_writes = export.attachment.as_ref().is_some_and(Attachment::accepts_late_writes);
     loop {
         let (done, outcome) = oneshot::channel();
         front.locator.dispatcher.with_route(cell, export.info.clone(), move |route| {

@@ -18,6 +18,7 @@ mod shut_outs;
 mod transfer;
 mod writes_under_way;
 
+use std::any::Any;
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::{Rc, Weak};
@@ -187,8 +188,8 @@ impl Route {
         }
     }
 
-    pub fn client_with(&self, fencing_token: FencingToken) -> Option<Rc<dyn Client>> {
-        self.clients.borrow().iter().find(|client| client.fencing_token() == fencing_token).cloned()
+    pub fn find_client<T>(&self, look: impl Fn(&dyn Any) -> Option<T>) -> Option<T> {
+        self.clients.borrow().iter().find_map(|client| look(&**client))
     }
 
     fn has_clients(&self) -> bool {

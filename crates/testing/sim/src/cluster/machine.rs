@@ -47,6 +47,10 @@ impl Machine {
     pub fn nbd_address(self) -> String {
         format!("{self}:10809")
     }
+
+    pub fn nvme_address(self) -> String {
+        format!("{self}:4420")
+    }
 }
 
 /// Each machine with nodes has a rack of its own. The machines after those share them.
@@ -150,6 +154,10 @@ impl Cluster {
         let config = weir_gateway::Config {
             name: machine.to_string(),
             nbd: vec![machine.nbd_address()],
+            nvme: Some(weir_gateway::NvmeConfig {
+                listen: machine.nvme_address(),
+                networks: vec![Default::default()],
+            }),
             listen: machine.address(),
             advertise: machine.address(),
             cluster: match self.shape.cells {

@@ -92,6 +92,15 @@ impl Attach {
         if self.migrate && !self.accept_late_writes && !output.json {
             print_error("the target connects again at its first write, so give QEMU a `reconnect-delay`");
         }
+        for nvme in attached.nvme.iter().filter(|_| !output.json) {
+            for (host, port) in nvme.portals.iter().filter_map(|portal| portal.rsplit_once(':')) {
+                let host = host.trim_matches(['[', ']']);
+                print_error(&format!(
+                    "over NVMe: nvme connect -t tcp -a {host} -s {port} -n {} --ctrl-loss-tmo=-1",
+                    nvme.nqn
+                ));
+            }
+        }
         output.show(&attached, || attached.uri.clone())
     }
 }

@@ -10,7 +10,7 @@ use serde_json::{Value, json};
 
 use crate::support::{Cluster, TEST_TIMEOUT, eventually};
 
-/// Its guest runs the task `stream`. It is killed when dropped.
+/// It is killed when dropped.
 pub struct Machine {
     qemu: Child,
     console: PathBuf,
@@ -18,7 +18,7 @@ pub struct Machine {
 }
 
 impl Machine {
-    /// The guest writes files of `file_kib` to `drive`, which is QEMU's option of that name.
+    /// The guest runs the task `stream`, and writes files of `file_kib` to `drive`, which is QEMU's option of that name.
     pub fn start(
         cluster: &Cluster,
         name: &str,
@@ -27,8 +27,13 @@ impl Machine {
         file_kib: u32,
         flags: &[&str],
     ) -> Self {
+        let task = format!("stream file_kib={file_kib}");
+        Self::start_task(cluster, name, initramfs, &task, &[&["-drive", drive], flags].concat())
+    }
+
+    pub fn start_task(cluster: &Cluster, name: &str, initramfs: &Path, task: &str, flags: &[&str]) -> Self {
         let [console, socket] = ["console", "qmp"].map(|kind| cluster.path(&format!("{name}.{kind}")));
-        let qemu = super::qemu(initramfs, drive, &format!("stream file_kib={file_kib}"))
+        let qemu = super::qemu(initramfs, task)
             .args(["-qmp", &format!("unix:{},server=on,wait=off", socket.display())])
             .args(flags)
             .stdin(Stdio::piped())
@@ -61,7 +66,11 @@ impl Machine {
         self.execute("query-status", json!({}))["status"].take()
     }
 
-    fn console(&self) -> String {
+    pub fn type_in(&self, line: &str) {
+        writeln!(self.qemu.stdin.as_ref().unwrap(), "{line}").unwrap();
+    }
+
+    pub fn console(&self) -> String {
         let console = String::from_utf8_lossy(&fs::read(&self.console).unwrap()).into_owned();
         assert!(!console.contains("I/O error") && !console.contains("Kernel panic"), "{console}");
         console
@@ -80,7 +89,7 @@ impl Machine {
 
     /// Has the guest stop writing, and read from its disk all that it wrote, wherever it ran then.
     pub fn finish(mut self) {
-        writeln!(self.qemu.stdin.as_ref().unwrap(), "stop").unwrap();
+        self.type_in("stop");
         eventually("the guest has ended", || self.qemu.try_wait().unwrap().is_some());
         assert!(self.console().contains("the guest has finished"), "{}", self.console());
     }

@@ -1,9 +1,11 @@
 //! A real Linux guest under emulation, with a volume as its disk. `init` is all that it runs.
 
 mod machine;
+mod nvme;
+mod relay;
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::process::{Command, Stdio};
 
 use machine::Machine;
@@ -12,16 +14,17 @@ use serde_json::json;
 
 use crate::support::{Cluster, eventually, spec, succeed, unpacked};
 
-const GUEST: &str = "guest-1";
+const GUEST: &str = "guest-2";
 
 fn make_initramfs(at: &Path) {
-    let archive = |directory: PathBuf, names: &str| {
-        let script = format!("find {names} | cpio --quiet -o -H newc -R 0:0 >> \"$0\"");
-        succeed(Command::new("sh").args(["-ec", &script]).arg(at).current_dir(directory));
-    };
     fs::write(at, "").unwrap();
-    archive(unpacked(GUEST).join("root"), ".");
-    archive(Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init");
+    add_to_initramfs(at, &unpacked(GUEST).join("root"), ".");
+    add_to_initramfs(at, &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init nvme.sh");
+}
+
+fn add_to_initramfs(at: &Path, directory: &Path, names: &str) {
+    let script = format!("find {names} | cpio --quiet -o -H newc -R 0:0 >> \"$0\"");
+    succeed(Command::new("sh").args(["-ec", &script]).arg(at).current_dir(directory));
 }
 
 /// Returns the `-drive` option that `make run` prints for the volume `disk`, exactly as it is printed.
@@ -38,21 +41,20 @@ fn drive_at(cluster: &Cluster, uri: &str) -> String {
     format!("file={uri},{}", printed.split_once(',').unwrap().1)
 }
 
-fn qemu(initramfs: &Path, drive: &str, task: &str) -> Command {
+fn qemu(initramfs: &Path, task: &str) -> Command {
     let mut qemu = Command::new("timeout");
     qemu.arg("10m")
         .arg(unpacked(GUEST).join("qemu"))
         .args("-accel tcg -m 256 -nodefaults -display none -serial stdio -no-reboot".split(' '))
         .args([Path::new("-kernel"), &unpacked(GUEST).join("vmlinuz"), Path::new("-initrd"), initramfs])
         // The kernel would panic if the emulator were kept waiting while it counts its first few timer ticks.
-        .args(["-append", &format!("console=ttyS0 quiet panic=-1 no_timer_check task={task}")])
-        .args(["-drive", drive]);
+        .args(["-append", &format!("console=ttyS0 quiet panic=-1 no_timer_check task={task}")]);
     qemu
 }
 
 /// Returns the name and checksum of each file that the guest saw.
 fn boot(initramfs: &Path, drive: &str, task: &str) -> Vec<String> {
-    let console = succeed(qemu(initramfs, drive, task).stdin(Stdio::null()));
+    let console = succeed(qemu(initramfs, task).args(["-drive", drive]).stdin(Stdio::null()));
     assert!(console.contains("the guest has finished") && !console.contains("I/O error"), "{console}");
     console.lines().filter_map(|line| Some(line.split_once("file: ")?.1.into())).collect()
 }

@@ -19,7 +19,7 @@ const USUAL_UNREAD_BYTES: usize = 64 << 10;
 pub async fn hang_up(connection: &Connection, inbox: &mut Inbox) {
     while !connection.is_closed() {
         if !connection.has_said_goodbye.get()
-            && connection.peer_has_closed()
+            && connection.socket.peer_has_closed()
             && read_the_rest(connection, inbox).await
         {
             if !weir_nbd::holds_disconnect(&inbox.buffer) {

@@ -7,7 +7,6 @@ mod goodbye;
 mod requests;
 
 use std::rc::Rc;
-use std::time::Duration;
 
 use weir_core::Identity;
 use weir_host::net::{Listener, Stream};
@@ -16,31 +15,18 @@ use weir_nbd::{Catalog, ExportInfo, Negotiated, Unavailable};
 use super::exports::{self, Export, OpenError};
 use super::{Front, opening, session};
 
-/// A handshake may take this long. That outlasts the absence of a controller, which is needed to find a volume.
-const HANDSHAKE_WITHIN: Duration = Duration::from_secs(60);
-const ACCEPT_RETRY: Duration = Duration::from_millis(100);
-
 pub async fn serve(front: Rc<Front>, listener: Box<dyn Listener>) {
-    let host = &front.host;
     loop {
-        match listener.accept().await {
-            Ok(stream) => host.spawn(serve_client(front.clone(), stream)),
-            Err(error) => {
-                tracing::warn!(%error, "cannot accept a client");
-                host.sleep(ACCEPT_RETRY).await;
-            }
-        }
+        front.host.spawn(serve_client(front.clone(), front.accept(&*listener).await));
     }
 }
 
 async fn serve_client(front: Rc<Front>, stream: Rc<dyn Stream>) {
-    let host = &front.host;
     let origin = stream.origin();
-    let handshake = host.timeout(HANDSHAKE_WITHIN, weir_nbd::negotiate(stream, host.tls(), &*front));
-    match front.handshakes.hold(origin, Box::pin(handshake)).await {
-        Some(Ok(Ok(negotiated))) => hand_off(&front, negotiated).await,
-        Some(Ok(Err(error))) => tracing::debug!(%error, "a handshake ended without an export"),
-        Some(Err(_)) | None => tracing::debug!("a client did not finish its handshake"),
+    match front.within_handshake(origin, weir_nbd::negotiate(stream, front.host.tls(), &*front)).await {
+        Some(Ok(negotiated)) => hand_off(&front, negotiated).await,
+        Some(Err(error)) => tracing::debug!(%error, "a handshake ended without an export"),
+        None => {}
     }
 }
 

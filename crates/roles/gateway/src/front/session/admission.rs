@@ -5,7 +5,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use futures::channel::oneshot;
-use weir_core::Identity;
+use weir_core::{FencingToken, Identity};
 use weir_host::net::Stream;
 use weir_host::{ConnectionPermit, Instant};
 use weir_wire::writers::ConnectionId;
@@ -21,15 +21,24 @@ use crate::route::Opened;
 
 const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_secs(1);
 
+/// What a handshake gives a client, and [reopening](Session::reopen) gives it anew.
+#[derive(Clone, Copy)]
+pub struct Rights {
+    pub id: ConnectionId,
+    /// A session cannot write without this.
+    pub opened: Option<Opened>,
+}
+
 /// What a client has been granted. It holds for its session on every thread.
 #[derive(Clone)]
 pub struct Admission {
-    pub id: ConnectionId,
+    /// It has these when it comes to a thread.
+    pub(super) rights: Rights,
+    /// The session is found by this, whatever token it has since been given.
+    pub(super) first_token: FencingToken,
     pub identity: Option<Identity>,
     pub origin: Option<IpAddr>,
     pub opened_at: Instant,
-    /// A session cannot write without this.
-    pub opened: Option<Opened>,
     /// The snapshots that the client compares its own with.
     pub bases: Vec<Base>,
     pub principal_budget: Arc<SharedBudget>,
@@ -74,11 +83,11 @@ pub async fn admit(
     let (id, destination, (is_open, ended)) = (export.connection, export.destination(), oneshot::channel());
     let cell_budgets = CellBudgets::new(&export.quota.budget, &front.budget, export.info.id.cell);
     let admission = Admission {
-        id,
+        rights: Rights { id, opened: export.opened },
+        first_token: id.fencing_token,
         identity: stream.peer().cloned(),
         origin: stream.origin(),
         opened_at: export.opened_at,
-        opened: export.opened,
         bases: bases.iter().map(|base| exports::read_as_base(front, base, &export)).collect(),
         principal_budget: export.quota.budget.clone(),
         gateway_budget: front.budget.clone(),

@@ -9,16 +9,18 @@ mod admission;
 mod batch;
 mod peer;
 mod reservation;
+mod socket;
 mod write_groups;
 
 use std::any::Any;
 use std::rc::Rc;
 
-pub use admission::{Admission, admit};
+pub use admission::{Admission, Admitted, Rights, admit};
 pub use batch::Batch;
 use futures::future::LocalBoxFuture;
 pub use peer::Peer;
 pub use reservation::Reservation;
+pub use socket::{Halt, Intake, Socket};
 use weir_core::FencingToken;
 use weir_host::Host;
 use write_groups::WriteGroups;
@@ -37,7 +39,7 @@ pub struct Ticket {
 }
 
 /// One of the ways by which a session's requests come and its answers go.
-pub trait Queue {
+pub trait Queue: Any {
     /// Queues an answer. After an error that is [not for the guest](IoError), it may disconnect the session instead.
     fn answer(&self, ticket: Ticket, outcome: Result<Reply, IoError>);
 
@@ -69,16 +71,33 @@ pub struct Session {
 impl Session {
     fn open(route: Rc<Route>, admission: Admission) -> Rc<Self> {
         Rc::new_cyclic(|session| {
-            let Admission { id, opened, .. } = admission;
+            let Rights { id, opened } = admission.rights;
             let peer = Rc::new(Peer::new(admission, session.clone()));
             let volume = ClientSession::open(route, id, opened, peer.clone());
             Self { peer, volume, write_groups: WriteGroups::default() }
         })
     }
 
-    fn find(route: &Route, fencing_token: FencingToken) -> Option<Rc<Self>> {
-        let client: Rc<dyn Any> = route.client_with(fencing_token)?;
-        client.downcast_ref::<Peer>()?.session.upgrade()
+    fn find(route: &Route, first_token: FencingToken) -> Option<Rc<Self>> {
+        route.find_client(|client: &dyn Any| {
+            client
+                .downcast_ref::<Peer>()
+                .filter(|peer| peer.admission.first_token == first_token)?
+                .session
+                .upgrade()
+        })
+    }
+
+    /// Goes on as if the client had connected again with these `rights`. No write may be under way, and the client must have
+    /// shown, after they were granted, that it had given up none of its requests.
+    pub fn reopen(&self, rights: Rights) {
+        self.peer.rights.set(rights);
+        self.volume.reopen(rights.id, rights.opened);
+    }
+
+    /// Returns its first queue of this type.
+    pub fn queue<Q: Queue>(&self) -> Option<Rc<Q>> {
+        self.peer.queues().into_iter().find_map(|queue| (queue as Rc<dyn Any>).downcast().ok())
     }
 
     pub fn host(&self) -> &Host {

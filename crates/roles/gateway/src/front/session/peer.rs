@@ -8,13 +8,14 @@ use weir_core::{FencingToken, Role};
 use weir_host::{Instant, Signal};
 use weir_wire::writers::AttachmentId;
 
-use super::{Admission, Join, Queue, Session};
+use super::{Admission, Join, Queue, Rights, Session};
 use crate::budget::Budget;
 use crate::route::{Client, Resume};
 use crate::volume::Caller;
 
 pub struct Peer {
     pub admission: Admission,
+    pub(super) rights: Cell<Rights>,
     pub budget: Budget,
     /// This is raised when the session is paused, goes on or is disconnected, and when a queue parks.
     pub changed: Signal,
@@ -27,7 +28,16 @@ pub struct Peer {
 impl Peer {
     pub(super) fn new(admission: Admission, session: Weak<Session>) -> Self {
         let (budget, changed, queues, is_paused, is_disconnected) = Default::default();
-        Self { admission, budget, changed, session, queues, is_paused, is_disconnected }
+        Self {
+            rights: admission.rights.into(),
+            admission,
+            budget,
+            changed,
+            session,
+            queues,
+            is_paused,
+            is_disconnected,
+        }
     }
 
     /// Whether the queues should take no more requests for now, so that the session can move to another thread.
@@ -41,7 +51,7 @@ impl Peer {
         queues.push(Rc::downgrade(queue));
     }
 
-    fn queues(&self) -> Vec<Rc<dyn Queue>> {
+    pub(super) fn queues(&self) -> Vec<Rc<dyn Queue>> {
         self.queues.borrow().iter().filter_map(Weak::upgrade).collect()
     }
 }
@@ -64,11 +74,11 @@ impl Client for Peer {
     }
 
     fn attachment(&self) -> Option<AttachmentId> {
-        self.admission.id.attachment
+        self.rights.get().id.attachment
     }
 
     fn fencing_token(&self) -> FencingToken {
-        self.admission.id.fencing_token
+        self.rights.get().id.fencing_token
     }
 
     fn tenant(&self) -> Option<String> {
@@ -117,7 +127,8 @@ impl Client for Peer {
             let leaving = Vec::from_iter(queues.iter().map(|queue| queue.detach()));
             self.disconnect();
             let joins: Vec<Join> = join_all(leaving).await.into_iter().collect::<Option<_>>()?;
-            let admission = self.admission.clone();
+            let mut admission = self.admission.clone();
+            admission.rights = self.rights.get();
             let resume: Resume = Box::new(move |route| {
                 let session = Session::open(route, admission);
                 joins.into_iter().for_each(|join| join(session.clone()));

@@ -1,0 +1,152 @@
+//! Stands for a [controller](super::controller) on its volume's thread, as a queue that takes no requests.
+//!
+//! Where an NBD client would be disconnected at a write, it has the session reopened instead. Meanwhile it holds that write
+//! and all that follow, without their data. Then it has the host send them again, over whichever path it prefers by then.
+//! To carry them out here would take the volume from a gateway that the host has just gone back to.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+
+use futures::channel::{mpsc, oneshot};
+use futures::future::{LocalBoxFuture, join as both, ready, select};
+use weir_host::Signal;
+use weir_nvme::target::Replies;
+use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
+
+use crate::front::session::{Join, Queue, Rights, Session, Ticket};
+use crate::route::Client;
+use crate::volume::{IoError, Reply};
+
+/// A host that keeps to its queues' sizes has no more commands outstanding.
+const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;
+/// The session has this much in flight while writes are held, so that it does not move to another thread without them.
+const HOLDING_BYTES: u64 = 1;
+
+/// What the controller is told. It learns of the session's end when the channel closes.
+pub enum Event {
+    Size(u64),
+    Reopen(oneshot::Sender<Rights>),
+}
+
+pub struct Association {
+    session: Rc<Session>,
+    events: RefCell<Option<mpsc::UnboundedSender<Event>>>,
+    writes_under_way: Cell<usize>,
+    /// Each command is kept with the replies of its queue.
+    held: RefCell<Vec<(Rc<Replies>, u16)>>,
+    may_reopen: Signal,
+}
+
+/// This must join before the controller's I/O queues.
+pub fn join(events: mpsc::UnboundedSender<Event>) -> Join {
+    Box::new(move |session| {
+        let (writes_under_way, held, may_reopen) = Default::default();
+        let association = Rc::new(Association {
+            session: session.clone(),
+            events: Some(events).into(),
+            writes_under_way,
+            held,
+            may_reopen,
+        });
+        session.volume.reopen_in_place();
+        session.add(association.clone());
+        session.host().spawn(async move {
+            let peer = &association.session.peer;
+            let serve = both(association.report_size(), association.reopen_when_needed());
+            select(pin!(peer.changed.until(|| peer.is_disconnected())), pin!(serve)).await;
+        });
+    })
+}
+
+impl Association {
+    pub fn is_holding(&self) -> bool {
+        !self.held.borrow().is_empty()
+    }
+
+    pub fn hold(&self, replies: &Rc<Replies>, command: u16) {
+        let (peer, count) = (&self.session.peer, self.held.borrow().len());
+        if count >= MAX_HELD || peer.is_disconnected() {
+            return peer.disconnect();
+        }
+        if count == 0 {
+            peer.budget.take(HOLDING_BYTES);
+        }
+        self.held.borrow_mut().push((replies.clone(), command));
+    }
+
+    pub fn begin_write(&self) {
+        self.writes_under_way.update(|count| count + 1);
+    }
+
+    /// If the write is to be held, that comes first.
+    pub fn end_write(&self) {
+        self.writes_under_way.update(|count| count - 1);
+        if self.is_holding() {
+            self.may_reopen.raise();
+        }
+    }
+
+    fn tell(&self, event: Event) {
+        self.events.borrow().as_ref().map(|events| events.unbounded_send(event));
+    }
+
+    async fn report_size(&self) {
+        let mut size_bytes = 0;
+        loop {
+            size_bytes = self.session.volume.route().limits.until_larger_than(size_bytes).await;
+            self.tell(Event::Size(size_bytes));
+        }
+    }
+
+    async fn reopen_when_needed(&self) {
+        loop {
+            // So each write begins and ends under one fencing token.
+            self.may_reopen.until(|| self.is_holding() && self.writes_under_way.get() == 0).await;
+            let (answer, answered) = oneshot::channel();
+            self.tell(Event::Reopen(answer));
+            let Ok(rights) = answered.await else { return self.session.peer.disconnect() };
+            assert_eq!(self.writes_under_way.get(), 0, "no write begins while others are held");
+            self.session.reopen(rights);
+            self.send_back_held();
+        }
+    }
+
+    fn send_back_held(&self) {
+        let held = self.held.take();
+        held.iter().for_each(|(replies, command)| replies.complete(*command, Status::PATH_ERROR));
+        if !held.is_empty() {
+            self.session.peer.budget.give_back(HOLDING_BYTES);
+        }
+    }
+}
+
+impl Queue for Association {
+    fn answer(&self, _: Ticket, _: Result<Reply, IoError>) {
+        unreachable!("it takes no requests");
+    }
+
+    fn unsent_bytes(&self) -> usize {
+        0
+    }
+
+    fn flushed(self: Rc<Self>) -> LocalBoxFuture<'static, ()> {
+        Box::pin(ready(()))
+    }
+
+    /// A held write that was sent back now could be repeated under the old fencing token, so none is.
+    fn close(&self) {
+        self.events.take();
+        if !self.held.take().is_empty() {
+            self.session.peer.budget.give_back(HOLDING_BYTES);
+        }
+    }
+
+    fn is_parked(&self) -> bool {
+        true
+    }
+
+    fn detach(&self) -> LocalBoxFuture<'_, Option<Join>> {
+        Box::pin(ready(self.events.take().map(join)))
+    }
+}

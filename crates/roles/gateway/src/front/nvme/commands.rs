@@ -1,0 +1,294 @@
+//! Reads an I/O queue's commands, and gives them to its session in batches.
+//!
+//! While a command lacks room the connection is not read, unless data has been asked for. That data has room, and may lie
+//! behind more commands. Those then wait in a backlog, which the size of the queue bounds.
+
+use std::collections::VecDeque;
+use std::convert::Infallible;
+use std::ops::Range;
+use std::rc::Rc;
+use std::time::Duration;
+
+use bytes::Bytes;
+use weir_nvme::target::{Action, Io, Transfers};
+use weir_nvme::{Kind, MAX_TRANSFER_BYTES, Parsed, Violation};
+use weir_wire::forward::Operation;
+
+use super::queue::{self, IoQueue, Unread, WRITES};
+use crate::blocks::cut_at_multiples;
+use crate::budget::{LEAST_REQUEST_BYTES, room_for};
+use crate::front::session::{Batch, Halt, Intake, Queue, Reservation, Ticket};
+use crate::route::Client;
+use crate::volume::{IoError, Reply, Request};
+
+/// Data that is no larger is read before there is room for it, since the inbox reads that far ahead anyway.
+const UNRESERVED_DATA_BYTES: usize = 64 << 10;
+const LOOK_FOR_HANG_UP_EVERY: Duration = Duration::from_millis(100);
+/// Data that has been asked for may hold the very room that a large capsule in front of it lacks. No known host sends both.
+const ROOM_BESIDE_TRANSFERS_WITHIN: Duration = Duration::from_secs(15);
+const TRIMMED_AT_ONCE_BYTES: u64 = 1 << 30;
+
+enum Stop {
+    Halted(Halt),
+    Violated(Violation),
+}
+
+impl From<Halt> for Stop {
+    fn from(halt: Halt) -> Self {
+        Self::Halted(halt)
+    }
+}
+
+impl From<Violation> for Stop {
+    fn from(violation: Violation) -> Self {
+        Self::Violated(violation)
+    }
+}
+
+pub async fn serve(queue: &Rc<IoQueue>, unread: Unread) {
+    let mut unread = Some(unread);
+    while let Some(Unread { bytes, backlog }) = unread.take()
+        && let Some(intake) = queue.socket.intake(bytes)
+    {
+        let (transfers, reserved, reserved_for_capsule) = Default::default();
+        let mut reader = Reader {
+            queue,
+            as_queue: queue.clone(),
+            intake,
+            backlog,
+            transfers,
+            reserved,
+            reserved_for_capsule,
+        };
+        let Err(stop) = reader.take_commands().await;
+        let left = reader.into_unread();
+        match stop {
+            Stop::Halted(Halt::Paused) => unread = queue.socket.park(left).await,
+            Stop::Halted(Halt::Ended) => {}
+            Stop::Violated(violation) => {
+                queue::terminate(queue.session.host(), &queue.replies, violation).await
+            }
+        }
+    }
+}
+
+struct Reader<'a> {
+    queue: &'a Rc<IoQueue>,
+    as_queue: Rc<dyn Queue>,
+    intake: Intake<'a>,
+    backlog: VecDeque<Io>,
+    /// The reader does not pause while there are any, since their room must be given back before the session can move.
+    transfers: Transfers<Reservation>,
+    /// The room for the first command of the backlog.
+    reserved: Option<Reservation>,
+    /// The room for the large capsule at the front of the inbox.
+    reserved_for_capsule: Option<Reservation>,
+}
+
+/// What ends a batch.
+enum Lack {
+    Bytes(usize),
+    Capsule { bytes: usize, data_bytes: u64 },
+    Room(u64),
+    Turn,
+}
+
+impl Reader<'_> {
+    fn into_unread(self) -> Unread {
+        Unread { bytes: self.intake.inbox.into_buffer(), backlog: self.backlog }
+    }
+
+    async fn take_commands(&mut self) -> Result<Infallible, Stop> {
+        loop {
+            let (lack, has_transfers) = (self.take_batch()?, self.transfers.count() > 0);
+            match lack {
+                Lack::Bytes(bytes) if has_transfers => Box::pin(self.fill_for_transfers(bytes)).await?,
+                Lack::Bytes(bytes) => self.intake.fill(bytes).await?,
+                Lack::Capsule { bytes, data_bytes } => Box::pin(self.read_capsule(bytes, data_bytes)).await?,
+                Lack::Room(bytes) => self.reserved = Some(Box::pin(self.reserve(bytes)).await?),
+                Lack::Turn => match Box::pin(self.intake.wait_for_turn()).await {
+                    Err(Halt::Paused) if has_transfers => {}
+                    turn => turn?,
+                },
+            }
+        }
+    }
+
+    fn take_batch(&mut self) -> Result<Lack, Stop> {
+        let IoQueue { session, replies, .. } = &**self.queue;
+        let (as_queue, dialect) = (self.as_queue.clone(), replies.dialect());
+        let (batch, size_bytes) =
+            (Batch::begin(session, &as_queue), session.volume.route().limits.size_bytes());
+        loop {
+            self.intake.check_open()?;
+            if let Some(lack) = self.start_backlog(&batch, size_bytes)? {
+                return Ok(lack);
+            }
+            if self.reserved_for_capsule.is_none() && self.intake.has_had_its_turn() {
+                return Ok(Lack::Turn);
+            }
+            let pdu =
+                match dialect.digests.parse(&mut self.intake.inbox.buffer, MAX_TRANSFER_BYTES as usize)? {
+                    Parsed::Pdu(pdu) => pdu,
+                    Parsed::NeedsHeader(bytes)
+                    | Parsed::NeedsData { bytes, data_bytes: ..=UNRESERVED_DATA_BYTES, .. } => {
+                        return Ok(Lack::Bytes(bytes));
+                    }
+                    Parsed::NeedsData { kind: Kind::Command, bytes, data_bytes } => {
+                        return Ok(Lack::Capsule { bytes, data_bytes: data_bytes as u64 });
+                    }
+                    Parsed::NeedsData { bytes, data_bytes, .. } if self.transfers.expects(data_bytes) => {
+                        return Ok(Lack::Bytes(bytes));
+                    }
+                    Parsed::NeedsData { .. } => return Err(Violation::DataOutOfRange.into()),
+                };
+            self.intake.taken += 1;
+            let (io, room) = match pdu.kind {
+                Kind::Command if self.backlog.len() + self.transfers.count() < dialect.entries.into() => {
+                    replies.note_command();
+                    (Io::of(pdu), self.reserved_for_capsule.take())
+                }
+                Kind::HostData => match self.transfers.add(pdu)? {
+                    Some((io, room)) => (io, Some(room)),
+                    None => continue,
+                },
+                Kind::HostTermination => return Err(Halt::Ended.into()),
+                other => return Err(Violation::OutOfSequence(other).into()),
+            };
+            match room {
+                Some(_) => self.backlog.push_front(io),
+                None => self.backlog.push_back(io),
+            }
+            self.reserved = room;
+        }
+    }
+
+    /// Starts the commands that have room. Returns `None` if the connection may be read on.
+    fn start_backlog(&mut self, batch: &Batch, size_bytes: u64) -> Result<Option<Lack>, Halt> {
+        while let Some(io) = self.backlog.pop_front() {
+            let held_back = match self.reserved.take() {
+                None if self.queue.session.peer.is_paused() => (io, Err(Halt::Paused)),
+                reserved => match self.start(batch, io, size_bytes, reserved) {
+                    Ok(()) => continue,
+                    Err((io, room)) => (io, Ok(Some(Lack::Room(room)))),
+                },
+            };
+            self.backlog.push_front(held_back.0);
+            return if self.transfers.count() > 0 { Ok(None) } else { held_back.1 };
+        }
+        Ok(None)
+    }
+
+    /// Gives the command back if it lacks room, and says how much.
+    #[allow(clippy::result_large_err, reason = "a command that waits is not worth an allocation")]
+    fn start(
+        &mut self,
+        batch: &Batch,
+        mut io: Io,
+        size_bytes: u64,
+        reserved: Option<Reservation>,
+    ) -> Result<(), (Io, u64)> {
+        let (IoQueue { session, association, replies, .. }, id) = (&**self.queue, io.command.id());
+        let (operation, offset, bytes) = match io.decode(size_bytes) {
+            Action::Read { offset, bytes } => (Operation::Read, offset, bytes),
+            Action::Write { .. } | Action::Zero { .. } | Action::Deallocate(_)
+                if association.is_holding() =>
+            {
+                association.hold(replies, id);
+                return Ok(());
+            }
+            Action::Write { offset, bytes } => (Operation::Write, offset, bytes),
+            Action::Zero { offset, bytes, may_deallocate: true } => (Operation::Trim, offset, bytes),
+            Action::Zero { offset, bytes, may_deallocate: false } => (Operation::Zero, offset, bytes),
+            other => {
+                let bytes = if let Action::Fetch(bytes) = other {
+                    room_for(Operation::Write, bytes)
+                } else {
+                    LEAST_REQUEST_BYTES
+                };
+                let Some(room) = reserved.or_else(|| Reservation::at_once(session, bytes)) else {
+                    return Err((io, bytes));
+                };
+                self.start_unbatched(io, other, room);
+                return Ok(());
+            }
+        };
+        let request = Request { operation, offset, bytes, data: std::mem::take(&mut io.data) };
+        match batch.take(u64::from(id) | if operation.writes() { WRITES } else { 0 }, &request, reserved) {
+            // No write is answered within its batch.
+            Ok(()) if operation.writes() => association.begin_write(),
+            Ok(()) => {}
+            Err(room) => {
+                io.data = request.data;
+                return Err((io, room));
+            }
+        }
+        Ok(())
+    }
+
+    fn start_unbatched(&mut self, io: Io, action: Action, room: Reservation) {
+        let (queue, id) = (self.queue.clone(), io.command.id());
+        match action {
+            Action::Fetch(bytes) => self.transfers.open(io, bytes, room, &queue.replies),
+            Action::Complete(status) => {
+                queue.replies.complete(id, status);
+                room.hold_until_sent(queue);
+            }
+            Action::Deallocate(ranges) => {
+                queue.association.begin_write();
+                self.queue.session.host().spawn(async move {
+                    let outcome = deallocate(&queue, ranges).await;
+                    queue.answer(Ticket { tag: u64::from(id) | WRITES, offset: 0 }, outcome);
+                    room.hold_until_sent(queue);
+                });
+            }
+            Action::Read { .. } | Action::Write { .. } | Action::Zero { .. } => {
+                unreachable!("these go into the batch")
+            }
+        }
+    }
+
+    /// A hang-up ends the wait although there is no room.
+    async fn reserve(&self, bytes: u64) -> Result<Reservation, Halt> {
+        let (IoQueue { session, socket, .. }, host) = (&**self.queue, self.queue.session.host());
+        let give_up_at = (self.transfers.count() > 0).then(|| host.now() + ROOM_BESIDE_TRANSFERS_WITHIN);
+        let hang_up = async {
+            while !socket.peer_has_closed()
+                && !session.peer.is_disconnected()
+                && give_up_at.is_none_or(|at| host.now() < at)
+            {
+                host.sleep(LOOK_FOR_HANG_UP_EVERY).await;
+            }
+        };
+        let room = Reservation::wait_for(session, bytes, hang_up).await;
+        self.intake.check_open().map(|()| room)
+    }
+
+    async fn read_capsule(&mut self, bytes: usize, data_bytes: u64) -> Result<(), Halt> {
+        let room = match Reservation::resume(&self.queue.session, data_bytes) {
+            Some(room) => room,
+            None => self.reserve(data_bytes).await?,
+        };
+        self.reserved_for_capsule = Some(match self.transfers.count() {
+            0 => self.intake.fill_reserved(bytes, room).await?,
+            _ => self.fill_for_transfers(bytes).await.map(|()| room)?,
+        });
+        Ok(())
+    }
+
+    async fn fill_for_transfers(&mut self, bytes: usize) -> Result<(), Halt> {
+        let room = self.transfers.any().expect("data has been asked for");
+        Ok(room.unless_stalled(self.intake.inbox.fill(bytes)).await.ok_or(Halt::Ended)??)
+    }
+}
+
+async fn deallocate(queue: &IoQueue, ranges: Vec<Range<u64>>) -> Result<Reply, IoError> {
+    for Range { start: offset, end } in
+        ranges.into_iter().flat_map(|it| cut_at_multiples(it, TRIMMED_AT_ONCE_BYTES))
+    {
+        let trim =
+            Request { operation: Operation::Trim, offset, bytes: (end - offset) as u32, data: Bytes::new() };
+        queue.session.volume.execute(&trim).await?;
+    }
+    Ok(Reply::Done)
+}

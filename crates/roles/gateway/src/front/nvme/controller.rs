@@ -1,0 +1,189 @@
+//! One controller on the main thread: its admin queue, and the reopening of its session.
+//!
+//! An NBD client whose connection is too old to write connects again. Linux would wait 10 s to do that, and a standby path
+//! is always too old. So the session is opened again in place. That is as safe as a new connection if the host gave up none of
+//! the controller's commands before the new opening, which a probe that is sent **after** that opening shows.
+//! `docs/design/abandoned-writes.md` has the argument.
+
+use std::cell::{Cell, RefCell};
+use std::pin::pin;
+use std::rc::Rc;
+use std::time::Duration;
+
+use futures::channel::mpsc;
+use futures::future::select_all;
+use futures::{FutureExt, StreamExt};
+use weir_host::net::Stream;
+use weir_host::{Host, Inbox, Signal};
+use weir_nvme::target::{Admin, Greeted, MAX_ADMIN_DATA_BYTES, PathState, Replies, Subsystem};
+use weir_nvme::{Broken, Command, Kind, Violation};
+use weir_wire::control::VolumeInfo;
+use weir_wire::writers::AttachmentId;
+
+use super::association::{self, Event};
+use super::{Nvme, Path, look_up, queue};
+use crate::front::session::{self, Admitted, Rights};
+use crate::front::{Front, opening};
+use crate::route::Client;
+
+/// A host gets this long beyond its own keep-alive timeout. To drop it frees memory, and no safety rests on it.
+const KEEP_ALIVE_GRACE: Duration = Duration::from_secs(10);
+/// This is well within the 30 s for which Linux waits for the writes that are held meanwhile.
+const PROBE_ANSWERED_WITHIN: Duration = Duration::from_secs(10);
+/// A host that disconnects closes its I/O queues first, and then shuts the controller down through the admin queue.
+const OUTLASTS_SESSION_BY: Duration = Duration::from_secs(5);
+
+pub struct Controller {
+    host: Host,
+    id: u16,
+    host_name: String,
+    admin: RefCell<Admin>,
+    /// This is raised after each command.
+    commanded: Signal,
+    replies: Replies,
+    /// This is taken out once the session is to end.
+    admitted: RefCell<Option<Admitted>>,
+    /// There is a bit for each I/O queue that has joined.
+    queues: Cell<u32>,
+}
+
+/// Serves an admin queue, and returns when its session has ended too.
+pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: Path) {
+    let (front, Greeted { inbox, dialect, connect }) = (&*nvme.front, greeted);
+    let (Path { export, attachment, rank }, (events, news)) = (path, mpsc::unbounded());
+    let volume = export.info.clone();
+    let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
+        return;
+    };
+    admitted.add_queue(front, association::join(events));
+
+    let id = nvme.free_id(attachment, rank);
+    let subsystem =
+        Subsystem { nqn: attachment.nqn(), uuid: attachment.namespace_uuid(), size_bytes: volume.size_bytes };
+    let controller = Rc::new(Controller {
+        host: front.host.clone(),
+        id,
+        admin: Admin::new(id, subsystem, nvme.state_of(rank), &connect).into(),
+        host_name: connect.host.clone(),
+        commanded: Signal::default(),
+        replies: Replies::new(dialect),
+        admitted: Some(admitted).into(),
+        queues: Cell::new(0),
+    });
+    connect.accept(&controller.replies, id);
+    nvme.controllers.borrow_mut().insert((attachment, id), controller.clone());
+    // Whichever ends first ends the controller. The pump comes last, so that it sends what the others have just queued.
+    select_all([
+        controller.take_commands(inbox).boxed_local(),
+        controller.follow_session(front, &volume, attachment, news).boxed_local(),
+        controller.replies.outbox.pump(&*stream).map(drop).boxed_local(),
+    ])
+    .await;
+    nvme.controllers.borrow_mut().remove(&(attachment, id));
+    drop(stream);
+    if let Some(mut admitted) = controller.admitted.take() {
+        admitted.add_queue(front, Box::new(|session| session.peer.disconnect()));
+        admitted.ended().await;
+    }
+}
+
+impl Controller {
+    pub fn set_path(&self, state: PathState) {
+        self.admin.borrow_mut().set_path(state, &self.replies);
+    }
+
+    /// Whether the host may add the I/O queue of this number, which it then must.
+    pub fn take_place(&self, host_name: &str, queue: u16) -> bool {
+        let is_own = host_name == self.host_name && self.admin.borrow().is_ready();
+        is_own && self.queues.replace(self.queues.get() | 1 << queue) & 1 << queue == 0
+    }
+
+    pub fn add_queue(&self, front: &Front, stream: Rc<dyn Stream>, greeted: Greeted) {
+        let Greeted { inbox, dialect, connect } = greeted;
+        let unread = queue::Unread { bytes: inbox.into_buffer(), backlog: Default::default() };
+        match (stream.detach(), &mut *self.admitted.borrow_mut()) {
+            (Ok(stream), Some(admitted)) => {
+                admitted.add_queue(front, queue::join(stream, unread, dialect, Some((connect, self.id))))
+            }
+            (Err(error), _) => tracing::warn!(%error, "dropping a queue that cannot be handed to its thread"),
+            (_, None) => {}
+        }
+    }
+
+    async fn take_commands(&self, mut inbox: Inbox) {
+        loop {
+            let limit = self.admin.borrow().keep_alive().map(|limit| limit + KEEP_ALIVE_GRACE);
+            let command = self.take_command(&mut inbox);
+            let taken = match limit {
+                Some(limit) => self.host.timeout(limit, command).await,
+                None => Ok(command.await),
+            };
+            match taken {
+                Ok(Ok(())) => self.commanded.raise(),
+                Ok(Err(Broken::Violation(violation))) => {
+                    return queue::terminate(&self.host, &self.replies, violation).await;
+                }
+                Ok(Err(Broken::Io(_))) => return,
+                Err(_) => {
+                    return tracing::warn!(host = ?self.host_name, "dropping an NVMe host that sends no keep-alives");
+                }
+            }
+            self.host.yield_now().await;
+        }
+    }
+
+    /// A host that does not read its answers is not read either.
+    async fn take_command(&self, inbox: &mut Inbox) -> Result<(), Broken> {
+        self.replies.outbox.flushed().await;
+        let pdu = self.replies.dialect().digests.receive(inbox, MAX_ADMIN_DATA_BYTES).await?;
+        match pdu.kind {
+            Kind::Command => self.admin.borrow_mut().execute(&Command(pdu.header), &self.replies),
+            Kind::HostTermination => return Err(Broken::Io(std::io::ErrorKind::ConnectionAborted.into())),
+            other => return Err(Violation::OutOfSequence(other).into()),
+        }
+        Ok(())
+    }
+
+    async fn follow_session(
+        &self,
+        front: &Front,
+        volume: &VolumeInfo,
+        attachment: AttachmentId,
+        mut news: mpsc::UnboundedReceiver<Event>,
+    ) {
+        let follow = async {
+            while let Some(event) = news.next().await {
+                match event {
+                    Event::Size(bytes) => self.admin.borrow_mut().grow_to(bytes, &self.replies),
+                    // Without an answer the association disconnects the session.
+                    Event::Reopen(answer) => {
+                        _ = self.reopen(front, volume, attachment).await.map(|it| answer.send(it))
+                    }
+                }
+            }
+        };
+        futures::future::select(
+            pin!(follow),
+            pin!(self.commanded.until(|| self.admin.borrow().has_stopped())),
+        )
+        .await;
+        if let Some(admitted) = &mut *self.admitted.borrow_mut() {
+            admitted.add_queue(front, Box::new(|session| session.peer.disconnect()));
+        }
+        self.host.sleep(OUTLASTS_SESSION_BY).await;
+    }
+
+    async fn reopen(&self, front: &Front, volume: &VolumeInfo, attachment: AttachmentId) -> Option<Rights> {
+        let mut export =
+            look_up(front, &volume.name, attachment).await.ok().filter(|it| it.info.id == volume.id)?;
+        opening::open_for_writes(front, &mut export).await;
+        self.admin.borrow_mut().probe(&self.replies);
+        let answered = self.commanded.until(|| self.admin.borrow().is_probe_answered());
+        if self.host.timeout(PROBE_ANSWERED_WITHIN, answered).await.is_err() {
+            tracing::warn!(volume = volume.name, "disconnecting an NVMe host that has not answered a probe");
+            return None;
+        }
+        tracing::info!(volume = volume.name, "an NVMe host has shown that it may write through this gateway");
+        (!export.connecting.is_evicted()).then_some(Rights { id: export.connection, opened: export.opened })
+    }
+}

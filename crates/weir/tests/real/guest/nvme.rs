@@ -1,0 +1,124 @@
+//! Linux's own NVMe host, with a path through each of two gateways. `nvme.sh` has the lines that it is given.
+
+use std::fs;
+use std::path::Path;
+use std::process::Command;
+
+use rustix::process::Signal;
+
+use super::machine::Machine;
+use super::relay::{MARK, Relay};
+use super::{add_to_initramfs, make_initramfs};
+use crate::support::{Cluster, eventually, items, spec, succeed};
+
+const SECTORS_PER_MIB: u64 = 2048;
+
+struct Host {
+    machine: Machine,
+    lines: usize,
+    paths: Vec<Relay>,
+}
+
+impl Host {
+    fn boot(cluster: &Cluster, paths: Vec<Relay>) -> Self {
+        let (initramfs, programs) = (cluster.path("initramfs"), cluster.path("programs"));
+        make_initramfs(&initramfs);
+        // They come from this machine, with their libraries.
+        let copy = "for it in /usr/bin/fio /usr/bin/fallocate; do cp -L --parents $it $(ldd $it | grep -o '/[^ ]*') \"$0\"; done";
+        fs::create_dir(&programs).unwrap();
+        succeed(Command::new("sh").args(["-ec", copy]).arg(&programs));
+        add_to_initramfs(&initramfs, Path::new(&programs), ".");
+        let flags = [
+            "-m",
+            "768",
+            "-smp",
+            "2",
+            "-netdev",
+            "user,id=net",
+            "-device",
+            "virtio-net-pci,netdev=net,romfile=",
+        ];
+        let host = Self {
+            machine: Machine::start_task(cluster, "host", &initramfs, "nvme", &flags),
+            lines: 0,
+            paths,
+        };
+        host.finish_line();
+        host
+    }
+
+    fn begin(&mut self, line: &str) {
+        self.machine.type_in(line);
+        self.lines += 1;
+    }
+
+    #[track_caller]
+    fn finish_line(&self) {
+        let words = format!("has run {} lines", self.lines);
+        eventually(&format!("the guest {words}"), || self.machine.console().contains(&words));
+    }
+
+    #[track_caller]
+    fn run(&mut self, line: &str) {
+        self.begin(line);
+        self.finish_line();
+    }
+
+    /// Runs fio, and has the `fault` strike once that is writing.
+    #[track_caller]
+    fn load_while(&mut self, what: &str, fault: impl FnOnce()) {
+        let sent = |host: &Self| host.paths.iter().map(Relay::bytes_sent).sum::<usize>();
+        let before = sent(self);
+        self.begin("load");
+        eventually("fio writes", || sent(self) > before + (2 << 20));
+        fault();
+        self.finish_line();
+        let console = self.machine.console();
+        eprintln!("{what}: {}", console.lines().rfind(|line| line.starts_with("longest")).unwrap());
+    }
+}
+
+#[test]
+fn linux_loses_no_byte_over_two_nvme_paths_while_gateways_fail_and_held_up_writes_are_let_go() {
+    let cluster = Cluster::start(&spec("gateways = 2\nnvme = true", &[512; 4]));
+    cluster.run("volume create disk --size 32MiB");
+    let target = &cluster.json("volume attach disk --gateway g0 --gateway g1")["nvme"];
+    let [nqn, uuid] = ["nqn", "uuid"].map(|key| target[key].as_str().unwrap());
+    let paths = items(&target["portals"]).iter().map(|at| Relay::to(at.as_str().unwrap().parse().unwrap()));
+    let mut host = Host::boot(&cluster, paths.collect());
+    let (both_paths, owner) = (format!("await_paths {}", 32 * SECTORS_PER_MIB), || {
+        cluster.json("volume show disk")["owner"].take()
+    });
+
+    host.run(&format!("connect {nqn} {}", host.paths[0].port));
+    host.run(&format!("connect {nqn} {} ,hdr_digest,data_digest", host.paths[1].port));
+    host.run(&format!("{both_paths}; grep {uuid} /sys/block/nvme0n1/uuid"));
+    host.load_while("with no fault", || {});
+    host.run("clear_and_check");
+    assert_eq!(owner(), "g0");
+
+    host.load_while("the preferred gateway is killed", || cluster.kill(&["g0"]));
+    assert_eq!(owner(), "g1");
+    host.load_while("it comes back", || cluster.ensure_running());
+    host.run(&both_paths);
+    host.load_while("it is frozen", || cluster.freeze("g0"));
+    assert_eq!(owner(), "g1");
+    host.load_while("it thaws", || cluster.thaw("g0"));
+    host.run(&both_paths);
+    host.load_while("it is stopped", || cluster.signal("g0", Signal::TERM));
+    eventually("the gateway has gone", || !cluster.is_alive("g0"));
+    cluster.ensure_running();
+    host.run(&both_paths);
+
+    // The first to arrive has the session reopened, and the second would land if that had been done without the probe.
+    host.run("put 0 old; put 2 old");
+    host.paths[0].hold_up(2);
+    host.run(&format!("put 0 {MARK} & put 2 {MARK} & wait; put 0 newer; put 2 newer"));
+    host.paths[0].let_go();
+    host.run("expect 0 newer; expect 2 newer");
+
+    host.run(&both_paths);
+    cluster.run("volume grow disk --size 64MiB");
+    host.run(&format!("await_paths {}; load 36M", 64 * SECTORS_PER_MIB));
+    host.machine.finish();
+}
