@@ -100,6 +100,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [metadata-secret](metadata-secret.md): the secret that seals the nodes' copy of the metadata, and the directory after a loss of every store
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
+- [watching](watching.md): standbys, slow disks, counting for each volume, bursts, and the trend of space
 - [deploying](deploying.md): following the guide under systemd and libvirt, and the package
 - [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
 - [launcher](launcher.md): a whole cluster on one machine

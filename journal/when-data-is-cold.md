@@ -13,7 +13,7 @@ has fewer than 32 slots. These were chosen by argument. None of the alternatives
 | Option | Why not |
 |---|---|
 | The owner asks for each encoding | Volumes that nobody has attached would never be encoded |
-| Record the time of each seal | Needs a wall clock that controllers agree on. Instead a failover restarts the wait |
+| Record the time of each seal | Needs a wall clock that controllers agree on. Instead a failover restarted the wait. Version 10 records it by [a clock of the cell's own](watching.md#the-wait-for-encoding) |
 | Track how live each extent is | A report for every extent that is overwritten. One bit, sent once, decides the same |
 
 - **Under pressure, age is ignored.** That is when free space falls below one and a half times the growth reserve. An

@@ -271,3 +271,39 @@ tests:
         exp_alerts:
           - exp_labels: { severity: ticket, code: node_turned_away }
             exp_annotations: { summary: "`weir status` has warned of node_turned_away for half an hour." }
+
+  - name: writes_were_refused is an alarm for as long as status has it
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="writes_were_refused"}', values: "1x4 stale" }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirWritesRefused
+        exp_alerts:
+          - exp_labels: { severity: page }
+            exp_annotations: { summary: "Writes have been refused for lack of space, and guests may be paused. `weir status` names them." }
+      - { eval_time: 6m, alertname: WeirWritesRefused }
+
+  - name: loss_could_stop_writes is an alarm for as long as status has it
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="loss_could_stop_writes"}', values: "1x4 stale" }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirLossWouldStopWrites
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "The loss of one failure domain could stop writes. Add nodes." }
+      - { eval_time: 6m, alertname: WeirLossWouldStopWrites }
+
+  - name: filling_up is an alarm for as long as status has it
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="filling_up"}', values: "1x4 stale" }
+    alert_rule_test:
+      - eval_time: 3m
+        alertname: WeirFillingUp
+        exp_alerts:
+          - exp_labels: { severity: ticket }
+            exp_annotations: { summary: "At its present pace the cell will be full within six weeks. `weir status` says when." }
+      - { eval_time: 6m, alertname: WeirFillingUp }

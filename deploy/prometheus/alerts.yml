@@ -65,6 +65,26 @@ groups:
         annotations:
           summary: The data can grow by less than a tenth before writes are refused. Add nodes.
 
+      - alert: WeirWritesRefused
+        expr: max without (instance, code, about) (weir_cell_warning{code=~"writes_were_refused|all_writes_refused|writes_unplaced"}) == 1
+        labels: { severity: page }
+        annotations:
+          summary: "Writes have been refused for lack of space, and guests may be paused. `weir status` names them."
+
+      - alert: WeirLossWouldStopWrites
+        expr: max without (instance, code, about) (weir_cell_warning{code="loss_could_stop_writes"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "The loss of one failure domain could stop writes. Add nodes."
+
+      - alert: WeirFillingUp
+        expr: max without (instance, code, about) (weir_cell_warning{code="filling_up"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "At its present pace the cell will be full within six weeks. `weir status` says when."
+
       - alert: WeirSlowReads
         expr: histogram_quantile(0.99, sum without (instance) (rate(weir_cell_read_duration_seconds_bucket[5m]))) > 0.01
         for: 15m
@@ -129,7 +149,7 @@ groups:
       # Whatever else status warns of, apart from what the operator has chosen.
       - alert: WeirNeedsAttention
         expr: >
-          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|not_striped|certificate_due|gateway_missing|standby_.*|etcd_.*|disk_(slow|failed|missing|errors)|node_late|blocks_.*"}) == 1
+          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|not_striped|certificate_due|gateway_missing|standby_.*|etcd_.*|disk_(slow|failed|missing|errors)|node_late|blocks_.*|filling_up|loss_could_stop_writes|all_writes_refused|writes_(were_refused|unplaced)"}) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:

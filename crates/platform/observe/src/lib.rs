@@ -44,7 +44,9 @@ pub fn start(host: &Host, address: &str, subject: Subject, monitor: &Monitor) ->
     let bound = listener.local_addr()?;
     let (own, secured) = (monitor.clone(), host.clone());
     let expiries = async move || secured.tls().map(|tls| tls.expiries()).unwrap_or_default();
+    let metered = monitor.clone();
     let app = AppState {
+        usage: StateCache::of(host, VOLUMES_FRESH_FOR, async move || metered.read_usage()),
         health_report: StateCache::of(host, FRESH_FOR, async move || own.read()),
         expiries: StateCache::of(host, FRESH_FOR, expiries),
         dashboard: Source::new(host, &subject.dashboard, monitor).map(|source| follow(host, source.into())),

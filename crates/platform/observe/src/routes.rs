@@ -12,7 +12,7 @@ use axum::routing::get;
 use prometheus_client::encoding::prometheus_text;
 use serde::Serialize;
 use weir_core::Expiry;
-use weir_wire::health_report::{HealthReport, RoleMetrics};
+use weir_wire::health_report::{HealthReport, RoleMetrics, UsageReport};
 use weir_wire::status::Status;
 
 use crate::cached_state::StateCache;
@@ -38,6 +38,7 @@ const POLICY: &str = "default-src 'none'; script-src 'self'; style-src 'self'; c
 pub struct AppState {
     pub subject: Subject,
     pub health_report: StateCache<HealthReport>,
+    pub usage: StateCache<Option<UsageReport>>,
     pub expiries: StateCache<Vec<Expiry>>,
     pub dashboard: Option<DashboardState>,
 }
@@ -104,7 +105,13 @@ async fn ready(State(app): State<Arc<AppState>>) -> Result<&'static str, Unavail
 async fn scrape(State(app): State<Arc<AppState>>) -> Result<impl IntoResponse, Unavailable> {
     let health_report = app.health_report.fresh().await.ok_or_else(Unavailable::stuck)?;
     let expiries = app.expiries.fresh().await.ok_or_else(Unavailable::stuck)?;
-    let body = health_report.body(|| metrics::render(&app.subject, &health_report.value, &expiries.value));
+    let mut body =
+        health_report.body(|| metrics::render(&app.subject, &health_report.value, &expiries.value));
+    if let RoleMetrics::Active(_) = health_report.value.figures {
+        let usage = app.usage.fresh().await.ok_or_else(Unavailable::stuck)?;
+        let of_volumes = usage.body(|| usage.value.as_ref().map(metrics::usage::render).unwrap_or_default());
+        body = [body, of_volumes].concat().into();
+    }
     Ok(([(CONTENT_TYPE, prometheus_text::CONTENT_TYPE)], body))
 }
 

@@ -24,7 +24,7 @@ use crate::rejoin::{RecordedDisks, WhichDisks};
 use crate::signing::{Sign, Signed};
 use crate::spares::{GetReadiness, Readiness, ReportSpares};
 use crate::status::{Counters, NodeLoad, NodeState};
-use crate::usage::{Caps, Usage};
+use crate::usage::{Caps, Tallies, Usage};
 use crate::versions::{
     CommitCut, CutCommitted, CutOrder, FinishFlatten, Holding, Keeping, Meet, Met, Review, Squeeze, Squeezed,
 };
@@ -277,6 +277,7 @@ pub struct Renew {
     pub has_codes: Added<10, ()>,
     /// The volumes that have been used since the last such report. It is sent about once a second.
     pub activity: Vec<Activity>,
+    pub tallies: Added<10, Tallies>,
     pub shut_outs: Vec<ShutOuts>,
     /// The volumes that have clients at the gateway, whoever owns them.
     pub in_use: Added<9, Vec<VolumeId>>,
@@ -304,6 +305,7 @@ impl Renew {
             waits: Vec::new(),
             has_codes: Added::default(),
             activity: Vec::new(),
+            tallies: Added::default(),
             shut_outs: Vec::new(),
             in_use: Added::default(),
             unreached_nodes: Added::default(),
@@ -511,6 +513,8 @@ pub struct VolumeInfo {
     pub policy: Policy,
     pub shared: bool,
     pub caps: Caps,
+    /// A copy of its tenant's default caps, which the controller keeps up to date.
+    pub default_caps: Added<10, Caps>,
     /// This rises with each change of any other field.
     pub revision: u64,
     /// Over TLS, only this tenant and operators can see and open it.
@@ -525,6 +529,10 @@ pub struct VolumeInfo {
 }
 
 impl VolumeInfo {
+    pub fn caps_in_force(&self) -> Caps {
+        self.caps.or(self.default_caps.get().copied().unwrap_or_default())
+    }
+
     /// Returns `volume 'NAME'` or `snapshot 'NAME'`, for messages.
     pub fn title(&self) -> String {
         format!("{} '{}'", if self.is_snapshot { "snapshot" } else { "volume" }, self.name)
@@ -654,6 +662,8 @@ pub struct Grant {
     /// Every epoch from this one on has been granted to the claim's session and `claimant`. A claim that is repeated is
     /// granted each time, so the caller may not have heard of them all.
     pub tenure_began: Added<9, Epoch>,
+    /// Nobody has used the volume for at least this long, so it has saved that much for a burst.
+    pub rested: Added<10, Duration>,
 }
 
 /// Says that the caller has stopped serving the volume. It may leave open extents.
@@ -691,6 +701,8 @@ pub struct Extent {
     /// A node writes the bitmap of a squeezed extent, so its [signature](ExtentKey::sign_bitmap) is kept here.
     pub bitmap_signature: Added<9, NonZeroU64>,
     pub losses: Added<10, Box<Losses>>,
+    /// When it was sealed, in seconds of the cell's own clock.
+    pub sealed_at: Added<10, u32>,
 }
 
 /// Which part of a gateway wrote an extent.

@@ -1,12 +1,14 @@
 //! A process's own report of its health. It is read by whoever runs the role, and is not sent over the wire.
 
 use std::cell::RefCell;
+use std::collections::BTreeMap;
 use std::rc::Rc;
 
 use futures::future::LocalBoxFuture;
 
 use crate::latency::Latencies;
 use crate::status::{Counters, NodeLoad, Status};
+use crate::usage::Tally;
 
 #[derive(Clone, Debug)]
 pub struct HealthReport {
@@ -35,7 +37,33 @@ pub enum RoleMetrics {
     },
 }
 
+/// What the volumes and the tenants of a cell use. The tallies begin with the active controller's term.
+#[derive(Clone, Debug, Default)]
+pub struct UsageReport {
+    pub volumes: Vec<VolumeUse>,
+    pub tenants: BTreeMap<String, Use>,
+}
+
+#[derive(Clone, Debug)]
+pub struct VolumeUse {
+    pub name: String,
+    pub tenant: Option<String>,
+    pub used: Use,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Use {
+    pub tally: Tally,
+    pub size_bytes: u64,
+    /// The blocks that it holds, as of the last checkpoint.
+    pub stored_bytes: u64,
+    /// The space on the nodes, with copies, parity and garbage, but without what snapshots keep.
+    pub raw_bytes: u64,
+    pub snapshot_raw_bytes: u64,
+}
+
 type Reader = Box<dyn Fn() -> HealthReport>;
+type UsageReader = Box<dyn Fn() -> Option<UsageReport>>;
 type RollCall = Box<dyn Fn() -> LocalBoxFuture<'static, ()>>;
 
 /// Lets the owner of a role look inside it. The role does no work for it until somebody looks.
@@ -45,12 +73,23 @@ pub struct Monitor(Rc<Attached>);
 #[derive(Default)]
 struct Attached {
     read: RefCell<Option<Reader>>,
+    read_usage: RefCell<Option<UsageReader>>,
     call_threads: RefCell<Option<RollCall>>,
 }
 
 impl Monitor {
     pub fn attach(&self, read: impl Fn() -> HealthReport + 'static) {
         self.0.read.replace(Some(Box::new(read)));
+    }
+
+    /// This takes a look at every volume, so it is kept apart from the health report.
+    pub fn attach_usage(&self, read: impl Fn() -> Option<UsageReport> + 'static) {
+        self.0.read_usage.replace(Some(Box::new(read)));
+    }
+
+    /// Only an active controller has this.
+    pub fn read_usage(&self) -> Option<UsageReport> {
+        self.0.read_usage.borrow().as_ref()?()
     }
 
     /// A role that cannot work without other threads gives a way to wait until each has answered.

@@ -77,6 +77,11 @@ impl SlowRequests {
         self.combine(earlier, u64::saturating_sub)
     }
 
+    pub fn less(&self, stage: Stage, time: Duration) -> Self {
+        let micros = Stage::ALL.map(|it| if it == stage { time.as_micros() as u64 } else { 0 }).into();
+        self.since(&Self { count: 0, micros })
+    }
+
     /// Returns each stage that took any time with its share of the whole, the largest first.
     pub fn shares(&self) -> Vec<(Stage, f64)> {
         let total: f64 = Stage::ALL.iter().map(|&stage| self.micros.of(stage) as f64).sum();

@@ -343,4 +343,5 @@ counters! {
     squeezed_bytes,
     pieces_rebuilt,
     reads_from_memory,
+    refused_writes,
 }

@@ -6,10 +6,12 @@
 use std::collections::BTreeMap;
 
 use serde::{Deserialize, Serialize};
+use weir_core::compat::Added;
 use weir_core::size::Size;
 
 use crate::admin::check_tenant;
 use crate::seen::Seen;
+use crate::usage::Caps;
 use crate::{AdminError, refusal};
 
 /// What some volumes count against a quota.
@@ -43,9 +45,15 @@ impl Allocation {
 pub struct TenantQuota {
     pub volumes: Option<u64>,
     pub size_bytes: Option<u64>,
+    /// Each of its volumes has these, as far as it has none of its own.
+    pub default_caps: Added<10, Caps>,
 }
 
 impl TenantQuota {
+    pub fn new(volumes: Option<u64>, size_bytes: Option<u64>) -> Self {
+        Self { volumes, size_bytes, default_caps: Added::default() }
+    }
+
     /// Checks that the tenant may have `more`. One that is over a limit is refused only what adds to that limit.
     pub fn admit(self, tenant: &str, held: Allocation, more: Allocation) -> Result<(), AdminError> {
         let total = held.plus(more);

@@ -1,8 +1,10 @@
 //! The rate limits of a volume, and the measured traffic of its clients.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use serde::{Deserialize, Serialize};
+use weir_core::VolumeId;
+use weir_core::compat::Added;
 
 use crate::slow::SlowRequests;
 
@@ -13,6 +15,81 @@ pub struct Caps {
     pub ops_per_second: Option<NonZeroU64>,
     /// The limit on bytes read and written together. A trim moves no bytes.
     pub bytes_per_second: Option<NonZeroU64>,
+    /// What goes unused under the limits is saved, up to this many seconds' worth, and may be spent at any speed.
+    pub burst_seconds: Added<10, NonZeroU32>,
+}
+
+impl Caps {
+    pub const MAX_BURST_SECONDS: u32 = 24 * 3600;
+
+    pub fn new(ops_per_second: Option<NonZeroU64>, bytes_per_second: Option<NonZeroU64>) -> Self {
+        Self { ops_per_second, bytes_per_second, burst_seconds: Added::default() }
+    }
+
+    pub fn limit_anything(self) -> bool {
+        self.ops_per_second.is_some() || self.bytes_per_second.is_some()
+    }
+
+    /// Takes each setting that these lack from the `defaults`.
+    pub fn or(self, defaults: Self) -> Self {
+        Self {
+            ops_per_second: self.ops_per_second.or(defaults.ops_per_second),
+            bytes_per_second: self.bytes_per_second.or(defaults.bytes_per_second),
+            burst_seconds: if self.burst_seconds.get().is_some() {
+                self.burst_seconds
+            } else {
+                defaults.burst_seconds
+            },
+        }
+    }
+}
+
+/// What a gateway has counted for each volume since its last batch. It sends a batch again until a renewal that has it
+/// is answered, so each request is counted once.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Tallies {
+    /// This rises from 1 in each session.
+    pub serial: u64,
+    pub each: Vec<(VolumeId, Tally)>,
+}
+
+/// Sums over clients' requests.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Tally {
+    pub reads: Answered,
+    /// Writes include zeroings and trims.
+    pub writes: Answered,
+    /// The time that requests have waited for a cap.
+    pub capped_micros: u64,
+    /// Writes that were refused for lack of space.
+    pub refused_writes: u64,
+    /// Requests that got an error because data is lost.
+    pub failed_requests: u64,
+}
+
+/// Requests that have succeeded. Their times leave out the wait for a cap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Answered {
+    pub requests: u64,
+    pub bytes: u64,
+    pub micros: u64,
+    pub slow_requests: u64,
+}
+
+impl Tally {
+    /// The figures come from other processes, so they must not overflow whatever they are.
+    pub fn add(&mut self, other: &Self) {
+        let add = |sum: &mut u64, more: u64| *sum = sum.saturating_add(more);
+        for (sum, more) in [(&mut self.reads, other.reads), (&mut self.writes, other.writes)] {
+            add(&mut sum.requests, more.requests);
+            add(&mut sum.bytes, more.bytes);
+            add(&mut sum.micros, more.micros);
+            add(&mut sum.slow_requests, more.slow_requests);
+        }
+        add(&mut self.capped_micros, other.capped_micros);
+        add(&mut self.refused_writes, other.refused_writes);
+        add(&mut self.failed_requests, other.failed_requests);
+    }
 }
 
 /// A volume's traffic over about a second, as the volume's owner saw it. Field names are those of `weir top --json`.

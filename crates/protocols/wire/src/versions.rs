@@ -161,6 +161,7 @@ pub struct Squeeze {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+#[expect(clippy::large_enum_variant, reason = "a squeeze is rare, and its reply is not kept")]
 pub enum Squeezed {
     NotYet,
     /// The extent is as small as this squeeze would make it, or it is gone.

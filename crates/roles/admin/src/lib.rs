@@ -10,6 +10,7 @@
 //! A command that destroys something has a step that only looks, so that a front end can ask before it goes on.
 
 pub mod capacity;
+pub mod caps;
 mod client;
 pub mod disks;
 pub mod extents;

@@ -4,6 +4,7 @@ use std::collections::BTreeMap;
 
 use serde::Serialize;
 use weir_wire::tenants::{Allocation, ListAllocations, ListQuotas, SetQuota, TenantQuota};
+use weir_wire::usage::Caps;
 
 use crate::{Client, Listing, Result};
 
@@ -12,21 +13,38 @@ pub struct Tenant {
     pub name: String,
     #[serde(flatten)]
     pub held: Allocation,
-    pub quota: TenantQuota,
+    pub quota: Quota,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub default_caps: Option<Caps>,
+}
+
+#[derive(Clone, Copy, Debug, Default, Serialize)]
+pub struct Quota {
+    pub volumes: Option<u64>,
+    pub size_bytes: Option<u64>,
+}
+
+/// What is `None` here stays as it is, and `Some(None)` is lifted.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct QuotaChange {
+    pub volumes: Option<Option<u64>>,
+    pub size_bytes: Option<Option<u64>>,
 }
 
 #[derive(Debug, Serialize)]
 pub struct QuotaSet {
     pub tenant: String,
-    pub quota: TenantQuota,
+    pub quota: Quota,
 }
 
 impl Client {
     /// Lists the tenants that have volumes or a quota.
     pub async fn list_tenants(&self) -> Result<Listing<Tenant>> {
         let mut by_name = BTreeMap::<String, Tenant>::new();
-        for (name, quota) in self.ask(&ListQuotas).await? {
-            by_name.entry(name).or_default().quota = quota;
+        for (name, TenantQuota { volumes, size_bytes, default_caps }) in self.ask(&ListQuotas).await? {
+            let tenant = by_name.entry(name).or_default();
+            (tenant.quota, tenant.default_caps) =
+                (Quota { volumes, size_bytes }, default_caps.get().copied());
         }
         let (allocations, silence) = self.ask_those_up(&ListAllocations).await?;
         for (name, in_one_cell) in allocations.into_iter().flatten() {
@@ -39,9 +57,16 @@ impl Client {
         )
     }
 
-    /// Replaces both limits of a tenant.
-    pub async fn set_quota(&self, tenant: &str, quota: TenantQuota) -> Result<QuotaSet> {
-        self.order(&SetQuota { tenant: tenant.into(), quota }).await?;
-        Ok(QuotaSet { tenant: tenant.into(), quota })
+    pub async fn set_quota(&self, tenant: &str, change: QuotaChange) -> Result<QuotaSet> {
+        let old = self.quota_of(tenant).await?;
+        let (volumes, size_bytes) =
+            (change.volumes.unwrap_or(old.volumes), change.size_bytes.unwrap_or(old.size_bytes));
+        self.order(&SetQuota { tenant: tenant.into(), quota: TenantQuota { volumes, size_bytes, ..old } })
+            .await?;
+        Ok(QuotaSet { tenant: tenant.into(), quota: Quota { volumes, size_bytes } })
+    }
+
+    pub(crate) async fn quota_of(&self, tenant: &str) -> Result<TenantQuota> {
+        Ok(self.ask(&ListQuotas).await?.remove(tenant).unwrap_or_default())
     }
 }

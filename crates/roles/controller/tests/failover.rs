@@ -48,6 +48,7 @@ fn renew(session: SessionId) -> Renew {
         dying: vec![],
         waits: vec![],
         activity: vec![],
+        tallies: Default::default(),
         shut_outs: vec![],
         in_use: Default::default(),
         unreached_nodes: Default::default(),

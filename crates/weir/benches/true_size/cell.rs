@@ -105,6 +105,7 @@ pub fn stripes(
                 key: Default::default(),
                 bitmap_signature: Default::default(),
                 losses: Default::default(),
+                sealed_at: Default::default(),
             },
         )
     }))

@@ -124,6 +124,7 @@ pub async fn plant(rig: &Rc<Rig>, numbers: impl Iterator<Item = usize>, size: Si
                 key: Default::default(),
                 bitmap_signature: Default::default(),
                 losses: Default::default(),
+                sealed_at: Default::default(),
             },
         )
     }))

@@ -133,6 +133,7 @@ fn stripes(
             key: Default::default(),
             bitmap_signature: Default::default(),
             losses: Default::default(),
+            sealed_at: Default::default(),
         };
         (volume, extent)
     }))

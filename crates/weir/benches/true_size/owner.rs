@@ -50,6 +50,7 @@ impl Session {
                     dying,
                     waits,
                     activity,
+                    tallies: Default::default(),
                     shut_outs: Vec::new(),
                     has_codes: Default::default(),
                     in_use: Default::default(),

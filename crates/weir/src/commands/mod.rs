@@ -3,6 +3,7 @@
 pub mod assign;
 pub mod bench;
 pub mod ca;
+mod caps;
 pub mod disk;
 pub mod extents;
 pub mod metadata;

@@ -10,7 +10,7 @@ use weir_core::size::Size;
 use weir_wire::admin::{ListVolumes, VolumeReport};
 use weir_wire::usage::{Caps, Traffic, Usage};
 
-use super::volume::limits;
+use super::caps::in_words;
 use crate::terminal::phrase::{count, percent};
 use crate::terminal::{self, BOLD, DIM, Output, Table, WARNING, paint};
 
@@ -86,7 +86,7 @@ impl Args {
             owner: volume.owner.clone(),
             size_bytes: volume.info.size_bytes,
             stored_bytes: volume.stored_bytes,
-            caps: volume.info.caps,
+            caps: volume.info.caps_in_force(),
             usage: volume.usage.unwrap_or_default(),
         };
         let mut rows: Vec<Row> = chosen.into_iter().map(row).collect();
@@ -171,7 +171,7 @@ fn slow_requests(usage: &Usage) -> String {
 fn caps(row: &Row) -> String {
     match row.usage.capped_share {
         _ if row.caps == Caps::default() => String::new(),
-        0.0 => limits(row.caps),
-        share => paint(WARNING, format_args!("{}: {} wait", limits(row.caps), percent(share.into()))),
+        0.0 => in_words(row.caps),
+        share => paint(WARNING, format_args!("{}: {} wait", in_words(row.caps), percent(share.into()))),
     }
 }

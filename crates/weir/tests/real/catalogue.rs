@@ -4,7 +4,7 @@ use serde_json::json;
 
 use crate::support::{Cluster, Load, eventually, items, pattern, refuse, spec};
 
-fn in_one_cell_and_in_two(settings: &str, scenario: impl Fn(&Cluster)) {
+pub fn in_one_cell_and_in_two(settings: &str, scenario: impl Fn(&Cluster)) {
     for cells in [1, 2] {
         scenario(&Cluster::start(&spec(
             &format!("cells = {cells}\ngateways = 2\n{settings}"),

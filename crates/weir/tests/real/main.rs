@@ -34,5 +34,6 @@ mod surroundings;
 mod threads;
 mod tiering;
 mod upgrades;
+mod usage;
 mod versions;
 mod volumes;

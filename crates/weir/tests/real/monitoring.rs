@@ -26,7 +26,7 @@ fn await_readiness(cluster: &Cluster, name: &str, answer: &str) {
     eventually(&format!("{name} says {answer:?}"), || get(cluster, name, "/ready").starts_with(answer));
 }
 
-fn metric(cluster: &Cluster, process: &str, name: &str) -> f64 {
+pub fn metric(cluster: &Cluster, process: &str, name: &str) -> f64 {
     let text = get(cluster, process, "/metrics");
     text.lines().find_map(|line| line.strip_prefix(name)?.strip_prefix(' ')?.parse().ok()).unwrap_or_default()
 }

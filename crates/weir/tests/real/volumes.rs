@@ -88,7 +88,7 @@ fn a_volume_that_ends_within_a_block_keeps_its_last_sector_through_a_restart_a_c
 }
 
 /// Returns how long `count` reads of `bytes` take when all are sent at once.
-fn time_to_read(cluster: &Cluster, gateway: &str, count: usize, bytes: u64) -> Duration {
+pub fn time_to_read(cluster: &Cluster, gateway: &str, count: usize, bytes: u64) -> Duration {
     let started = Instant::now();
     let reads = async |client: &Client| try_join_all((0..count).map(|_| client.read(0, bytes as u32))).await;
     cluster.attach(gateway, "disk", reads).unwrap();
@@ -106,7 +106,7 @@ fn caps_hold_through_any_gateway_and_after_a_restart() {
     assert!(time_to_read(&cluster, "g1", 120, 4096) >= Duration::from_secs(1));
     load.finish();
 
-    cluster.run("volume cap disk --bandwidth 4MiB");
+    cluster.run("volume cap disk --bandwidth 4MiB --ops none");
     cluster.run("down");
     cluster.ensure_running();
     assert!(time_to_read(&cluster, "g1", 6, MIB) >= Duration::from_secs(1));

@@ -6,6 +6,7 @@
 mod cell;
 mod disks;
 mod metric_set;
+pub mod usage;
 
 use std::time::Duration;
 
@@ -20,7 +21,7 @@ use self::metric_set::MetricSet;
 use crate::Subject;
 
 /// Each counter, the role that counts it, and what it means.
-const COUNTERS: [(&str, &str, &str); 20] = [
+const COUNTERS: &[(&str, &str, &str)] = &[
     ("client_reads", "gateway", "Reads of volumes."),
     ("client_writes", "gateway", "Writes to volumes."),
     ("client_read_bytes", "gateway", "Bytes read from volumes."),
@@ -48,6 +49,7 @@ const COUNTERS: [(&str, &str, &str); 20] = [
     ("extents_squeezed", "controller", "Extents of snapshots that were rewritten without their dead slots."),
     ("squeezed_bytes", "controller", "Live bytes that squeezing has moved."),
     ("pieces_rebuilt", "controller", "Pieces that repair has written."),
+    ("refused_writes", "gateway", "Writes that were refused for lack of space."),
     ("reads_from_memory", "gateway", "Reads that were answered from the hot blocks in memory."),
 ];
 

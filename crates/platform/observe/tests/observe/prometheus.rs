@@ -102,3 +102,16 @@ fn an_alert_pages_when_all_the_controllers_of_one_cell_are_down() {
     expect_page("both cells are down", true);
     expect_page("one cell of two is down", false);
 }
+
+#[test]
+fn the_metrics_of_volumes_and_tenants_pass_the_linter_and_only_the_active_controller_has_them() {
+    let text = scrape(active(&status(8)));
+    assert!(
+        text.contains("weir_volume_size_bytes{volume=\"disk\",") && text.contains("weir_tenant_raw_bytes{")
+    );
+    promtool("check metrics", &text);
+    assert!(
+        !scrape(HealthReport { not_ready_reason: None, figures: RoleMetrics::Standby(None) })
+            .contains("disk")
+    );
+}

@@ -10,7 +10,7 @@ use weir_core::{Identity, Role};
 use weir_observe::{Dashboard, Subject};
 use weir_tls::Authority;
 use weir_wire::disk::{DiskReport, DiskState, ErrorCounts, Tier};
-use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics};
+use weir_wire::health_report::{HealthReport, Monitor, RoleMetrics, UsageReport, Use, VolumeUse};
 use weir_wire::latency::Latencies;
 use weir_wire::status::{
     ClientLoad, Counters, NodeLoad, NodeReport, NodeSpace, NodeState, SpaceReport, Status,
@@ -28,6 +28,14 @@ pub fn serve(read: impl Fn() -> HealthReport + Send + 'static) -> SocketAddr {
             let host = weir_tls::secure(&host, credentials).unwrap();
             let monitor = Monitor::default();
             monitor.attach(read);
+            monitor.attach_usage(|| {
+                let volume =
+                    VolumeUse { name: "disk".into(), tenant: Some(HOSTILE.into()), used: Use::default() };
+                Some(UsageReport {
+                    volumes: vec![volume],
+                    tenants: [(HOSTILE.into(), Use::default())].into(),
+                })
+            });
             let subject = Subject {
                 role: "controller",
                 name: "c0".into(),

@@ -120,6 +120,10 @@ codes! {
         WritesUnplaced = "writes_unplaced",
         /// Writes are refused, since too few nodes can save a new extent.
         WritesLackWitnesses = "writes_lack_witnesses",
+        /// Writes to some volumes have been refused for lack of space, and none has succeeded since.
+        WritesWereRefused = "writes_were_refused",
+        /// At the pace at which its data has been growing, the cell will be full within six weeks.
+        FillingUp = "filling_up",
         /// Losing the largest failure domain would lose no data, but could stop writes.
         LossCouldStopWrites = "loss_could_stop_writes",
         /// The nodes' tables of pieces will be full before their disks.

@@ -22,7 +22,7 @@ pub use ensure::{Ensured, WantedClone};
 pub use paths::NvmeTarget;
 pub use report::{Attachment, Volume, VolumeInUse};
 pub use rewrite::{Converting, Flattening, policy_of};
-pub use settings::{Capped, Given, Grown, LossAccepted, Renamed};
+pub use settings::{Given, Grown, LossAccepted, Renamed};
 use weir_wire::admin::{DescribeVolume, VolumeReport};
 use weir_wire::control::VolumeInfo;
 use weir_wire::seen::no_longer_the_same;
@@ -32,7 +32,7 @@ use crate::{Client, Named, Result};
 
 impl Client {
     /// Returns the client of the volume's cell, and the volume's report.
-    async fn describe(&self, volume: &Named) -> Result<(&Client, VolumeReport)> {
+    pub(crate) async fn describe(&self, volume: &Named) -> Result<(&Client, VolumeReport)> {
         let cell = self.cell_of_volume(&volume.name).await?;
         let report = cell.ask(&DescribeVolume { name: volume.name.clone() }).await?;
         let report = report.ok_or_else(|| no_such_volume(&volume.name))?;

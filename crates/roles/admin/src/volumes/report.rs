@@ -41,6 +41,8 @@ pub struct Volume {
     pub stripe: Option<String>,
     pub shared: bool,
     pub caps: Caps,
+    /// Its own caps, and its tenant's default for each that it lacks.
+    pub caps_in_force: Caps,
     pub tenant: Option<String>,
     pub owner: Option<String>,
     pub attachment: Option<Attachment>,
@@ -105,6 +107,7 @@ impl Volume {
         let with_uri = |attachment| Attachment::new(client, &report.info.name, attachment);
         Self {
             lasting_id: report.lasting_id(),
+            caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,
             attachment: report.attachments.holder.as_ref().map(with_uri),
             migrations: report.attachments.successors.iter().map(with_uri).collect(),

@@ -5,11 +5,10 @@ use std::slice;
 use serde::Serialize;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::admin::{CapVolume, GrowVolume};
+use weir_wire::admin::GrowVolume;
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::RenameVolume;
 use weir_wire::tenants::SetTenant;
-use weir_wire::usage::Caps;
 
 use super::Volume;
 use crate::sighting::{Sighting, seen};
@@ -19,12 +18,6 @@ use crate::{Client, Named, RequestId, Result};
 pub struct Grown {
     pub name: String,
     pub size_bytes: u64,
-}
-
-#[derive(Debug, Serialize)]
-pub struct Capped {
-    pub name: String,
-    pub caps: Caps,
 }
 
 #[derive(Debug, Serialize)]
@@ -52,13 +45,6 @@ impl Client {
         // Only the directory knows the quotas, and the volume may be getting a tenant.
         self.order(&GrowVolume { name: info.name.clone(), size_bytes, seen: seen([info.id]) }).await?;
         Ok(Grown { name: info.name, size_bytes })
-    }
-
-    /// Replaces both caps.
-    pub async fn cap_volume(&self, volume: &Named, caps: Caps) -> Result<Capped> {
-        let (cell, report) = self.describe(volume).await?;
-        cell.order(&CapVolume { name: volume.name.clone(), caps, seen: seen([report.info.id]) }).await?;
-        Ok(Capped { name: report.info.name, caps })
     }
 
     pub async fn rename_volume(&self, request: &RequestId, volume: &Named, to: &str) -> Result<Renamed> {

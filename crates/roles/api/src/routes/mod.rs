@@ -39,6 +39,7 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(tenants::list_tenants))
         .routes(routes!(tenants::get_tenant))
         .routes(routes!(tenants::set_quota))
+        .routes(routes!(tenants::set_default_caps))
         .routes(routes!(cluster::get_capacity))
         .routes(routes!(cluster::list_gateways))
 }

@@ -1,10 +1,11 @@
 //! Changes a volume's size, caps, policy and tenant.
 
-use std::num::NonZeroU64;
+use std::num::{NonZeroU32, NonZeroU64};
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
+use weir_admin::caps::CapsChange;
 use weir_admin::{Client, Named};
 use weir_wire::{AdminError, usage};
 
@@ -60,17 +61,28 @@ pub struct Caps {
     ops_per_second: Option<NonZeroU64>,
     #[schema(value_type = Option<u64>, minimum = 1)]
     bytes_per_second: Option<NonZeroU64>,
+    /// What goes unused is saved, up to this many seconds' worth, and may be spent at any speed.
+    #[schema(value_type = Option<u32>, minimum = 1, maximum = 86400)]
+    burst_seconds: Option<NonZeroU32>,
 }
 
 impl From<usage::Caps> for Caps {
     fn from(caps: usage::Caps) -> Self {
-        Self { ops_per_second: caps.ops_per_second, bytes_per_second: caps.bytes_per_second }
+        Self {
+            ops_per_second: caps.ops_per_second,
+            bytes_per_second: caps.bytes_per_second,
+            burst_seconds: caps.burst_seconds.get().copied(),
+        }
     }
 }
 
-impl From<Caps> for usage::Caps {
-    fn from(Caps { ops_per_second, bytes_per_second }: Caps) -> Self {
-        Self { ops_per_second, bytes_per_second }
+impl From<Caps> for CapsChange {
+    fn from(caps: Caps) -> Self {
+        Self {
+            ops_per_second: Some(caps.ops_per_second),
+            bytes_per_second: Some(caps.bytes_per_second),
+            burst_seconds: Some(caps.burst_seconds),
+        }
     }
 }
 

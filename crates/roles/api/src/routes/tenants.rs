@@ -1,4 +1,4 @@
-//! Lists tenants, and sets their quotas. A tenant is not created: any name is one.
+//! Lists tenants, and sets their quotas and default caps. A tenant is not created: any name is one.
 
 use axum::Json;
 use serde::{Deserialize, Serialize};
@@ -6,9 +6,9 @@ use utoipa::{IntoParams, ToSchema};
 use weir_admin::{Client, Page, tenants};
 use weir_wire::AdminError;
 use weir_wire::admin::check_tenant;
-use weir_wire::tenants::TenantQuota;
 
 use super::Reply;
+use super::settings::Caps;
 use crate::caller::Caller;
 use crate::input::{Asking, At, Body, Name, Nothing, window};
 
@@ -28,12 +28,19 @@ pub struct Tenant {
     /// The sum of its volumes' sizes.
     size_bytes: u64,
     quota: Quota,
+    default_caps: Caps,
 }
 
 impl From<tenants::Tenant> for Tenant {
-    fn from(tenants::Tenant { name, held, quota, .. }: tenants::Tenant) -> Self {
+    fn from(tenants::Tenant { name, held, quota, default_caps }: tenants::Tenant) -> Self {
         let quota = Quota { volumes: quota.volumes, size_bytes: quota.size_bytes };
-        Self { name, volumes: held.volumes, size_bytes: held.size_bytes, quota }
+        Self {
+            name,
+            volumes: held.volumes,
+            size_bytes: held.size_bytes,
+            quota,
+            default_caps: default_caps.unwrap_or_default().into(),
+        }
     }
 }
 
@@ -102,7 +109,27 @@ pub async fn set_quota(
     Body(Quota { volumes, size_bytes }): Body<Quota>,
 ) -> Reply<Tenant> {
     let set = async move |client: &Client| {
-        client.set_quota(&name, TenantQuota { volumes, size_bytes }).await?;
+        client
+            .set_quota(&name, tenants::QuotaChange { volumes: Some(volumes), size_bytes: Some(size_bytes) })
+            .await?;
+        one(client, name).await.map_err(AdminError::in_part)
+    };
+    caller.run(set).await.map(Json)
+}
+
+/// Replace a tenant's default caps
+///
+/// They hold for each of its volumes by itself, as far as that has none of its own.
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/caps", params(("tenant" = Name, Path)), request_body = Caps,
+    responses((status = 200, description = "The tenant.", body = Tenant)))]
+pub async fn set_default_caps(
+    caller: Caller,
+    At(name): At<String>,
+    _: Asking<Nothing>,
+    Body(caps): Body<Caps>,
+) -> Reply<Tenant> {
+    let set = async move |client: &Client| {
+        client.set_default_caps(&name, caps.into()).await?;
         one(client, name).await.map_err(AdminError::in_part)
     };
     caller.run(set).await.map(Json)

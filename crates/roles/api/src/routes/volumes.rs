@@ -34,6 +34,8 @@ pub struct Volume {
     #[schema(required)]
     tenant: Option<String>,
     caps: Caps,
+    /// Its own caps, and its tenant's default for each that it lacks.
+    caps_in_force: Caps,
     /// The snapshot that it was cloned from, which may have been deleted since.
     #[schema(required)]
     origin: Option<String>,
@@ -59,6 +61,7 @@ impl From<volumes::Volume> for Volume {
             shared: it.shared,
             tenant: it.tenant,
             caps: it.caps.into(),
+            caps_in_force: it.caps_in_force.into(),
             origin: it.origin,
             snapshots: it.snapshots,
             attachments_revision: it.attachments_revision,

@@ -29,7 +29,7 @@ const RETRY_AFTER_BAD_SOURCE: Duration = Duration::from_secs(10);
 
 #[derive(Default)]
 struct Queue {
-    /// The extents are in the order in which they were sealed.
+    /// The extents are in the order in which they go cold.
     waiting: BTreeSet<(Instant, ExtentId)>,
     /// The raw bytes that encoding all of them would free.
     gain_bytes: u64,
@@ -39,7 +39,7 @@ struct Queue {
 #[derive(Default)]
 pub struct Encoding {
     queues: BTreeMap<Policy, Queue>,
-    /// The queue that each waiting extent is in, and when it was sealed.
+    /// The queue that each waiting extent is in, and when it is cold.
     queued: FxHashMap<ExtentId, (Policy, Instant)>,
     /// Extents whose turn came while they awaited repair.
     set_aside: FxHashSet<ExtentId>,
@@ -74,24 +74,47 @@ impl Rewrites {
         id: ExtentId,
         sealed_at: Instant,
     ) {
+        let cold_at =
+            if sealed_at == Instant::default() { sealed_at } else { sealed_at + cx.config.encode_after };
+        self.queue_for_encoding(cx, volumes, versions, extents, id, cold_at);
+    }
+
+    /// Whether any extent waits only because it is too young.
+    pub fn awaits_cold_extents(&self, now: Instant) -> bool {
+        self.encoding
+            .queues
+            .values()
+            .filter_map(|queue| queue.waiting.last())
+            .any(|&(cold_at, _)| cold_at > now)
+    }
+
+    pub fn queue_for_encoding(
+        &mut self,
+        cx: &Context,
+        volumes: &Volumes,
+        versions: &Versions,
+        extents: &Extents,
+        id: ExtentId,
+        cold_at: Instant,
+    ) {
         let Some(extent) = extents.get(&id) else { return };
         let policy = versions.policy_of(volumes, id);
         let is_replicated = extent.layout.scheme() == Scheme::Copies(policy.copies());
         let gain_bytes = gain_bytes(policy, slots(extent));
         let is_worthwhile = slots(extent) >= min_striped_slots(&cx.config) && gain_bytes > 0;
         if is_replicated && !is_open(extent) && is_worthwhile && !self.encoding.queued.contains_key(&id) {
-            self.encoding.queued.insert(id, (policy, sealed_at));
+            self.encoding.queued.insert(id, (policy, cold_at));
             let queue = self.encoding.queues.entry(policy).or_default();
-            queue.waiting.insert((sealed_at, id));
+            queue.waiting.insert((cold_at, id));
             queue.gain_bytes += gain_bytes;
         }
     }
 
     pub fn withdraw_from_encoding(&mut self, extents: &Extents, id: ExtentId) {
         self.encoding.set_aside.remove(&id);
-        let Some((policy, sealed_at)) = self.encoding.queued.remove(&id) else { return };
+        let Some((policy, cold_at)) = self.encoding.queued.remove(&id) else { return };
         let queue = self.encoding.queues.entry(policy).or_default();
-        queue.waiting.remove(&(sealed_at, id));
+        queue.waiting.remove(&(cold_at, id));
         queue.gain_bytes -= gain_bytes(policy, slots(&extents[&id]));
     }
 
@@ -171,8 +194,8 @@ impl Rewrites {
     /// Under pressure, encoding does not yield to repair, and takes young extents too unless cleaning is better.
     fn next_to_encode(&self, env: &Resources, repairs: &Repairs, policy: Policy) -> Option<ExtentId> {
         let (queue, level) = (&self.encoding.queues[&policy], env.space.level(policy.copies()));
-        let &(sealed_at, id) = queue.waiting.first()?;
-        let is_cold = sealed_at == Instant::default() || env.cx.now - sealed_at >= env.cx.config.encode_after;
+        let &(cold_at, id) = queue.waiting.first()?;
+        let is_cold = env.cx.now >= cold_at;
         let is_calm = env.jobs.running(Kind::Repair) + env.jobs.running(Kind::Move) == 0;
         let is_due = match level.is_tight() {
             true => is_cold || !self.is_cleaning_better(env.volumes, env.extents, env.space),

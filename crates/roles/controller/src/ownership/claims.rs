@@ -199,6 +199,7 @@ impl Volumes {
         volume.wanted = None;
         volume.is_recovering_log |= volume.kept.open_extents > 0;
         volume.ask_again = cx.now;
+        volume.granted_at = Some(cx.now);
         let record = &mut volume.record;
         record.epoch.0 += 1;
         let present = record.tenure.get().copied().filter(|_| record.owner == Some(session));

@@ -4,20 +4,23 @@ use std::collections::BTreeSet;
 use std::time::Duration;
 
 use weir_core::size::Size;
-use weir_core::{SessionId, VolumeId};
+use weir_core::{Epoch, SessionId, VolumeId};
 use weir_host::Instant;
 use weir_wire::admin::{CapVolume, GrowVolume, check_is_served, check_size};
 use weir_wire::control::{Activity, Notification, VolumeInfo};
 use weir_wire::tenants::Allocation;
-use weir_wire::usage::Usage;
+use weir_wire::usage::{Caps, Usage};
 use weir_wire::{AdminError, refusal};
 
 use super::{Sessions, Tenants, Volumes};
 use crate::cell_info::CellInfo;
 use crate::context::Context;
+use crate::records::VolumeRecord;
 
 /// Owners say nothing of idle volumes, so a figure this old means idle.
 const USAGE_SHOWN_FOR: Duration = Duration::from_millis(2500);
+const LOOK_AT_CAPS_EVERY: Duration = Duration::from_secs(1);
+const MAX_RECAPPED_AT_ONCE: usize = 256;
 
 impl Volumes {
     /// Volumes are thin, so this takes no space. NVMe hosts are told at once, and NBD clients when they next connect.
@@ -72,12 +75,8 @@ impl Volumes {
         for &id in &snapshots {
             self.revise(cx, sessions, id, |info| info.caps = caps);
         }
-        // A gateway that forwards must keep the requests that wait for a cap from filling the room of other volumes.
         for id in snapshots.into_iter().chain([self.find(&name)?]) {
-            let owner = self.owner_of(sessions, id);
-            for user in Vec::from_iter(sessions.users_of(id).filter(|&user| Some(user) != owner)) {
-                sessions.tell(cx, user, Notification::Altered(self[id].record.info.clone()));
-            }
+            self.announce(cx, sessions, id);
         }
         Ok(())
     }
@@ -89,6 +88,48 @@ impl Volumes {
             sessions.tell(cx, session, Notification::Altered(self[id].record.info.clone()));
         }
         serving
+    }
+
+    /// Gives a volume or a snapshot its tenant's default caps, unless it has them.
+    pub fn update_default_caps(
+        &mut self,
+        cx: &mut Context,
+        sessions: &mut Sessions,
+        tenants: &Tenants,
+        id: VolumeId,
+    ) {
+        let record = &self[id].record;
+        let caps = tenants.default_caps_of(&record.info);
+        if record.is_listed && record.info.default_caps != caps {
+            self.revise(cx, sessions, id, |info| info.default_caps = caps);
+            self.announce(cx, sessions, id);
+        }
+    }
+
+    /// Looks now and then for volumes whose tenant has new default caps, or that have got a new tenant in any way.
+    pub fn watch_default_caps(&mut self, cx: &mut Context, sessions: &mut Sessions, tenants: &mut Tenants) {
+        if cx.now < tenants.next_look_at_caps {
+            return;
+        }
+        let is_outdated = |record: &VolumeRecord| {
+            record.is_listed && record.info.default_caps != tenants.default_caps_of(&record.info)
+        };
+        let outdated = self.iter().filter(|(_, volume)| is_outdated(&volume.record)).map(|(id, _)| id);
+        let outdated = Vec::from_iter(outdated.take(MAX_RECAPPED_AT_ONCE));
+        if outdated.len() < MAX_RECAPPED_AT_ONCE {
+            tenants.next_look_at_caps = cx.now + LOOK_AT_CAPS_EVERY;
+        }
+        outdated.into_iter().for_each(|id| self.update_default_caps(cx, sessions, tenants, id));
+    }
+
+    /// Returns for how long, at least, nobody has used the volume. Nothing is known from before the term `began`.
+    pub fn rest_of(&self, now: Instant, began: Instant, id: VolumeId) -> Duration {
+        let volume = &self[id];
+        if volume.record.epoch == Epoch(0) {
+            return Duration::from_secs(Caps::MAX_BURST_SECONDS.into());
+        }
+        let used_at = volume.usage.map(|(at, _)| at).max(volume.granted_at).unwrap_or(began);
+        (now - used_at).saturating_sub(USAGE_SHOWN_FOR)
     }
 
     pub fn alter_volume(

@@ -1,7 +1,11 @@
 //! Tenants' volumes and their quotas. A cell that has a directory only keeps a copy of the quotas, which the directory checks.
 
+use weir_core::compat::Added;
+use weir_host::Instant;
 use weir_wire::AdminError;
+use weir_wire::control::VolumeInfo;
 use weir_wire::tenants::{Allocation, Allocations, Quotas, SetQuota};
+use weir_wire::usage::Caps;
 
 use super::Volumes;
 use crate::cell_info::CellInfo;
@@ -11,15 +15,22 @@ use crate::records::Key;
 pub struct Tenants {
     quotas: Quotas,
     has_directory: bool,
+    pub(super) next_look_at_caps: Instant,
 }
 
 impl Tenants {
     pub fn new(quotas: Quotas, has_directory: bool) -> Self {
-        Self { quotas, has_directory }
+        Self { quotas, has_directory, next_look_at_caps: Instant::default() }
+    }
+
+    pub(super) fn default_caps_of(&self, volume: &VolumeInfo) -> Added<10, Caps> {
+        let quota = volume.tenant.as_ref().and_then(|tenant| self.quotas.get(tenant));
+        quota.map(|quota| quota.default_caps).unwrap_or_default()
     }
 
     pub fn replace_quotas(&mut self, cx: &mut Context, quotas: Quotas) {
         self.quotas = quotas;
+        self.next_look_at_caps = cx.now;
         cx.put(Key::Quotas, &self.quotas);
     }
 
@@ -34,6 +45,7 @@ impl Tenants {
             Some(quota) => self.quotas.insert(call.tenant, quota),
             None => self.quotas.remove(&call.tenant),
         };
+        self.next_look_at_caps = cx.now;
         cx.put(Key::Quotas, &self.quotas);
         Ok(())
     }

@@ -22,6 +22,10 @@ pub enum Key {
     Quotas,
     /// The clock by which deleted volumes are purged.
     TrashClock,
+    /// The cell's own clock.
+    Clock,
+    /// How much data the cell has had lately.
+    Growth,
     Session(SessionId),
     /// What is left of a silent session's lease.
     Lease(SessionId),
@@ -61,6 +65,8 @@ impl Key {
             ("reach", "") => Key::Reach,
             ("quotas", "") => Key::Quotas,
             ("trash", "") => Key::TrashClock,
+            ("clock", "") => Key::Clock,
+            ("growth", "") => Key::Growth,
             ("p", first) => Key::Issued(PieceId(first.parse().ok()?)),
             ("n", id) => Key::Node(NodeId(id.parse().ok()?)),
             ("s", id) => Key::Session(SessionId(id.parse().ok()?)),
@@ -89,6 +95,8 @@ impl fmt::Display for Key {
             Key::Reach => f.write_str("reach"),
             Key::Quotas => f.write_str("quotas"),
             Key::TrashClock => f.write_str("trash"),
+            Key::Clock => f.write_str("clock"),
+            Key::Growth => f.write_str("growth"),
             Key::Issued(first) => write!(f, "p/{first}"),
             Key::Node(id) => write!(f, "n/{id}"),
             Key::Session(id) => write!(f, "s/{id}"),

@@ -31,6 +31,8 @@ fn formats_match_their_samples() {
             reach,
             quotas,
             trash_clock,
+            clock,
+            growth,
             sessions,
             leases,
             uses,
@@ -47,6 +49,8 @@ fn formats_match_their_samples() {
         one(samples, "reach", reach);
         one(samples, "quotas", Some(quotas));
         one(samples, "trash", Some(trash_clock));
+        one(samples, "clock", clock);
+        one(samples, "growth", growth);
         one(samples, "i/1.2.3", Some(()));
         table(samples, "w/1", wrong_parity);
         table(samples, "d/1.2.3", disputes);

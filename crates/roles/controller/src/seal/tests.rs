@@ -40,6 +40,7 @@ fn extent() -> Vec<u8> {
         squeezed_from: None,
         key: Added::always(ExtentKey(KEY, Added::default())),
         losses: Added::default(),
+        sealed_at: Default::default(),
         bitmap_signature: Added::default(),
     })
 }

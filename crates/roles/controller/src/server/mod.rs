@@ -88,6 +88,8 @@ pub async fn run_monitored(
 
     let monitored = dispatcher.clone();
     monitor.attach(move || health_report(&monitored));
+    let metered = dispatcher.clone();
+    monitor.attach_usage(move || Some(metered.leader.borrow().as_ref()?.look(ControllerState::usage_report)));
     seal.until_ready().await;
     let memory = Rc::new(memory);
     loop {

@@ -12,6 +12,7 @@
 
 mod admission;
 mod garbage;
+pub mod growth;
 mod level;
 mod narrowing;
 mod offers;

@@ -74,6 +74,7 @@ impl SpaceAccounts {
             key: Default::default(),
             bitmap_signature: Default::default(),
             losses: Default::default(),
+            sealed_at: Default::default(),
         };
         self.note_opening(&volumes[open.volume]);
         // A quiet writer is served even while the others wait.

@@ -38,7 +38,20 @@ impl ControllerState {
         }
 
         harmed.iter().for_each(|(id, extent)| self.follow_losses(*id, None, Some(extent)));
-        encodable.into_iter().for_each(|id| self.consider_for_encoding(id, self.cx.now));
+        let seconds = self.clock.read_seconds(self.cx.now);
+        for id in encodable {
+            let waited = self.extents[&id].sealed_at.get().map_or(0, |&at| seconds.saturating_sub(at));
+            let left =
+                self.cx.config.encode_after.saturating_sub(std::time::Duration::from_secs(waited.into()));
+            self.rewrites.queue_for_encoding(
+                &self.cx,
+                &self.volumes,
+                &self.versions,
+                &self.extents,
+                id,
+                self.cx.now + left,
+            );
+        }
         convertible.into_iter().for_each(|id| {
             self.rewrites.consider_for_conversion(
                 &self.cx,

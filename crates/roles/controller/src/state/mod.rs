@@ -35,7 +35,7 @@ use rand::rngs::{SmallRng, StdRng};
 pub use recorders::RecorderEvent;
 use recovery::RecoveryState;
 pub use recovery::Replacement;
-use status::{Expiries, SlowDisks, Spares};
+use status::{Expiries, Ledger, SlowDisks, Spares};
 pub use validation::WriteTicket;
 use weir_core::{MetadataVersion, StoreId, Term, VolumeId};
 use weir_host::{Instant, Outage};
@@ -45,12 +45,14 @@ use weir_wire::status::Counters;
 
 use crate::background::{Jobs, Rebalancing, Repairs, Rewrites, Scrubbing, Surveys};
 use crate::cell_info::{CellInfo, History};
+use crate::clock::CellClock;
 use crate::context::{Context, Effects, OWN_PAUSE};
 use crate::extents::Extents;
 use crate::membership::{Membership, SaveTicket};
 use crate::ownership::{Sessions, Tenants, Trash, Volumes};
 use crate::recording::Recording;
 use crate::records::VolumeRecord;
+use crate::space::growth::Growth;
 use crate::space::{PieceIds, SpaceAccounts};
 use crate::standby_state::StandbyState;
 use crate::versions::Versions;
@@ -77,6 +79,7 @@ pub struct TermStart {
 pub struct ControllerState {
     cx: Context,
     began: Instant,
+    clock: CellClock,
     cell: CellInfo,
     nodes: Membership,
     /// The ticket that must be saved before the roster changes again.
@@ -108,6 +111,8 @@ pub struct ControllerState {
     counters: Counters,
     latencies: Latencies,
     expiries: Expiries,
+    ledger: Ledger,
+    growth: Option<Growth>,
     spares: Spares,
     slow_disks: SlowDisks,
     /// Why the failure domain is not the one that this controller was started with.
@@ -154,6 +159,7 @@ impl ControllerState {
                 Recording::new(records.roster),
             ),
             began: now,
+            clock: CellClock::new(now, records.clock, leaderless_interval),
             roster_ticket: None,
             recovery: RecoveryState::new(sure_history, backup.map(|it| it.revision)),
             cx,
@@ -176,6 +182,8 @@ impl ControllerState {
             counters: Counters::default(),
             latencies: Latencies::default(),
             expiries: Expiries::default(),
+            ledger: Ledger::default(),
+            growth: records.growth,
             spares: Spares::default(),
             slow_disks: SlowDisks::default(),
             failure_domain_warning,
@@ -236,6 +244,10 @@ impl ControllerState {
         self.volumes.remind_owners_of_garbage(&mut self.cx, &mut self.sessions, &self.space);
         self.watch_versions();
         self.watch_trash();
+        self.keep_time();
+        if self.takes_commands() {
+            self.volumes.watch_default_caps(&mut self.cx, &mut self.sessions, &mut self.tenants);
+        }
         self.watch_marks();
         self.watch_losses();
         self.repairs.observe_clients(self.cx.now, &self.space, &self.jobs, &self.counters, &self.latencies);

@@ -1,5 +1,6 @@
 //! Gateways' renewals and claims, as far as they reach beyond sessions and volumes.
 
+use weir_core::compat::Added;
 use weir_core::{MetadataVersion, Policy, SessionId};
 use weir_host::Instant;
 use weir_wire::control::{
@@ -36,6 +37,9 @@ impl ControllerState {
             }
         }
         self.sessions.note_report(self.cx.now, &mut self.counters, &mut self.latencies, &mut renew);
+        if let Some(tallies) = renew.tallies.get().filter(|it| self.sessions.take_in_tallies(id, it.serial)) {
+            self.add_tallies(&tallies.each);
+        }
         if let Some(in_use) = renew.in_use.get() {
             for &volume in in_use.iter().filter(|&&volume| self.volumes.get(volume).is_some()) {
                 self.sessions.note_use(&mut self.cx, id, volume);
@@ -172,6 +176,8 @@ impl ControllerState {
         }
         self.abandon_sealing_jobs(id);
 
+        self.volumes.update_default_caps(&mut self.cx, &mut self.sessions, &self.tenants, id);
+        let rested = self.volumes.rest_of(self.cx.now, self.began, id);
         self.volumes.set_owner(&mut self.cx, &mut self.sessions, id, session, claimant, new_writers);
         self.versions.forget_readers();
         let record = &self.volumes[id].record;
@@ -187,6 +193,7 @@ impl ControllerState {
             next_extent: record.next_extent,
             tenure_began: record.tenure.map(|tenure| tenure.began),
             restoration: Default::default(),
+            rested: Added::if_switched_on(self.cluster_version(), rested),
         }
     }
 }

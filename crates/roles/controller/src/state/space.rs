@@ -24,7 +24,7 @@ impl ControllerState {
         self.writable_bytes_without(&Vec::from_iter(suspects.map(|(id, _)| id)), copies)
     }
 
-    fn writable_bytes_without(&self, suspects: &[NodeId], copies: u8) -> u64 {
+    pub(super) fn writable_bytes_without(&self, suspects: &[NodeId], copies: u8) -> u64 {
         if self.space.has_given_up(self.cx.now, copies) {
             return 0;
         }

@@ -1,10 +1,12 @@
-//! The state of a cell that all threads of the gateway share. No request waits for these locks.
+//! The state of a cell that all threads of the gateway share. No request that succeeds waits for these locks.
 
+use std::collections::BTreeMap;
 use std::sync::Mutex;
 
-use weir_core::{CellId, MetadataVersion, StoreId};
+use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 use weir_wire::latency::Latencies;
 use weir_wire::status::Counters;
+use weir_wire::usage::Tally;
 
 use super::ControllerProxy;
 
@@ -16,11 +18,14 @@ pub struct SharedCell {
     store: Mutex<Option<StoreId>>,
     seen: Mutex<Option<MetadataVersion>>,
     totals: Mutex<(Counters, Latencies)>,
+    /// What has been counted for each volume, and is in no renewal yet.
+    tallies: Mutex<BTreeMap<VolumeId, Tally>>,
 }
 
 impl SharedCell {
     pub fn new(id: CellId, controllers: ControllerProxy) -> Self {
-        Self { id, controllers, store: Mutex::default(), seen: Mutex::default(), totals: Mutex::default() }
+        let (store, seen, totals, tallies) = Default::default();
+        Self { id, controllers, store, seen, totals, tallies }
     }
 
     /// Returns the newest metadata version that any thread has seen.
@@ -54,6 +59,15 @@ impl SharedCell {
     /// Returns what the threads have counted and timed since the gateway started, as far as they have added it.
     pub fn totals(&self) -> (Counters, Latencies) {
         self.totals.lock().expect(UNPOISONED).clone()
+    }
+
+    pub fn add_tally(&self, volume: VolumeId, tally: &Tally) {
+        self.tallies.lock().expect(UNPOISONED).entry(volume).or_default().add(tally);
+    }
+
+    pub fn take_tallies(&self) -> Vec<(VolumeId, Tally)> {
+        let tallies = std::mem::take(&mut *self.tallies.lock().expect(UNPOISONED));
+        Vec::from_iter(tallies)
     }
 
     pub(super) fn add(&self, counters: Counters, latencies: &Latencies) {

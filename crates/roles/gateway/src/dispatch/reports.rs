@@ -47,6 +47,7 @@ impl Dispatcher {
                 cursor: _,
                 counters: _,
                 latencies: _,
+                tallies: _,
                 has_codes: _,
                 in_use: _,
                 unreached_nodes: _,

@@ -11,6 +11,7 @@ mod client;
 mod client_session;
 mod doubt;
 mod forwarding;
+mod guest_errors;
 mod opening;
 mod permit;
 mod routes;
@@ -88,6 +89,7 @@ pub struct Route {
     /// This is raised when the controller has named an owner.
     owner_named: Signal,
     forwarding: Outage,
+    log_errors_at: Cell<Instant>,
     /// This is held for each claim and release, so that we never give up an epoch that we are about to hear of.
     claiming: tokio::sync::Mutex<()>,
     claims: Cell<Claims>,
@@ -133,6 +135,7 @@ impl Route {
             owner: RefCell::new(Owner::Unknown),
             owner_named: Signal::default(),
             forwarding: Outage::default(),
+            log_errors_at: Cell::default(),
             claiming: tokio::sync::Mutex::default(),
             claims: Cell::default(),
             released: Cell::default(),

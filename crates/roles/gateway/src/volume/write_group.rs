@@ -120,7 +120,7 @@ impl Volume {
             self.until_answerable().await?;
             for write in writes.iter().filter(|write| write.outcome.is_ok()) {
                 self.count_write(write.bytes().into());
-                self.count_answer(Operation::Write, write.bytes().into(), write.arrived, passage.was_capped);
+                self.count_answer(Operation::Write, write.bytes().into(), write.arrived, passage.capped_for);
             }
             Ok(())
         });

@@ -12,9 +12,7 @@ mod report;
 mod size;
 mod tenant;
 
-use std::num::NonZeroU64;
-
-use anyhow::{Context, Result, ensure};
+use anyhow::{Result, ensure};
 use attach::{Attach, Detach};
 use clients::Evict;
 use clone::{Flatten, MakeClones};
@@ -24,9 +22,8 @@ use deleted::{Purge, Undelete};
 use size::Growth;
 use tenant::ChangeTenant;
 use weir_admin::Client;
-use weir_core::size::Size;
-use weir_wire::usage::Caps;
 
+use super::caps::{self, CapFlags};
 use crate::terminal::Output;
 
 #[derive(clap::Subcommand)]
@@ -75,7 +72,7 @@ pub enum Command {
     ///
     /// Its snapshots change with it. Data that it shares with clones keeps the strongest policy among them.
     Policy(policy::Change),
-    /// Limit what a volume's clients may ask of it, from now on. A cap that is left out is lifted
+    /// Limit what a volume's clients may ask of it, from now on. A cap that is left out stays
     Cap(Cap),
     /// Rename a volume and its snapshots, while it is in use
     ///
@@ -102,24 +99,13 @@ pub enum Command {
 pub struct Cap {
     #[arg(value_parser = volume_name)]
     name: String,
-    /// Requests a second
-    #[arg(long, value_name = "COUNT")]
-    ops: Option<NonZeroU64>,
-    /// Bytes a second, read and written together, like 100MB
-    #[arg(long, value_name = "SIZE", value_parser = more_than_nothing)]
-    bandwidth: Option<NonZeroU64>,
-    /// Lift both caps
-    #[arg(long, conflicts_with_all = ["ops", "bandwidth"], required_unless_present_any = ["ops", "bandwidth"])]
-    none: bool,
+    #[command(flatten)]
+    flags: CapFlags,
 }
 
 pub fn volume_name(text: &str) -> Result<String> {
     ensure!(!text.contains('@'), "that is a snapshot's name, and this takes a volume's");
     Ok(text.into())
-}
-
-fn more_than_nothing(text: &str) -> Result<NonZeroU64> {
-    NonZeroU64::new(text.parse::<Size>()?.0).context("a cap cannot be zero")
 }
 
 impl Command {
@@ -144,10 +130,10 @@ impl Command {
                     format!("{name} has {size} now. Clients see that when they next connect.")
                 })
             }
-            Self::Cap(Cap { name, ops, bandwidth, .. }) => {
-                let caps = Caps { ops_per_second: ops, bytes_per_second: bandwidth };
-                let capped = client.cap_volume(&name.into(), caps).await?;
-                output.show(&capped, || format!("Caps of {}: {}.", capped.name, limits(caps)))
+            Self::Cap(Cap { name, flags }) => {
+                let capped = client.cap_volume(&name.into(), flags.change()).await?;
+                let caps = caps::with_defaults_in_words(capped.caps, capped.caps_in_force);
+                output.show(&capped, || format!("Caps of {}: {caps}.", capped.name))
             }
             Self::Rename { name, new_name } => {
                 let renamed = client.rename_volume(&client.new_request(), &name.into(), &new_name).await?;
@@ -160,15 +146,6 @@ impl Command {
             Self::Delete(delete) => delete.run(client, output).await,
         }
     }
-}
-
-pub fn limits(caps: Caps) -> String {
-    let ops = caps.ops_per_second.map(|ops| format!("{ops} op/s"));
-    let bandwidth = caps.bytes_per_second.map(|bytes| format!("{}/s", Size(bytes.get())));
-    ops.into_iter()
-        .chain(bandwidth)
-        .reduce(|ops, bandwidth| format!("{ops}, {bandwidth}"))
-        .unwrap_or("none".into())
 }
 
 /// Adds the URI to what is said of a single new volume or snapshot, if it is known.

@@ -5,7 +5,7 @@ use weir_admin::Client;
 use weir_admin::volumes::{Attachment, Volume};
 use weir_core::size::Size;
 
-use super::limits;
+use crate::commands::caps::with_defaults_in_words;
 use crate::terminal::phrase::some_of;
 use crate::terminal::{BOLD, DIM, Output, Table, paint};
 
@@ -70,7 +70,7 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
     let facts = [
         ("size", Size(volume.size_bytes).to_string()),
         ("policy", protection(volume)),
-        ("caps", limits(volume.caps)),
+        ("caps", with_defaults_in_words(volume.caps, volume.caps_in_force)),
         ("tenant", volume.tenant.clone().unwrap_or_else(|| "none".into())),
         ("owner", volume.owner.clone().unwrap_or_else(|| "none".into())),
         (

@@ -91,6 +91,7 @@ fn a_tenant_s_admin_manages_its_own_volumes_and_another_s_look_like_none() {
             r#"PUT volumes/own/tenant {"tenant": null}"#,
             "PUT volumes/own/caps {}",
             "PUT tenants/red/quota {}",
+            "PUT tenants/red/caps {}",
             "GET tenants/blue",
             "GET capacity",
             "DELETE volumes/own?purge=true",

@@ -41,6 +41,8 @@ impl ControllerState {
         self.warn_of_gateways(&mut warnings);
         warnings.extend(self.volumes.eviction_warnings(self.cx.now, &self.sessions));
         self.warn_of_room(&mut warnings);
+        warnings.extend(self.refused_writes_warning());
+        warnings.extend(self.filling_warning());
         let deleted = self.trash.deleted_report(&self.volumes);
         if deleted.raw_bytes > 0 && self.space.is_tight() {
             warnings.push(warning!(DeletedVolumesHoldSpace, "Space is short, and deleted volumes still hold {} of raw space. `weir volume purge` frees it.",
@@ -210,7 +212,8 @@ impl ControllerState {
         let (domains, deficit_bytes) = (self.space.domains(), self.space.deficit_bytes());
         let is_at_risk = |copies: u8| {
             let map = self.space.map();
-            let goes_on = map.keeps_headroom_after_largest_loss()
+            let has_room = || self.writable_bytes_without(&map.largest_domain(), copies) > 0;
+            let goes_on = (map.keeps_headroom_after_largest_loss() && has_room())
                 || self.space.could_narrow_without(&self.volumes, &self.extents, &map.largest_domain());
             domains <= usize::from(copies) + 1 || !goes_on
         };

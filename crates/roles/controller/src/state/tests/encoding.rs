@@ -230,3 +230,19 @@ fn under_pressure_young_extents_are_left_to_the_cleaner_while_there_is_much_garb
     rig.run(2.0);
     assert!(encoded(&mut rig) > 0);
 }
+
+#[test]
+fn the_wait_for_encoding_goes_on_from_one_controller_to_the_next_and_is_not_cut_short() {
+    let mut rig = Rig::new(&[64; 8]);
+    let (_, owned) = rig.attach(striped(3));
+    // The extents must not pass for older than they are, although the clock has not been saved for long.
+    rig.run(30.0);
+    rig.write(owned, 4);
+    let mut encoded_after = |seconds| {
+        rig.run(seconds);
+        let count = encoded(&mut rig);
+        rig.fail_over();
+        count
+    };
+    assert_eq!([4.0, 4.0, 8.0].map(&mut encoded_after), [0, 0, 4]);
+}

@@ -203,7 +203,7 @@ fn a_gateway_that_only_forwards_a_volume_is_told_of_its_cap() {
     let [forwarder, bystander] = ["forwarder", "bystander"].map(|name| rig.join(name));
     let in_use = Added::always(vec![owned.volume]);
     rig.cell.renew(Renew { in_use, ..rig.renewal_call(forwarder) }).unwrap();
-    let caps = Caps { ops_per_second: 10.try_into().ok(), bytes_per_second: None };
+    let caps = Caps::new(10.try_into().ok(), None);
     rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();
     rig.run(1.0);
     assert!(matches!(&rig.gateways[&forwarder].1[..], [Notification::Altered(info)] if info.caps == caps));

@@ -444,6 +444,7 @@ impl Rig {
             waits: vec![],
             has_codes: Default::default(),
             activity: vec![],
+            tallies: Default::default(),
             shut_outs: vec![],
             in_use: Default::default(),
             unreached_nodes: Default::default(),

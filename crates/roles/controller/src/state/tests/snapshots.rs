@@ -248,7 +248,7 @@ fn a_snapshot_that_is_under_way_gets_a_new_cap_too() {
     rig.cell.create_snapshots(&call).unwrap();
     let first = rig.orders(gateway)[0].id;
     rig.cut(v, first, &[]);
-    let caps = Caps { ops_per_second: 10.try_into().ok(), bytes_per_second: None };
+    let caps = Caps::new(10.try_into().ok(), None);
     rig.cell.cap_volume(CapVolume { name: "v".into(), caps, seen: Default::default() }).unwrap();
     rig.cut(w, first, &[]);
     if rig.cell.create_snapshots(&call) == Ok(Creation::Pending) {

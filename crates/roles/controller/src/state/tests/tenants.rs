@@ -81,7 +81,7 @@ fn nothing_takes_a_tenant_over_its_quota_and_a_refusal_changes_nothing() {
     rig.cell.delete_remaining(&[deleted]).unwrap();
     let set = |rig: &mut Rig, volumes, size_bytes| {
         rig.cell
-            .set_quota(SetQuota { tenant: "red".into(), quota: TenantQuota { volumes, size_bytes } })
+            .set_quota(SetQuota { tenant: "red".into(), quota: TenantQuota::new(volumes, size_bytes) })
             .unwrap();
         rig.flush();
     };

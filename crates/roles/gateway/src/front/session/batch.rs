@@ -56,7 +56,7 @@ impl<'a> Batch<'a> {
         {
             route.count_work(request);
             route.busy_poll.note_request(&route.host, now);
-            session.answer(&**queue, ticket, (Operation::Read, now), Ok(Reply::Data(parts)));
+            session.answer(&**queue, ticket, (Operation::Read, Some(now)), Ok(Reply::Data(parts)));
             return Ok(());
         }
         let room = room_for(request.operation, request.bytes);
@@ -105,13 +105,21 @@ impl Unanswered {
     }
 
     async fn execute(self, request: Request) {
-        let outcome = self.reservation.session.volume.execute(&request).await;
-        self.answer(outcome);
+        let volume = &self.reservation.session.volume;
+        // The owner times the requests of a capped volume, and leaves out their wait for the cap.
+        let timed_from = Some(self.arrived).filter(|_| !volume.route().limits.is_capped());
+        let outcome = volume.execute(&request).await;
+        self.answer_timed(timed_from, outcome);
     }
 
     pub(super) fn answer(self, outcome: Result<Reply, IoError>) {
-        let Self { queue, ticket, operation, arrived, reservation } = self;
-        reservation.session.answer(&*queue, ticket, (operation, arrived), outcome);
+        let arrived = self.arrived;
+        self.answer_timed(Some(arrived), outcome);
+    }
+
+    fn answer_timed(self, from: Option<Instant>, outcome: Result<Reply, IoError>) {
+        let Self { queue, ticket, operation, reservation, .. } = self;
+        reservation.session.answer(&*queue, ticket, (operation, from), outcome);
         reservation.hold_until_sent(queue);
     }
 }
@@ -121,13 +129,15 @@ impl Session {
         &self,
         queue: &dyn Queue,
         ticket: Ticket,
-        (operation, arrived): (Operation, Instant),
+        (operation, timed_from): (Operation, Option<Instant>),
         outcome: Result<Reply, IoError>,
     ) {
         let route = self.volume.route();
         route.busy_poll.note_answer(&route.host, route.cell.latency.last_reading());
-        if outcome.is_ok() {
-            route.cell.latency.record(operation, arrived);
+        match (&outcome, timed_from) {
+            (Ok(_), Some(arrived)) => route.cell.latency.record(operation, arrived),
+            (Ok(_), None) => {}
+            (Err(error), _) => route.count_error(*error),
         }
         queue.answer(ticket, outcome);
     }

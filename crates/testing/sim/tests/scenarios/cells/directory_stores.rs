@@ -467,7 +467,7 @@ fn a_creation_that_its_cell_refuses_does_not_stop_the_time_of_deleted_volumes() 
 }
 
 pub fn quota_of(volumes: u64) -> SetQuota {
-    SetQuota { tenant: "blue".into(), quota: TenantQuota { volumes: Some(volumes), size_bytes: None } }
+    SetQuota { tenant: "blue".into(), quota: TenantQuota::new(Some(volumes), None) }
 }
 
 #[test]
@@ -497,7 +497,7 @@ fn a_quota_does_not_go_back_with_the_store_of_the_directory() {
 #[test]
 fn a_volume_that_grows_while_it_is_given_to_a_tenant_keeps_to_the_quota() {
     let cluster = two_cells();
-    let quota = TenantQuota { volumes: None, size_bytes: Some(1 << 20) };
+    let quota = TenantQuota::new(None, Some(1 << 20));
     cluster.ask_front(&SetQuota { tenant: "blue".into(), quota }).unwrap();
     for nth in 0..40 {
         let name = format!("disk-{nth}");
@@ -520,7 +520,7 @@ fn a_growth_that_the_directory_has_given_up_on_exceeds_no_quota() {
     for nth in 0..40 {
         let cluster = two_cells();
         cluster.world.adjust(|conditions| conditions.retransmissions_back_off = true);
-        let quota = TenantQuota { volumes: None, size_bytes: Some(3 << 20) };
+        let quota = TenantQuota::new(None, Some(3 << 20));
         cluster.ask_front(&SetQuota { tenant: "blue".into(), quota }).unwrap();
         assert!(create(&cluster, "a", 0) && create(&cluster, "b", 1));
         let grow =

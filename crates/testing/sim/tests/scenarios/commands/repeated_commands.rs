@@ -92,7 +92,7 @@ fn no_command_acts_on_a_volume_that_has_been_given_the_name_since_it_looked() {
         rename(&cluster, 4, "restored", "db");
 
         let (cell, name, tenant) = (cell_of("db"), || "db".to_owned(), || Some("red".to_owned()));
-        let caps = Caps { ops_per_second: NonZeroU64::new(1), bytes_per_second: None };
+        let caps = Caps::new(NonZeroU64::new(1), None);
         let policy = Policy::new(2, None).unwrap();
         let names = vec!["db@b".into()];
         let take =

@@ -249,7 +249,7 @@ fn with_slow_volume(gateways: usize) -> (Cluster, Client) {
         .unwrap();
     let client = plain_client(&cluster, 0, "disk");
     cluster.wait("a write", client.write(0, vec![1; 4096].into())).unwrap();
-    let caps = Caps { ops_per_second: NonZeroU64::new(1), bytes_per_second: None };
+    let caps = Caps::new(NonZeroU64::new(1), None);
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     cluster.world.run_for(5 * SECOND);
     (cluster, client)
@@ -388,7 +388,7 @@ fn only_a_few_long_trims_of_a_volume_are_under_way_at_once() {
 fn requests_that_have_waited_for_a_cap_leave_nothing_behind() {
     let cluster = cluster();
     replicated(&cluster, 2, 256);
-    let caps = Caps { ops_per_second: NonZeroU64::new(500), bytes_per_second: None };
+    let caps = Caps::new(NonZeroU64::new(500), None);
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     let client = plain_client(&cluster, 0, "disk");
     let read = || {

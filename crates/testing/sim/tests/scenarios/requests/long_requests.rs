@@ -81,7 +81,7 @@ fn a_volume_answers_reads_once_its_zeroing_is_done_and_the_gateway_is_idle() {
 fn a_cap_holds_back_requests_for_block_status() {
     let cluster = Cluster::new(1, Shape::roomy(4));
     cluster.attach(&replicated(&cluster, 2, 1024), 0).write(0..1024);
-    let caps = Caps { ops_per_second: NonZeroU64::new(10), bytes_per_second: None };
+    let caps = Caps::new(NonZeroU64::new(10), None);
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     let client = plain_client(&cluster, 0, "disk");
     let requests = Vec::from_iter((0..100).map(|_| client.status(0, 4 << 20)));
@@ -99,7 +99,7 @@ fn a_cap_and_its_end_hold_for_the_snapshots_that_were_taken_before() {
     let client = plain_client(&cluster, 0, "disk@before");
     cluster.wait("a read", client.read(0, 4096)).unwrap();
     for (ops, answers) in [(10, 1..=30), (0, 100..=100)] {
-        let caps = Caps { ops_per_second: NonZeroU64::new(ops), bytes_per_second: None };
+        let caps = Caps::new(NonZeroU64::new(ops), None);
         cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
         cluster.world.run_for(20 * SECOND);
         let reads = Vec::from_iter((0..100).map(|_| client.read(0, 4096)));
@@ -114,7 +114,7 @@ fn a_cap_holds_back_the_shortest_requests_for_block_status_through_another_gatew
     let cluster = Cluster::new(1, Shape::roomy(4));
     cluster.attach(&replicated(&cluster, 2, 8), 0).write(0..1);
     let owners = plain_client(&cluster, 0, "disk");
-    let caps = Caps { ops_per_second: NonZeroU64::new(10), bytes_per_second: None };
+    let caps = Caps::new(NonZeroU64::new(10), None);
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     let client = plain_client(&cluster, 1, "disk");
     let requests = Vec::from_iter((0..100).map(|nth| client.status(4095 + nth % 2, 1)));
@@ -132,7 +132,7 @@ fn a_cap_holds_for_a_client_that_takes_the_gateways_in_turn() {
         let cluster =
             Cluster::new(1, Shape { gateways: 4, throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
         replicated(&cluster, 2, 1024);
-        let caps = Caps { ops_per_second: None, bytes_per_second: NonZeroU64::new(2 * MIB) };
+        let caps = Caps::new(None, NonZeroU64::new(2 * MIB));
         cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
         let began = cluster.world.elapsed();
         for gateway in (0..4).cycle().take(12) {
@@ -148,7 +148,7 @@ fn a_cap_holds_for_a_client_that_takes_the_gateways_in_turn() {
 fn requests_that_are_given_up_behind_a_cap_end_at_once_and_cost_nothing() {
     let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
     let volume = replicated(&cluster, 2, 32 * 256);
-    let caps = Caps { ops_per_second: None, bytes_per_second: NonZeroU64::new(MIB) };
+    let caps = Caps::new(None, NonZeroU64::new(MIB));
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     let (reader, writer) = (plain_client(&cluster, 0, "disk"), plain_client(&cluster, 0, "disk"));
     cluster.wait("a write", writer.write(0, vec![1; 4096].into())).unwrap();
@@ -200,7 +200,7 @@ fn one_request_for_block_status_looks_at_a_few_hundred_leaves_and_the_next_goes_
 fn a_zeroing_keeps_to_a_cap_while_it_runs_and_leaves_no_debt() {
     let cluster = Cluster::new(1, Shape { throttle: false, ..Shape::of_mebibytes(&[256; 4]) });
     replicated(&cluster, 2, 32 * 256);
-    let caps = Caps { ops_per_second: None, bytes_per_second: NonZeroU64::new(2 * MIB) };
+    let caps = Caps::new(None, NonZeroU64::new(2 * MIB));
     cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
     let (client, began) = (plain_client(&cluster, 0, "disk"), cluster.world.elapsed());
     cluster.wait("the zeroing", client.zero(0, 32 << 20, true)).unwrap();

@@ -1,0 +1,101 @@
+//! What each volume and tenant has asked for in this term, and the space that it takes. None of it is stored.
+
+use std::collections::BTreeMap;
+use std::time::Duration;
+
+use rustc_hash::FxHashMap;
+use weir_core::VolumeId;
+use weir_host::Instant;
+use weir_wire::health_report::{UsageReport, Use, VolumeUse};
+use weir_wire::usage::Tally;
+use weir_wire::{Subject, Warning, warning};
+
+use super::warnings::list;
+use crate::state::ControllerState;
+
+/// A guest that has been paused by a refusal sends no more writes, so the warning must outlast the shortage.
+const REFUSAL_SHOWN_FOR: Duration = Duration::from_secs(3600);
+const SWEEP_EVERY: Duration = Duration::from_secs(60);
+
+#[derive(Default)]
+pub struct Ledger {
+    by_volume: FxHashMap<VolumeId, Tally>,
+    /// These have snapshots' reads too, and do not fall when a volume is deleted or given away.
+    by_tenant: BTreeMap<String, Tally>,
+    /// When each volume was last refused a write, unless one has succeeded since.
+    refused_at: BTreeMap<VolumeId, Instant>,
+    next_sweep: Instant,
+}
+
+impl ControllerState {
+    pub(in crate::state) fn add_tallies(&mut self, tallies: &[(VolumeId, Tally)]) {
+        let (now, ledger, volumes) = (self.cx.now, &mut self.ledger, &self.volumes);
+        if now >= ledger.next_sweep {
+            ledger.next_sweep = now + SWEEP_EVERY;
+            ledger.by_volume.retain(|&id, _| volumes.get(id).is_some());
+            ledger.refused_at.retain(|_, &mut at| now - at < REFUSAL_SHOWN_FOR);
+        }
+        for (id, tally) in tallies {
+            let Some(volume) = volumes.get(*id) else { continue };
+            ledger.by_volume.entry(*id).or_default().add(tally);
+            if let Some(tenant) = &volume.record.info.tenant {
+                ledger.by_tenant.entry(tenant.clone()).or_default().add(tally);
+            }
+            // An owner reports its successes up to a second after the refusals that followed them.
+            let is_over = |at: &Instant| tally.writes.requests > 0 && now - *at > Duration::from_secs(2);
+            if tally.refused_writes > 0 {
+                ledger.refused_at.insert(*id, now);
+            } else if ledger.refused_at.get(id).is_some_and(is_over) {
+                ledger.refused_at.remove(id);
+            }
+        }
+    }
+
+    pub fn usage_report(&self) -> UsageReport {
+        let tallied = self
+            .ledger
+            .by_tenant
+            .iter()
+            .map(|(name, &tally)| (name.clone(), Use { tally, ..Use::default() }));
+        let mut report = UsageReport { volumes: Vec::new(), tenants: tallied.collect() };
+        for id in self.volumes.heads_by_name() {
+            let (volume, info) = (&self.volumes[id], &self.volumes[id].record.info);
+            let used = Use {
+                tally: self.ledger.by_volume.get(&id).copied().unwrap_or_default(),
+                size_bytes: info.size_bytes,
+                stored_bytes: volume.record.stored_bytes,
+                raw_bytes: volume.kept.raw_bytes,
+                snapshot_raw_bytes: self
+                    .volumes
+                    .snapshots_of(&info.name)
+                    .map(|id| self.volumes[id].kept.raw_bytes)
+                    .sum(),
+            };
+            if let Some(tenant) = &info.tenant {
+                let sum = report.tenants.entry(tenant.clone()).or_default();
+                sum.size_bytes += used.size_bytes;
+                sum.stored_bytes = sum.stored_bytes.saturating_add(used.stored_bytes);
+                sum.raw_bytes += used.raw_bytes;
+                sum.snapshot_raw_bytes += used.snapshot_raw_bytes;
+            }
+            report.volumes.push(VolumeUse { name: info.name.clone(), tenant: info.tenant.clone(), used });
+        }
+        report
+    }
+
+    pub(super) fn refused_writes_warning(&self) -> Option<Warning> {
+        let recent = self.ledger.refused_at.iter().filter(|&(_, &at)| self.cx.now - at < REFUSAL_SHOWN_FOR);
+        let records =
+            recent.filter_map(|(&id, _)| Some(&self.volumes.get(id)?.record)).filter(|it| it.is_listed);
+        let volumes = list(records.clone().map(|record| record.info.name.as_str()));
+        (!volumes.is_empty()).then(|| {
+            warning!(
+                WritesWereRefused,
+                "Writes to {volumes} have been refused for lack of space, and none has succeeded since. Their guests \
+                 may be paused: resume them once there is room."
+            )
+            .volumes(volumes.iter())
+            .naming(Subject::Tenant, records.filter_map(|record| record.info.tenant.as_ref()))
+        })
+    }
+}

@@ -1,0 +1,61 @@
+# Watching what guests do not notice
+
+An independent trial of 0.2.0 was told "Healthy" while a guest's gateway was frozen, while both standbys and two of five etcd members were dead, and while a
+node's disks took 3 s. A typo in the standbys' addresses stopped the cell at its first failover. A node that could not reach its controller logged nothing. No metric had a
+volume or a tenant, and a cell at 88% gave no warning although one loss stopped its writes. Only the figures under "What it costs" were measured. The rest was argued.
+
+## How the leader knows that a standby is missing
+
+| Option | Verdict |
+|---|---|
+| Store a list of controllers | It needs a command to forget one, and shows nothing of a typo on a node |
+| Compare each standby's count of greetings with the leader's | The counts exist already. But a dead standby reports nothing, gateways send no greetings, and a count names nobody |
+| Have `weir status` ask each address that it was given | The dashboard and the alerts would not have it, and the operator's list is not the nodes' |
+| **Every process tries each address that it has, and reports to the leader** | Chosen. It tests the very path that a failover needs, and stores nothing |
+
+Standbys report too, which shows one that is in nobody's list. The price is that a retired controller is warned of until each machine's flags have lost it.
+The reports are made by the binary and not by the roles, so the simulator's seeds are as they were. No decision rests on them.
+
+etcd tells its quota by gRPC only from 3.6. Assuming the 4 GiB of Weir's flags would never warn for a member that has another, so the quota is read from its metrics page.
+
+## Slow disks
+
+Busy time per request is already measured, but a disk that takes a second for each of 32 requests at once shows 30 ms. So the mean time at the device is used. Comparing with the
+median alone would name the one busy spindle among idle ones, hence the floors. The watchdog's read of an idle disk, every 5 s, makes it work without load.
+
+## Counting for each volume
+
+| Option | Verdict |
+|---|---|
+| Each gateway exports its own volumes | A thousand more targets, a new series at each move, and space is known only to the controller |
+| Totals since the volume's epoch, in each renewal | A new leader cannot tell what the last has counted, and the last second of each epoch is lost. Epochs end whenever a volume changes threads |
+| The rates of `weir top`, times the interval | A renewal that is lost or repeated is counted never or twice |
+| **Numbered batches of differences, repeated until answered** | Chosen. The sums come from the window that `weir top` fills already, so a request costs nothing new |
+
+A histogram for each volume would be dozens of series more. The sum of the times and the count of slow requests answer "was my VM slow last night?" with four.
+
+Only the owner knows how long a request has waited for its cap, and latency was taken at the client's gateway. Sending the wait back with each answer would change the forwarding of
+every request. Instead the owner times a capped volume's requests, which leaves out the hop for those that are forwarded.
+
+## Default caps and bursts
+
+Copying the defaults when a volume is created would leave the old ones as they were. Adding them to each message that carries a volume has many places to forget.
+So the controller keeps a copy in the volume's record, and compares all of them once a second and at each grant, whichever way a volume came to its tenant.
+
+A grant empties the buckets, or a tenant could get a new burst by changing gateways. But then a guest would have no burst when it boots, which is what bursts are for. So
+the grant says how long the volume has rested.
+
+## The trend
+
+Prometheus could predict this, but status would not have it, and a sum over changing controllers is easy to get wrong. Free space jumps when nodes come and go, so the live raw
+bytes are sampled instead. A straight line through them takes one import for a trend. The slower of the two halves of the window does not, and also ignores a nightly rise and fall.
+
+The warning of a loss asked only whether the headroom would still hold. At 88% it did, but nothing was left above the reserves. It now asks what would be writable.
+
+## The wait for encoding
+
+It began again with each controller, so with a wait of 20 s and a restart every 14 s nothing was encoded. The time of day would need controllers to agree on it. Dating extents by their
+pieces' identifiers needs no field, but gives the time of opening, and would encode young data early. So each extent records its seal by a clock that the cell keeps in its store.
+A failover loses the time since that was saved, which is a sixteenth of the wait at most, or a second, and can only make the wait longer.
+
+The queue was ordered by the time of the seal. A machine that has just booted cannot express a time before that, and would have taken every extent for cold. It now has the time at which each goes cold.
