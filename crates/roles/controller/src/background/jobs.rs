@@ -240,12 +240,8 @@ impl Jobs {
         self.salvages.due(nodes, id, extent).is_some()
     }
 
-    pub fn is_building(&self, node: NodeId, piece: PieceId) -> bool {
-        self.building.contains(&(node, piece))
-    }
-
-    pub fn pieces_being_built(&self) -> FxHashSet<PieceId> {
-        self.building.iter().map(|&(_, piece)| piece).collect()
+    pub fn pieces_being_built(&self) -> &FxHashSet<(NodeId, PieceId)> {
+        &self.building
     }
 
     /// Returns the scheme that a rewrite is giving the extent, if one is under way.

@@ -36,7 +36,7 @@ use crate::context::Context;
 use crate::extents::Extents;
 use crate::membership::Membership;
 use crate::ownership::{Sessions, Volumes};
-use crate::space::SpaceAccounts;
+use crate::space::{Move, SpaceAccounts, planned_node};
 use crate::versions::Versions;
 
 #[cfg(test)]
@@ -46,7 +46,7 @@ pub use conversion::scheme_under;
 pub use examinations::Examinations;
 pub use jobs::{FailureCause, Job, JobId, Jobs, Kind};
 pub use narrowing::NarrowedSizes;
-pub use pending::{Move, RepairEffect, Repairs, planned_node};
+pub use pending::{RepairEffect, Repairs};
 pub use rebalance::Rebalancing;
 pub use rescue::Verdict;
 pub use rewrites::Rewrites;

@@ -10,7 +10,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 use weir_core::compat::Gate;
-use weir_core::{ExtentId, Layout, NodeId, Piece, slot};
+use weir_core::{ExtentId, Layout, NodeId, slot};
 use weir_host::Instant;
 use weir_placement::Nodes;
 
@@ -27,13 +27,7 @@ use crate::context::Context;
 use crate::extents::{is_open, slots};
 use crate::membership::Membership;
 use crate::records::{Dispute, Key};
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Move {
-    pub piece: Piece,
-    /// This is the piece's own node if only the piece is bad.
-    pub to: NodeId,
-}
+use crate::space::Move;
 
 impl Move {
     /// Whether it would take a good piece to a node in maintenance, which has been told that it may stop.
@@ -408,9 +402,4 @@ impl Repairs {
             self.effects.push(RepairEffect::RewriteAbandoned(id));
         }
     }
-}
-
-/// Returns the node on which the piece will be once the moves have been made.
-pub fn planned_node(piece: Piece, moves: &[Move]) -> NodeId {
-    moves.iter().find(|planned| planned.piece == piece).map_or(piece.node, |planned| planned.to)
 }

@@ -18,13 +18,13 @@ use weir_wire::latency::Latencies;
 use weir_wire::status::{Counters, NodeState};
 
 use super::jobs::{NewJob, has_good_piece_to_spare};
-use super::pending::{Failure, Move, Moves, Rank};
+use super::pending::{Failure, Moves, Rank};
 use super::progress::Progress;
 use super::{FailureCause, Jobs, Kind, Repairs, Resources};
 use crate::context::{Context, TICK};
 use crate::extents::{Extents, piece_bytes};
 use crate::membership::Membership;
-use crate::space::SpaceAccounts;
+use crate::space::{Move, SpaceAccounts};
 
 const JOBS_PER_SPINDLE: usize = 2;
 const JOBS_PER_NODE: (usize, usize) = (4, 32);

@@ -10,11 +10,9 @@ use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, Tier};
 use weir_wire::{AdminError, refusal};
 
 use super::disk_list::Service;
-use super::{GivenUp, Membership, Node};
+use super::{GivenUp, Membership, Node, Withdrawal};
 use crate::context::Context;
 use crate::extents::Extents;
-use crate::ownership::Volumes;
-use crate::space::SpaceAccounts;
 
 /// A command waits this long for the facts that its check needs, which outlasts the silence that makes a node suspect
 /// after a failover. Then it is checked against the worst that they could be.
@@ -39,10 +37,9 @@ impl Membership {
     pub fn admit_disk_command(
         &mut self,
         cx: &mut Context,
-        volumes: &Volumes,
-        space: &SpaceAccounts,
         extents: &Extents,
         call: &CommandDisk,
+        check: impl FnOnce(&Self, Withdrawal) -> Result<(), AdminError>,
     ) -> Result<NodeId, AdminError> {
         let CommandDisk { node, command: DiskCommand { path, action }, even_with_last_copies } = call;
         let id = self.named(node)?;
@@ -54,7 +51,7 @@ impl Membership {
         match action {
             DiskAction::Drain if reports.iter().all(|disk| disk.path != *path) => return Err(unreported()),
             DiskAction::Drain => {
-                self.check_can_drain_disk(volumes, space, id, path).map_err(|it| {
+                self.withdrawal_of(id, path).map_or(Ok(()), |it| check(self, it)).map_err(|it| {
                     it.reworded(|why| format!("{path} of {node} cannot be drained: {why}")).disk(node, path)
                 })?;
                 self.order_drain(cx, id, path, true);
@@ -90,50 +87,16 @@ impl Membership {
         Ok(id)
     }
 
-    /// Fails if the cell could not do without the disk.
-    fn check_can_drain_disk(
-        &self,
-        volumes: &Volumes,
-        space: &SpaceAccounts,
-        id: NodeId,
-        path: &str,
-    ) -> Result<(), AdminError> {
+    /// Returns what a drain of the disk would take out of use, if that could matter.
+    fn withdrawal_of(&self, id: NodeId, path: &str) -> Option<Withdrawal> {
         let node = &self[id];
-        let active =
-            node.disks.listed.iter().find(|disk| disk.path == path && disk.service == Service::Active);
-        let Some(disk) = active else { return Ok(()) };
+        let disk =
+            node.disks.listed.iter().find(|disk| disk.path == path && disk.service == Service::Active)?;
         let is_last = node.listed(disk.tier, Service::Active).count() == 1;
         match disk.tier {
-            Tier::Slow if is_last && !node.is_leaving() => self.check_can_do_without(volumes, space, id),
-            Tier::Slow => space.check_can_shrink(volumes, id, usable_bytes(disk.size_bytes)),
-            Tier::Flash if is_last => self.can_spare_a_journal(volumes, space, id),
-            Tier::Flash => Ok(()),
+            Tier::Slow if is_last && !node.is_leaving() => Some(Withdrawal::Node(id)),
+            Tier::Slow => Some(Withdrawal::Spindle(id, usable_bytes(disk.size_bytes))),
+            Tier::Flash => is_last.then_some(Withdrawal::LastFlash(id)),
         }
-    }
-
-    /// A node without flash takes no appends. After the losses that a policy survives, a takeover must still find
-    /// enough other nodes to bring a log's tail to its full count, or the volume could not even be read.
-    fn can_spare_a_journal(
-        &self,
-        volumes: &Volumes,
-        space: &SpaceAccounts,
-        id: NodeId,
-    ) -> Result<(), AdminError> {
-        let Some(copies) = volumes.copies_in_use().map(usize::from).max() else { return Ok(()) };
-        let paused = self
-            .iter()
-            .filter(|&(other, node)| {
-                other != id && node.counts_as_room() && (!node.takes_pieces() || node.is_unchecked())
-            })
-            .count();
-        let (needed, others) = (2 * copies - 1, space.domains().saturating_sub(paused + 1));
-        if others >= needed {
-            return Ok(());
-        }
-        Err(refusal!(
-            TooFewFailureDomains,
-            "it is the node's only flash, and volumes with {copies} copies need {needed} other failure domains \
-             that take writes, where there are {others}. Add the new flash device first"
-        ))
     }
 }

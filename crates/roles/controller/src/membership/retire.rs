@@ -1,7 +1,5 @@
 //! Draining and forgetting, which are the two ways to take a node out of the cell, and resuming one.
 
-use std::collections::BTreeSet;
-
 use weir_core::NodeId;
 use weir_wire::status::NodeState;
 use weir_wire::{AdminError, refusal};
@@ -9,8 +7,15 @@ use weir_wire::{AdminError, refusal};
 use super::witnesses::{Seat, Standing};
 use super::{Membership, NodeChange};
 use crate::context::Context;
-use crate::ownership::Volumes;
-use crate::space::SpaceAccounts;
+
+/// What a drain would take out of use.
+#[derive(Clone, Copy)]
+pub enum Withdrawal {
+    Node(NodeId),
+    /// It is one of several, and has so many usable bytes.
+    Spindle(NodeId, u64),
+    LastFlash(NodeId),
+}
 
 impl Membership {
     /// Its pieces are rebuilt elsewhere while they are still good, so redundancy never dips.
@@ -18,38 +23,18 @@ impl Membership {
     pub fn start_drain(
         &mut self,
         cx: &mut Context,
-        volumes: &Volumes,
-        space: &SpaceAccounts,
         name: &str,
+        check: impl FnOnce(&Self, Withdrawal) -> Result<(), AdminError>,
     ) -> Result<Option<NodeId>, AdminError> {
         let id = self.named(name)?;
         if self[id].record.draining {
             return Ok(None);
         }
-        self.check_can_do_without(volumes, space, id)
+        check(self, Withdrawal::Node(id))
             .map_err(|why| why.reworded(|why| format!("{name} cannot be drained: {why}")).node(name))?;
         self.node_mut(id).record.draining = true;
         self.save_node(cx, id);
         Ok(Some(id))
-    }
-
-    /// Fails unless the other nodes could hold everything, with headroom.
-    pub(super) fn check_can_do_without(
-        &self,
-        volumes: &Volumes,
-        space: &SpaceAccounts,
-        id: NodeId,
-    ) -> Result<(), AdminError> {
-        let staying = self.iter().filter(|&(other, node)| other != id && node.counts_as_room());
-        let domains = staying.map(|(_, node)| &node.domain).collect::<BTreeSet<_>>().len();
-        if let Some(copies) = volumes.copies_in_use().find(|&copies| domains <= copies.into()) {
-            let needed = copies + 1;
-            return Err(refusal!(
-                TooFewFailureDomains,
-                "{copies} copies need {needed} failure domains, and {domains} would be left"
-            ));
-        }
-        space.check_can_drain(volumes, id)
     }
 
     /// Ends its drain and its maintenance. What has moved off it stays where it is. A node that

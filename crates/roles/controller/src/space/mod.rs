@@ -8,12 +8,14 @@
 //! - `refusals` ends the wait of clients for whom no extent can be placed.
 //! - `shared_trims` keeps room for trims of the blocks that snapshots hold.
 //! - `narrowing` keeps room for the extents that have too many pieces for the failure domains that are left.
+//! - `withdrawals` says whether the cell can do without a node or a disk.
 //! - `garbage` decides how much garbage volumes may keep.
 
 mod admission;
 mod garbage;
 pub mod growth;
 mod level;
+mod moves;
 mod narrowing;
 mod offers;
 mod pending_frees;
@@ -25,6 +27,7 @@ mod rewrites;
 mod settings;
 mod shared_trims;
 mod sharing;
+mod withdrawals;
 
 use std::collections::BTreeMap;
 use std::time::Duration;
@@ -41,13 +44,13 @@ use weir_host::Instant;
 use weir_placement::{Movable, NoGain, NodeSpec, Nodes, PieceMove, ProtectedScheme, SpaceMap, Tables};
 use weir_wire::control::{Extent, Settings, Space, WriteAdmission};
 
-use crate::background::{Move, planned_node};
 use crate::context::Context;
 use crate::extents::{piece_bytes, raw_bytes, slots};
 use crate::membership::Membership;
 
 pub use admission::{Backlog, Growth};
 pub use garbage::WriteHistory;
+pub use moves::{Move, planned_node};
 pub use pending_frees::SealDeleteBatch;
 pub use piece_ids::PieceIds;
 pub use reserve::Limits;

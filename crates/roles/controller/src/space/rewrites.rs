@@ -7,9 +7,9 @@ use weir_host::Instant;
 use weir_placement::{Nodes, Refusal, Request, SpaceMap};
 use weir_wire::control::Extent;
 
+use super::Move;
 use super::{Limits, SpaceAccounts};
 use crate::Config;
-use crate::background::Move;
 use crate::context::Context;
 use crate::extents::{Extents, piece_bytes, raw_bytes, slots};
 use crate::ownership::Volumes;

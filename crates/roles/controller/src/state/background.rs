@@ -27,7 +27,7 @@ impl ControllerState {
         self.nodes.start_inventories(&mut self.cx, &self.cell);
         if self.nodes.may_change_disks(self.cx.now, &self.cell) {
             self.jobs.release_replaced_pieces(self.cx.now, &self.sessions, &mut self.space);
-            self.space.send_batches(&mut self.cx, &self.nodes, &self.jobs);
+            self.space.send_batches(&mut self.cx, &self.nodes, self.jobs.pieces_being_built());
             self.with_repairs(|repairs, env| repairs.start_repairs(env));
             let (rewrites, _, repairs, mut env) = self.background();
             rewrites.start_rewrites(&mut env, repairs);
