@@ -45,8 +45,9 @@ A search for a flipped bit that makes the checksum fit would have saved them in 
 - **A late disk turned a wait into an error.** Its pieces count as missing at once, so that repair begins, and a salvage did without them too. In random seed 188 the other copy had rotted, and a read got EIO 2.6 s after its node had started without the disk. A salvage now waits `rebuild_after` for a disk, as for a node.
 - **The first checker only counted errors,** and excused any number of them once a page had rotted. It now works out from the pieces which blocks are gone: the rotten one, those of dead nodes in its row, and those under a rotten page that no later write has replaced.
   It first searched the disks, and so made the script's mistake: in 4 of 60 seeds a deleted piece passed for a copy. It now reads the pieces from the nodes.
-- **One seed in 120 stalled for good, and the cause is not confirmed.** Another node restarted during a salvage, and no job followed. By the code, a job is abandoned if its checker restarts, and nothing queued its repair again, which is now done.
-  But `a_repair_begins_again_after_the_node_that_was_to_check_it_has_restarted` passes without that change too, and the seed has since taken another course.
+- **One seed in 120 stalled for good.** Another node restarted during a salvage, and no job followed. A job is abandoned if its checker fails, and nothing queued its repair again, which is now done.
+  The first test of that passed without the fix, probably because its node came back before it was missed. `a_salvage_begins_again_after_the_node_that_was_to_check_it_has_been_away` waits until it is suspect, and is stuck for good without the fix.
+  The seed itself has taken another course, so this shows a cause with the same symptom, and not that seed again. Seeds 0 to 119 of `--beyond` pass.
 - **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
 
 ## What is left
