@@ -44,6 +44,23 @@ A node that crashes can still have this effect until it is suspect, which is amo
 
 **The cost.** On a nearly full cell, new blocks may wait until such a node has confirmed its deletions or has become suspect.
 
+## Gateways ask for the room
+
+**How it showed.** Summaries [grew from one slot to three](lost-slots.md#summaries-and-bitmaps), and a test of trims after a loss failed. A trace showed trims taking the bare room down to their floor of a quarter of an extent, which was 8 slots.
+Their checkpoint needed 5 slots and a page for each of its pieces. It stopped short of its end, with 815 slots of garbage that it would have freed.
+
+**The fix.** While room is not ample, `Open` says how many slots the volume's next checkpoint can take once the extent has been filled. Trims and cleaning get an extent out of the last reserve only if they leave that much.
+The gateway takes the lesser of two bounds: a slot for each record, since it changes a leaf and an index page, and twice the size of all the stored pages. The first alone would have asked for more than an extent here.
+
+**The tests.** `a_checkpoint_fits_in_what_was_asked_for_before_blocks_were_moved_or_trimmed` checks the bound, and `cleaning_leaves_all_the_room_that_its_gateway_has_asked_for_the_checkpoint` the grant.
+That one and `trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed` fail without the fix.
+
+**What was not built.** An independent review proposed to replace the thresholds by three classes, and to assert that every granted checkpoint fits. No threshold has gone, and nothing asserts that.
+
+- A gateway at version 9 sends no size, so the old margins must stay until that version goes. They are also all that other volumes' checkpoints have, since the room is left for the asker alone.
+- The request is capped at half of the GC reserve. It is a worst case, and uncapped it could keep all cleaning out.
+- Moving pages of the map opens no extent, so it asks for nothing.
+
 ## What is left
 
-After these fixes, one of about 10,000 such seeds still had a trim of a clone refused. It is 93001352, which has not been traced. `a_small_full_cell_with_clones_takes_every_trim` is expected to fail.
+Before that last fix, one of about 10,000 such seeds still had a trim of a clone refused. It was 93001352, which has not been traced, and has since taken another course.

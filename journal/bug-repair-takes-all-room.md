@@ -36,8 +36,10 @@ may stay degraded for as long as another node is away.
 While the headroom is broken, repair now gives lost pieces to a node that takes only repairs before it takes the room that trims need on the others. That is only an order of preference, so no piece goes without a target for it.
 The test is `trims_go_on_when_a_node_is_lost_while_another_is_back_from_maintenance_and_not_yet_resumed`, and 40 more runs on four shapes passed too. The cost is that a few more pieces are rebuilt on a node that may stop again.
 Pieces that have a sibling on that node can still take the others' room, as can those that are planned together with a drain's. `weir node resume` would end that.
-An independent tester of this fix still had trims refused, later than before: they make the cleaner copy what survives, and its output cannot go to the node in maintenance. That is open, and no further fix was tried.
-`trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work` is expected to fail.
+An independent tester of this fix still had trims refused, later than before: they make the cleaner copy what survives, and its output cannot go to the node in maintenance. A victim with a copy on that node gave half of its room back there, and its output took all of its room from the others.
+So in the last of the bare room, one running node in maintenance may now take a piece of an extent for trims, checkpoints or cleaning. It is never two of them, since both may stop.
+`trims_after_a_loss_during_maintenance_do_not_stop_once_they_have_made_the_cleaner_work` passes with that alone. The other option was not to clean such victims, which would have left their garbage until the node was resumed.
+The cost is that such an extent lacks a copy when the node stops, as its older ones do.
 
 **What is not promised.** Progress is argued and not proved. Cleaning can stop if its victims give their room back on other nodes than those that have run out, and then only extents that die whole make room.
 Each volume that trims keeps up to 24 slots, so very many of them in a small cell can still use up the room, and are then refused.

@@ -12,7 +12,8 @@ Version 8 has it too. With three blocks in each leaf, or with such a volume in o
 So extents of pages always look best, and those with the guests' dead blocks hardly get a turn. The wait is so long because each extent that a cleaner opens counts as progress, for up to two minutes.
 
 **The test.** `a_full_cell_takes_overwrites_of_a_volume_that_has_one_block_in_each_leaf` is expected to fail. The test before it has the same load on a dense volume, and passes.
-On nodes of 12 MiB with extents of 32 slots, the dense volume has overwrites refused too, in 6 seeds of 6. That has not been traced. It passes with 24 MiB and 64 slots, and by default extents have at least 256.
+On nodes of 12 MiB with extents of 32 slots, the dense volume has overwrites refused too, in 1 seed of 3 when last tried. In a trace, the victims had 28 to 31 live slots, and their 4+1 stripes were padded to 28 or 32 again, so most garbage only became padding.
+Only the simulator can make such a cell. No setting makes the largest extent shorter than 256 slots, so it is no known issue.
 
 **Attempts that failed.** None was kept.
 
@@ -23,3 +24,7 @@ On nodes of 12 MiB with extents of 32 slots, the dense volume has overwrites ref
 | Both | With 3 extents, 6 overwrites a second. With 8, the room fell to 2 MiB, no more extents were opened, and overwrites were refused. The checkpoint had probably outgrown its reserve, which would stop trims too |
 
 **What to try next.** Keep leaves and index pages in different extents, and price the move of a leaf with its index page. The room for a checkpoint would have to follow the real size of the map, which the controller does not know.
+
+**A later trace.** With summaries [stored twice](lost-slots.md#summaries-and-bitmaps), the test passed by chance in two seeds of two: no 32 overwrites waited for 75 s, but the log got no extent for writes for up to 87 s at a time. It now allows 15 s, which the dense volume meets.
+Each round took about 20 extents of pages that were 1 to 8 s old, with 76 to 101 live slots and 212 to 279 dead ones. It wrote 460 to 560 slots, in 7 to 10 checkpoints, probably because the pages kept filling the simulator's small cache of the map.
+Each of those has a summary of 30 slots. So a fix must also keep a round to one checkpoint, or give summaries extents of their own.

@@ -36,6 +36,7 @@ It is now `a_full_cell_takes_every_trim_of_a_part_of_a_block_that_a_snapshot_hol
 
 A loss lowers the free room, and may leave the headroom whole with only the GC reserve beside it. These trims would then take the room that all other trims need, which is H3 again, or else the headroom, which keeps the data.
 So they are refused. A cell that was filled before this release has kept no room either, and nor has a volume that is rolled back to more than it shared.
+This is a stated limit now, and its test asserts that overwrites and other trims go on, and that these trims do once there is room.
 
 A trim of a part of a shared block needs a whole new block. Room for all of those would be a second copy of all that is shared.
 

@@ -50,13 +50,35 @@ A search for a flipped bit that makes the checksum fit would have saved them in 
   The seed itself has taken another course, so this shows a cause with the same symptom, and not that seed again. Seeds 0 to 119 of `--beyond` pass.
 - **The fix silenced the alarm.** A stalled repair used to page, and a salvaged extent is not degraded. `WeirBlocksLost` now pages.
 
+## Summaries and bitmaps
+
+Two kinds of slot still cost more than their own blocks. A checkpoint's summary cost the volume, unless an owner had it in memory. The bitmap of a squeezed extent cost the extent, which was then never repaired.
+
+| For the summary | Verdict |
+|---|---|
+| Rebuild it from the tags | No. That [gives older bytes](bug-restore-hangs-the-volume.md#what-is-left) |
+| A copy in the root, which the controller keeps | No. It has up to 8 MiB of users' fragments, which controllers must not read |
+| A copy in a second extent | No. Each checkpoint would open an extent, which is what a full cell cannot afford |
+| Two slots of parity | It costs the least, but a lost row of a stripe takes several slots of a long summary |
+| **The same slots twice in a row** | Chosen. A summary of one slot is stored three times, because slots are 4,112 bytes and a bad sector takes two neighbours |
+
+A replay now skips the summary's slots. They lie in the replayed part of the log, so a lost repeat would have passed for a lost write.
+
+The bitmap is stored again as the extent's last slots. Its tags have the stored length, which shows whether there is such a twin, so no record had to change. It is the same bytes, so it has the same signature.
+A salvage makes a lost slot of either from the other, and records no loss at all.
+
+Lost slots were recorded as runs, and an extent with more than 4,096 was not salvaged. They are now recorded as a bitmap beyond that, which is 32 KiB at most.
+
+**The cost.** A checkpoint takes two more slots, or twice its summary. That is 13 more slots for a volume of 2 TiB, for up to 64 MiB of writes. Its effect on speed was not measured.
+The longer summaries broke two tests, and both showed weaknesses that were there already.
+
+- A small cell's trims [took the room of their own checkpoint](bug-no-room-for-a-checkpoint.md#gateways-ask-for-the-room).
+- An idle volume cleaned its last extent again every 1.3 s. That extent had 14 slots of pages and two summaries of 26, which look dead. The rule that leaves such an extent alone now allows for the summaries.
+
 ## What is left
 
-Two kinds of slot still cost more than their own blocks, until the lost node returns.
+Nothing adds a second summary to a snapshot of version 9, or a twin to an extent that it has squeezed, unless that is squeezed again. A volume gets its repeats with its next checkpoint.
 
-- **The summary of a checkpoint.** An owner that has it in memory writes another. Without one the volume is not served, and a map that is rebuilt from tags [gives older bytes](bug-restore-hangs-the-volume.md#what-is-left). Storing each summary in two extents would end it.
-- **The bitmap of a squeezed extent,** which is 8 of 262,144 slots. Lost slots are recorded by the numbers that only the bitmap gives, so the extent is not salvaged, and drains and rolling restarts wait for it. Storing the bitmap at both ends of the extent would end it.
-
-Nor is an extent salvaged whose lost slots form more than 4,096 runs, since its record would be too large.
+Both copies lie in one extent. In a stripe, one lost row can take both if they are a whole number of units apart. That needs a short last row, or a summary of over 1 MiB.
 
 If the only other copy has rotted, a read gets EIO while a node is lost, where it used to wait. The random seeds [count that absence as a failure](simulator.md).

@@ -294,3 +294,13 @@ These changes had not been listed.
 | `a_takeover_that_interrupts_another_cuts_off_nothing_that_its_checkpoint_needs` begins its sweep at 100 ms, not 300 | As strict. The takeover waits that much less, and the test still asserts that it has hit the window |
 | The test of reading ahead of large requests has other paces | It states the new design |
 | Refusals are matched by their codes, not by their words | As strict |
+
+## Summaries, bitmaps and the limits of a full cell
+
+| Test | Change | Verdict |
+|---|---|---|
+| `a_lost_summary_of_a_closed_volume_costs_no_block`, an expected failure | `a_bad_sector_in_the_summary_of_a_closed_volume_or_a_snapshot_costs_no_block`, and a test that the volume returns with the node if every repeat is lost | The old one damaged every slot with a summary, which was then one. The new one damages two neighbours, and adds snapshots and signatures |
+| `a_lost_bitmap_does_not_stop_the_repair_of_a_squeezed_extent`, an expected failure | `a_squeezed_extent_is_read_and_repaired_whole_if_either_end_has_lost_the_bitmap`. The old one stays for version 9 | Stricter: it also reads, scrubs and loses another node |
+| `a_mark_that_one_node_has_forged_loses_no_block` | It runs four seeds, not one | Stricter on data, and weaker on the warning. In the one seed, no salvage happened to read the forged copy any more |
+| `a_full_cell_takes_trims_of_shared_blocks_after_a_loss_that_leaves_it_little_but_its_headroom`, an expected failure | `trims_of_shared_blocks_give_way_to_overwrites_and_other_trims_when_a_loss_has_taken_their_room` | It is a limit now. The test asserts the refusal, and that all else goes on |
+| The two tests of overwrites at random places of a full cell | Overwrites get 15 s, not 75 | Stricter. The expected failure had begun to pass by chance |

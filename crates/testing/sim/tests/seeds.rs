@@ -168,7 +168,8 @@ fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when
     [83501416, 83502317].into_iter().for_each(run_full);
 }
 
-// These two seeds no longer reach the open bugs that they once found. See `journal/open-bugs.md`.
+// These two seeds no longer reach what they once found. A flattening waits in a full cell by design, and for the trim see
+// `journal/open-bugs.md`.
 #[test]
 fn a_clone_is_flattened_in_the_end() {
     run_with_snapshots(95000211);
