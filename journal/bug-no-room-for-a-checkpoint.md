@@ -64,3 +64,9 @@ That one and `trims_go_on_when_a_node_is_lost_while_another_is_back_from_mainten
 ## What is left
 
 Before that last fix, one of about 10,000 such seeds still had a trim of a clone refused. It was 93001352, which has not been traced, and has since taken another course.
+
+At fd251637, 2 of the seeds from 1000 to 2477 had a request refused. That is a higher rate, and the longer summaries may be why. The commit before them was not run on these seeds.
+
+- In 1896 the last 46 slots went to one checkpoint after another, of 7 to 10 slots each, which freed next to nothing. Two were of volumes with no garbage at all. Meanwhile two cleaners were refused, since their victims and their checkpoints no longer fitted.
+  A checkpoint may take the last reserve whatever it frees. The next thing to try is to make one that deletes nothing wait, as trims do, while another volume has garbage.
+- In 2086 the level fell from 60 slots to none in one step, with no extent being opened. That has not been traced.
