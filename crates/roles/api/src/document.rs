@@ -9,7 +9,7 @@ use utoipa_axum::router::OpenApiRouter;
 use weir_wire::refusal;
 
 use crate::failure::Failure;
-use crate::input::{Id, Name};
+use crate::input::{Holder, Id, Name};
 
 #[derive(OpenApi)]
 #[openapi(
@@ -19,7 +19,7 @@ use crate::input::{Id, Name};
         description = "Volumes, snapshots and attachments. Every request needs a client certificate of the cluster's \
             authority, and can be repeated safely. `api.md` is the manual.",
     ),
-    components(schemas(Failure, Id, Name))
+    components(schemas(Failure, Holder, Id, Name))
 )]
 struct Frame;
 

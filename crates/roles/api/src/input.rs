@@ -8,29 +8,30 @@ use axum::extract::{FromRequest, FromRequestParts, Json, Path, Query, Request};
 use axum::http::request::Parts;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Deserializer};
+use serde_json::{Map, Value};
 use utoipa::{IntoParams, ToSchema};
 use weir_admin::Named;
 use weir_core::{CellId, VolumeId, is_plain_name};
+use weir_wire::admin::check_tenant;
 use weir_wire::pages::Window;
 use weir_wire::{AdminError, refusal};
 
 use crate::failure::Failure;
 
-/// No name of anything is longer. The cluster has the exact limit for each kind.
-const MAX_NAME_BYTES: usize = 255;
+const MAX_NAME_BYTES: usize = 128;
 const MAX_PAGE: u32 = 1000;
 const USUAL_PAGE: u32 = 100;
 
 /// Letters, digits, `-`, `_` and `.`, starting with a letter or a digit.
 #[derive(Clone, ToSchema)]
-#[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]*$", max_length = 255)]
+#[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]*$", max_length = 128)]
 pub struct Name(pub String);
 
 fn check_name(name: &str) -> Result<(), AdminError> {
     is_plain_name(name, MAX_NAME_BYTES).then_some(()).ok_or_else(|| {
         refusal!(
             InvalidName,
-            "{name:?} is not a name: use letters, digits, '-', '_' and '.', starting with a letter or digit"
+            "{name:?} is not a name: use up to {MAX_NAME_BYTES} letters, digits, '-', '_' and '.', starting with a letter or digit"
         )
     })
 }
@@ -42,20 +43,34 @@ impl<'de> Deserialize<'de> for Name {
     }
 }
 
+/// The name of a tenant or a hypervisor, as it is in their credentials.
+#[derive(ToSchema)]
+#[schema(pattern = "^[A-Za-z0-9][A-Za-z0-9._-]*$", max_length = 64)]
+pub struct Holder(pub String);
+
+impl<'de> Deserialize<'de> for Holder {
+    fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
+        let name = String::deserialize(from)?;
+        check_tenant(Some(&name)).map(|()| Self(name)).map_err(serde::de::Error::custom)
+    }
+}
+
 /// The identifier of a volume or a snapshot: its cell, a dot and a number.
 #[derive(Clone, Copy, ToSchema)]
-#[schema(value_type = String, pattern = "^[0-9]{1,5}[.][0-9]{1,10}$", example = "0.17")]
+#[schema(value_type = String, pattern = "^[0-9]+[.][0-9]+$", example = "0.17")]
 pub struct Id(pub VolumeId);
 
 impl<'de> Deserialize<'de> for Id {
     fn deserialize<D: Deserializer<'de>>(from: D) -> Result<Self, D::Error> {
         let text = String::deserialize(from)?;
-        let parts = text.split_once('.').filter(|_| !text.contains('+'));
-        let id = parts.and_then(|(cell, serial)| {
-            Some(VolumeId { cell: CellId(cell.parse().ok()?), serial: serial.parse().ok()? })
-        });
-        id.map(Self)
-            .ok_or_else(|| serde::de::Error::custom(format!("{text:?} is not an identifier, such as 0.17")))
+        let is_number = |part: &str| !part.is_empty() && part.bytes().all(|byte| byte.is_ascii_digit());
+        let Some((cell, serial)) =
+            text.split_once('.').filter(|&(cell, serial)| is_number(cell) && is_number(serial))
+        else {
+            return Err(serde::de::Error::custom(format!("{text:?} is not an identifier, such as 0.17")));
+        };
+        let numbers = cell.parse().ok().zip(serial.parse().ok());
+        Ok(Self(numbers.map_or(VolumeId::NOBODY, |(cell, serial)| VolumeId { cell: CellId(cell), serial })))
     }
 }
 
@@ -76,7 +91,11 @@ pub struct Guard {
 #[serde(deny_unknown_fields)]
 pub struct Nothing {}
 
-pub fn window(after: Option<String>, limit: Option<u32>, tenant: Option<Name>) -> Result<Window, AdminError> {
+pub fn window(
+    after: Option<String>,
+    limit: Option<u32>,
+    tenant: Option<Holder>,
+) -> Result<Window, AdminError> {
     match limit.unwrap_or(USUAL_PAGE) {
         limit @ 1..=MAX_PAGE => Ok(Window { after, limit, tenant: tenant.map(|name| name.0) }),
         limit => Err(refusal!(InvalidRequest, "a page has 1 to {MAX_PAGE} items, not {limit}")),
@@ -122,12 +141,17 @@ impl<T: DeserializeOwned, S: Send + Sync> FromRequest<S> for Body<T> {
 
     async fn from_request(request: Request, state: &S) -> Result<Self, Failure> {
         let invalid = |why: JsonRejection| refusal!(InvalidRequest, "{}", why.body_text());
-        let Json(bytes) =
-            Json::<Box<serde_json::value::RawValue>>::from_request(request, state).await.map_err(invalid)?;
-        // serde would take an array for a struct, by the order of its fields.
-        if !bytes.get().starts_with('{') {
-            return Err(refusal!(InvalidRequest, "the body must be a JSON object").into());
+        // serde would also take an array for a struct, by the order of its fields.
+        let Json(mut fields) =
+            Json::<Map<String, Value>>::from_request(request, state).await.map_err(invalid)?;
+        // JSON Schema takes 3.0 for an integer, and some languages write every number so.
+        for value in fields.values_mut().filter(|value| value.is_f64()) {
+            if let Some(whole) =
+                value.as_f64().filter(|&number| (number as u64) as f64 == number && number < u64::MAX as f64)
+            {
+                *value = (whole as u64).into();
+            }
         }
-        Ok(Self(Json::from_bytes(bytes.get().as_bytes()).map_err(invalid)?.0))
+        Ok(Self(Json::from_bytes(Value::from(fields).to_string().as_bytes()).map_err(invalid)?.0))
     }
 }

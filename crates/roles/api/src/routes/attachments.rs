@@ -13,7 +13,7 @@ use weir_wire::writers::MadeFor;
 
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Id, Name, named};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, named};
 
 #[derive(Serialize, ToSchema)]
 pub struct Attachment {
@@ -91,7 +91,7 @@ pub struct NewAttachment {
     #[schema(min_items = 1, max_items = 4)]
     gateways: Vec<Name>,
     /// The name in the credentials of the hypervisor that may open it. By default it is that of the first gateway.
-    hypervisor: Option<Name>,
+    hypervisor: Option<Holder>,
     #[serde(default)]
     mode: Mode,
 }
@@ -168,4 +168,36 @@ pub async fn detach_all(
         })
         .await?;
     Ok(StatusCode::NO_CONTENT)
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Connection {
+    /// Who it is, in words.
+    client: String,
+    gateway: String,
+    is_writer: bool,
+}
+
+#[derive(Serialize, ToSchema)]
+pub struct Clients {
+    clients: Vec<Connection>,
+    /// These have not answered, and may have others.
+    silent_gateways: Vec<String>,
+}
+
+/// List the clients that have a volume open just now
+#[utoipa::path(get, path = "/v1/volumes/{volume}/clients", params(("volume" = Name, Path), Guard),
+    responses((status = 200, description = "What the gateways have said.", body = Clients)))]
+pub async fn list_clients(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+) -> Reply<Clients> {
+    let list = caller.run(async move |client| client.list_clients(&named(name, id)).await).await?;
+    let shown =
+        |volumes::Connection { client, gateway, is_writer, .. }| Connection { client, gateway, is_writer };
+    Ok(Json(Clients {
+        clients: list.clients.into_iter().map(shown).collect(),
+        silent_gateways: list.silent_gateways,
+    }))
 }

@@ -31,6 +31,8 @@ pub fn all() -> OpenApiRouter {
         .routes(routes!(settings::cap_volume))
         .routes(routes!(settings::set_policy))
         .routes(routes!(settings::set_tenant))
+        .routes(routes!(settings::rename_volume))
+        .routes(routes!(attachments::list_clients))
         .routes(routes!(snapshots::list_snapshots))
         .routes(routes!(snapshots::get_snapshot, snapshots::take_snapshot, snapshots::delete_snapshot))
         .routes(routes!(snapshots::roll_back))

@@ -1,4 +1,4 @@
-//! Changes a volume's size, caps, policy and tenant.
+//! Changes a volume's size, caps, policy, tenant and name.
 
 use std::num::{NonZeroU32, NonZeroU64};
 
@@ -7,12 +7,13 @@ use serde::{Deserialize, Serialize};
 use utoipa::ToSchema;
 use weir_admin::caps::CapsChange;
 use weir_admin::{Client, Named};
+use weir_wire::names::RenameVolume;
 use weir_wire::{AdminError, usage};
 
 use super::Reply;
 use super::volumes::Volume;
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Name, named};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, named};
 
 /// Makes a change, and returns the volume as it is afterwards.
 async fn changed<T>(
@@ -131,7 +132,7 @@ pub struct NewTenant {
     /// With null, the volume belongs to no tenant.
     #[serde(deserialize_with = "Option::deserialize")]
     #[schema(required)]
-    tenant: Option<Name>,
+    tenant: Option<Holder>,
 }
 
 /// Give a volume and its snapshots to another tenant
@@ -146,4 +147,36 @@ pub async fn set_tenant(
 ) -> Reply<Volume> {
     let tenant = new.tenant.map(|name| name.0);
     changed(caller, named(name, id), async |client, volume| client.set_tenant(volume, tenant).await).await
+}
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Renaming {
+    name: Name,
+    /// By this a repeat knows the volume under its new name.
+    lasting_id: Id,
+}
+
+/// Rename a volume and its snapshots
+///
+/// Its clients go on, and its attachments stay valid.
+#[utoipa::path(post, path = "/v1/volumes/{volume}/rename", params(("volume" = Name, Path)), request_body = Renaming,
+    responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn rename_volume(
+    caller: Caller,
+    At(old): At<String>,
+    _: Asking<Nothing>,
+    Body(new): Body<Renaming>,
+) -> Reply<Volume> {
+    let rename = async move |client: &Client| {
+        client.check_may::<RenameVolume>()?;
+        let [old, new] = [old, new.name.0].map(|name| named(name, Some(new.lasting_id)));
+        let renamed = client.rename_volume(&client.new_request(), &old, &new.name).await;
+        match (client.volume(&new).await, renamed) {
+            (Ok(volume), _) => Ok(volume),
+            (Err(why), Err(refusal)) if !why.class.is_worth_retrying() => Err(refusal),
+            (Err(why), _) => Err(why.in_part()),
+        }
+    };
+    Ok(Json(caller.run(rename).await?.into()))
 }

@@ -12,7 +12,7 @@ use weir_wire::{AdminError, ErrorCode};
 use super::volumes::Volume;
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Id, Name, Nothing, named, now, window};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, named, now, window};
 
 #[derive(Serialize, ToSchema)]
 pub struct Snapshot {
@@ -77,7 +77,7 @@ pub struct Listing {
     #[param(minimum = 1, maximum = 1000)]
     limit: Option<u32>,
     /// Only this tenant's snapshots.
-    tenant: Option<Name>,
+    tenant: Option<Holder>,
     /// Only the snapshots of this volume, which must exist.
     volume: Option<Name>,
 }

@@ -10,7 +10,7 @@ use weir_wire::admin::check_tenant;
 use super::Reply;
 use super::settings::Caps;
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Name, Nothing, window};
+use crate::input::{Asking, At, Body, Holder, Nothing, window};
 
 /// A tenant's limits. One that is null or left out is lifted.
 #[derive(Serialize, Deserialize, ToSchema)]
@@ -89,7 +89,7 @@ pub async fn list_tenants(
 }
 
 /// Show what a tenant has, and may have
-#[utoipa::path(get, path = "/v1/tenants/{tenant}", params(("tenant" = Name, Path)), responses((status = 200, description = "The tenant.", body = Tenant)))]
+#[utoipa::path(get, path = "/v1/tenants/{tenant}", params(("tenant" = Holder, Path)), responses((status = 200, description = "The tenant.", body = Tenant)))]
 pub async fn get_tenant(caller: Caller, At(name): At<String>, _: Asking<Nothing>) -> Reply<Tenant> {
     if caller.tenant().is_some_and(|own| own != name) {
         return Err(weir_wire::refusal!(Forbidden, "these credentials are another tenant's").into());
@@ -100,7 +100,7 @@ pub async fn get_tenant(caller: Caller, At(name): At<String>, _: Asking<Nothing>
 /// Replace a tenant's quota
 ///
 /// It may be lower than what the tenant has.
-#[utoipa::path(put, path = "/v1/tenants/{tenant}/quota", params(("tenant" = Name, Path)), request_body = Quota,
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/quota", params(("tenant" = Holder, Path)), request_body = Quota,
     responses((status = 200, description = "The tenant.", body = Tenant)))]
 pub async fn set_quota(
     caller: Caller,

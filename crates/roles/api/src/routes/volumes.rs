@@ -12,7 +12,7 @@ use super::attachments::Attachment;
 use super::settings::Caps;
 use super::{Gone, Made, Reply, made};
 use crate::caller::Caller;
-use crate::input::{Asking, At, Body, Guard, Id, Name, Nothing, named, now, window};
+use crate::input::{Asking, At, Body, Guard, Holder, Id, Name, Nothing, named, now, window};
 
 #[derive(Serialize, ToSchema)]
 pub struct Volume {
@@ -87,7 +87,7 @@ pub struct Listing {
     #[param(minimum = 1, maximum = 1000)]
     limit: Option<u32>,
     /// Only this tenant's volumes.
-    tenant: Option<Name>,
+    tenant: Option<Holder>,
 }
 
 /// List volumes, in the order of their names
@@ -133,7 +133,7 @@ pub struct NewVolume {
     #[serde(default)]
     shared: bool,
     /// By default it is the tenant of the caller or of the source, or none.
-    tenant: Option<Name>,
+    tenant: Option<Holder>,
     /// By default it is the cell with the most room.
     cell: Option<u16>,
 }

@@ -92,7 +92,9 @@ fn a_growth_returns_only_once_a_gateway_with_a_client_has_heard_of_it_or_has_los
     let user = User::new(&cluster, "platform", "cloud");
     user.create("disk", "");
     let mut client = user.qemu_io("disk").stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap();
-    eventually("the client is connected", || cluster.run("volume clients disk").contains("cloud"));
+    eventually("the client is connected", || {
+        user.get("volumes/disk/clients")["clients"][0]["gateway"] == "g0"
+    });
     cluster.freeze("g0");
     user.insist(&format!(r#"PUT volumes/disk/size {{"size_bytes": {}}}"#, 128 * MIB));
     let gateways = user.get("gateways");

@@ -48,13 +48,21 @@ fn every_change_can_be_repeated_and_a_clone_has_what_its_source_had() {
             twice(200, r#"PUT volumes/disk/caps {"ops_per_second": 500}"#)["caps"]["ops_per_second"],
             500
         );
-        assert_eq!(twice(200, r#"PUT volumes/now/policy {"copies": 2}"#)["stripe"], "4+1");
+        assert_eq!(twice(200, r#"PUT volumes/now/policy {"copies": 2.0}"#)["stripe"], "4+1");
         assert_eq!(twice(200, r#"PUT volumes/now/tenant {"tenant": "blue"}"#)["tenant"], "blue");
         assert_eq!(twice(200, r#"PUT tenants/blue/quota {"volumes": 1}"#)["size_bytes"], 128 * MIB);
         let tenant = twice(200, r#"PUT tenants/blue/caps {"ops_per_second": 900, "burst_seconds": 60}"#);
         assert_eq!([&tenant["default_caps"]["burst_seconds"], &tenant["quota"]["volumes"]], [60, 1]);
         user.is_refused(409, "quota_exceeded", r#"PUT volumes/more {"source": "disk", "tenant": "blue"}"#);
         assert_eq!(user.names("snapshots?limit=1"), ["disk@first"]);
+
+        for (from, to) in [("now", "renamed"), ("renamed", "now")] {
+            let line = format!(
+                r#"POST volumes/{from}/rename {{"name": "{to}", "lasting_id": {}}}"#,
+                clone["lasting_id"]
+            );
+            assert_eq!(twice(200, &line)["name"], to);
+        }
 
         user.is_refused(409, "volume_has_snapshots", "DELETE volumes/disk");
         user.expect(201, r#"PUT volumes/disk/attachments/h1 {"gateways": ["g0"]}"#);
