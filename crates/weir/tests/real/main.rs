@@ -10,6 +10,7 @@ mod clients;
 mod commands;
 mod deployed;
 mod disks;
+mod drivers;
 mod faults;
 mod fleet;
 mod gateways;

@@ -1,0 +1,117 @@
+"""A client of Weir's HTTP API. Every request there is safe to repeat, so this repeats them at each server in turn."""
+
+import http.client
+import json
+import socket
+import ssl
+import time
+from collections.abc import Collection, Mapping, Sequence
+from pathlib import Path
+from typing import Any
+from urllib.parse import quote, urlencode, urlsplit
+
+Json = dict[str, Any]
+
+USUAL_PORT = 7443
+# Only a server of the API has a certificate for this name, whatever else runs on its machine.
+SERVER_NAME = "api.weir"
+CONNECT_SECONDS = 5.0
+# This outlasts a failover, and the wait for a dead gateway's lease.
+ANSWER_SECONDS = 40.0
+PAUSE_SECONDS = 0.2
+
+
+class WeirError(Exception):
+    """A refusal with one of Weir's codes, or a failure with the code `failed`."""
+
+    def __init__(self, message: str, code: str = "failed") -> None:
+        super().__init__(message)
+        self.code = code
+
+
+def split_address(address: str, usual_port: int) -> tuple[str, int]:
+    """Splits `HOST`, `HOST:PORT` or `[IPV6]:PORT`."""
+    try:
+        parts = urlsplit("//" + address.strip())
+        if parts.hostname and not parts.path:
+            return parts.hostname, parts.port or usual_port
+    except ValueError:
+        pass
+    raise WeirError(f"{address!r} is not an address: give HOST or HOST:PORT")
+
+
+class Api:
+    def __init__(self, addresses: Sequence[str], credentials: Path, patience_seconds: float = 50) -> None:
+        if not addresses:
+            raise WeirError("no server of Weir's API is named")
+        self._servers = [split_address(address, USUAL_PORT) for address in addresses]
+        self._credentials = credentials
+        self._patience_seconds = patience_seconds
+        self._preferred = 0
+
+    def call(
+        self,
+        method: str,
+        *path: str,
+        body: Json | None = None,
+        query: Mapping[str, object] | None = None,
+        wait_out: Collection[str] = (),
+        wait_seconds: float = 0,
+    ) -> Json:
+        """Repeats the request while Weir says so, and for `wait_seconds` while it has one of the codes `wait_out`."""
+        target = "/v1/" + "/".join(quote(part, safe="") for part in path) + ("?" + urlencode(query) if query else "")
+        began = time.monotonic()
+        server, tries, distrusting = self._preferred, 0, set[int]()
+        while True:
+            host, port = self._servers[server]
+            patience = self._patience_seconds
+            try:
+                answer = self._send(host, port, method, target, body)
+            except (OSError, http.client.HTTPException, ValueError) as error:
+                failure = WeirError(f"Weir's API at {host}:{port} gave no answer: {error}", "no_answer")
+                if isinstance(error, ssl.SSLError) and not isinstance(error, ssl.SSLEOFError):
+                    distrusting.add(server)
+                if len(distrusting) == len(self._servers):
+                    message = f"Weir's API and the credentials in {self._credentials} do not fit: {error}"
+                    raise WeirError(message, "rejected") from error
+            else:
+                if "error" not in answer:
+                    self._preferred = server
+                    return answer
+                refusal = answer["error"]
+                failure = WeirError(refusal["message"], refusal["code"])
+                if failure.code in wait_out:
+                    patience = wait_seconds
+                elif not refusal["retry"]:
+                    raise failure
+            server, tries = (server + 1) % len(self._servers), tries + 1
+            if time.monotonic() - began >= patience and tries >= len(self._servers):
+                raise failure
+            if tries >= len(self._servers):
+                time.sleep(PAUSE_SECONDS)
+
+    def _context(self) -> ssl.SSLContext:
+        """Reads the files each time, so that renewed credentials need no restart."""
+        directory = self._credentials
+        try:
+            context = ssl.create_default_context(cafile=directory / "ca-cert.pem")
+            context.load_cert_chain(directory / "client-cert.pem", directory / "client-key.pem")
+        except OSError as error:
+            raise WeirError(f"cannot use the credentials in {directory}: {error}") from error
+        return context
+
+    def _send(self, host: str, port: int, method: str, target: str, body: Json | None) -> Json:
+        context = self._context()
+        with (
+            socket.create_connection((host, port), CONNECT_SECONDS) as plain,
+            context.wrap_socket(plain, server_hostname=SERVER_NAME) as secured,
+        ):
+            secured.settimeout(ANSWER_SECONDS)
+            secured.setsockopt(socket.IPPROTO_TCP, socket.TCP_NODELAY, 1)
+            connection = http.client.HTTPConnection(host, port)
+            connection.sock = secured
+            text = None if body is None else json.dumps(body)
+            connection.request(method, target, text, {"Content-Type": "application/json"})
+            response = connection.getresponse()
+            answer: Json = {} if response.status == http.client.NO_CONTENT else json.load(response)
+            return answer

@@ -1,0 +1,191 @@
+"""The class that `volume_driver` names. It only translates between Cinder's objects and `backend`."""
+
+from collections.abc import Iterator
+from contextlib import contextmanager
+from pathlib import Path
+from typing import Any
+
+from cinder import exception, interface
+from cinder.common import constants
+from cinder.image import image_utils
+from cinder.volume import configuration, driver, volume_types, volume_utils
+from oslo_config import cfg
+
+from .api import Api, Json, WeirError
+from .backend import Backend, NewVolume
+from .images import Images
+from .settings import Settings
+
+OPTIONS = [
+    cfg.ListOpt("weir_api", default=[], help="The servers of Weir's HTTP API, each as HOST or HOST:PORT."),
+    cfg.StrOpt("weir_credentials", default="/etc/cinder/weir", help="The directory from `weir ca issue platform`."),
+    cfg.ListOpt("weir_gateways", default=[], help="The gateways that hosts may be given. By default, all that run."),
+    cfg.StrOpt("weir_nbd_address", default="localhost:10809", help="The gateway through which images are copied."),
+    cfg.IntOpt("weir_copies", default=3, min=2, max=3, help="How many copies data gets, unless its type says."),
+]
+cfg.CONF.register_opts(OPTIONS, group=configuration.SHARED_CONF_GROUP)
+
+
+@contextmanager
+def _translated(busy: Exception | None = None) -> Iterator[None]:
+    """Raises `busy` for something that is in use. Cinder then leaves it as it was, and not in a state of error."""
+    try:
+        yield
+    except WeirError as error:
+        if busy and error.code == "volume_in_use":
+            raise busy from error
+        raise exception.VolumeBackendAPIException(data=f"{error} ({error.code})") from error
+
+
+def _host_of(connector: Json | None) -> str | None:
+    return (connector or {}).get("host") or None
+
+
+@interface.volumedriver
+class WeirDriver(driver.VolumeDriver):
+    """Serves Weir's volumes over NVMe/TCP."""
+
+    VERSION = "0.3.0"
+    SUPPORTS_ACTIVE_ACTIVE = True
+
+    def __init__(self, *args: Any, **kwargs: Any) -> None:
+        super().__init__(*args, **kwargs)
+        self.configuration.append_config_values(OPTIONS)
+
+    @classmethod
+    def get_driver_options(cls) -> list[Any]:
+        return [*OPTIONS, *cls._get_oslo_driver_opts("reserved_percentage", "max_over_subscription_ratio")]
+
+    @_translated()
+    def do_setup(self, context: Any) -> None:
+        options, credentials = self.configuration, Path(self.configuration.weir_credentials)
+        self._backend = Backend(Api(options.weir_api, credentials), options.weir_gateways)
+        self._images = Images(options.weir_nbd_address, credentials)
+
+    def check_for_setup_error(self) -> None:
+        self._update_volume_stats()
+
+    @_translated()
+    def _update_volume_stats(self) -> None:
+        options = self.configuration
+        space = self._backend.space(options.weir_copies)
+        self._stats = {
+            "volume_backend_name": options.safe_get("volume_backend_name") or "weir",
+            "vendor_name": "Weir",
+            "driver_version": self.VERSION,
+            "storage_protocol": constants.NVMEOF_TCP,
+            "free_capacity_gb": space.free_gib,
+            "total_capacity_gb": space.total_gib,
+            "provisioned_capacity_gb": space.provisioned_gib,
+            "total_volumes": space.volumes,
+            "reserved_percentage": options.safe_get("reserved_percentage"),
+            "max_over_subscription_ratio": options.safe_get("max_over_subscription_ratio"),
+            "thin_provisioning_support": True,
+            "thick_provisioning_support": False,
+            "multiattach": True,
+            "online_extend_support": True,
+            "QoS_support": True,
+            "sparse_copy_volume": True,
+            "shared_targets": False,
+        }
+
+    def _settings_of(self, type_id: str) -> Settings:
+        qos = volume_types.get_volume_type_qos_specs(type_id)["qos_specs"]
+        limits = qos["specs"] if qos and qos["consumer"] != "front-end" else {}
+        extra_specs = volume_types.get_volume_type_extra_specs(type_id)
+        return Settings.of_type(extra_specs, limits, self.configuration.weir_copies)
+
+    @_translated()
+    def _create(self, volume: Any, source: str | None) -> None:
+        settings = self._settings_of(volume.volume_type_id)
+        new = NewVolume(volume.name, volume.size, volume.project_id, bool(volume.multiattach), settings)
+        self._backend.create(new, source)
+
+    def create_volume(self, volume: Any) -> None:
+        self._create(volume, None)
+
+    def create_volume_from_snapshot(self, volume: Any, snapshot: Any) -> None:
+        self._create(volume, f"{snapshot.volume_name}@{snapshot.name}")
+
+    def create_cloned_volume(self, volume: Any, src_vref: Any) -> None:
+        self._create(volume, src_vref["name"])
+
+    def delete_volume(self, volume: Any) -> None:
+        with _translated(busy=exception.VolumeIsBusy(volume_name=volume.name)):
+            self._backend.delete(volume.name)
+
+    @_translated()
+    def extend_volume(self, volume: Any, new_size: int) -> None:
+        self._backend.grow(volume.name, new_size)
+
+    @_translated()
+    def retype(self, context: Any, volume: Any, new_type: Any, diff: Any, host: Any) -> bool:
+        if volume_utils.extract_host(host["host"]) != volume_utils.extract_host(volume.host):
+            return False
+        multiattach = volume_utils.is_multiattach_spec(volume_types.get_volume_type_extra_specs(new_type["id"]))
+        return self._backend.retype(volume.name, multiattach, self._settings_of(new_type["id"]))
+
+    @_translated()
+    def accept_transfer(self, context: Any, volume: Any, new_user: str, new_project: str) -> None:
+        self._backend.give_to(volume.name, new_project)
+
+    @_translated()
+    def create_snapshot(self, snapshot: Any) -> None:
+        self._backend.take_snapshot(snapshot.volume_name, snapshot.name)
+
+    def delete_snapshot(self, snapshot: Any) -> None:
+        with _translated(busy=exception.SnapshotIsBusy(snapshot_name=snapshot.name)):
+            self._backend.delete_snapshot(snapshot.volume_name, snapshot.name)
+
+    @_translated()
+    def revert_to_snapshot(self, context: Any, volume: Any, snapshot: Any) -> None:
+        self._backend.revert(volume.name, snapshot.name, volume.size)
+
+    def snapshot_revert_use_temp_snapshot(self) -> bool:
+        """A rollback is one step, so there is nothing to fall back on."""
+        return False
+
+    @_translated()
+    def copy_image_to_volume(
+        self, context: Any, volume: Any, image_service: Any, image_id: str, disable_sparse: bool = False
+    ) -> None:
+        with image_utils.temporary_file() as raw:
+            block = self.configuration.volume_dd_blocksize
+            image_utils.fetch_to_raw(context, image_service, image_id, raw, block, size=volume.size, run_as_root=False)
+            self._images.write(Path(raw), volume.name)
+
+    @_translated()
+    def copy_volume_to_image(self, context: Any, volume: Any, image_service: Any, image_meta: Json) -> None:
+        with image_utils.temporary_file() as raw:
+            self._images.read(volume.name, Path(raw))
+            volume_utils.upload_volume(context, image_service, image_meta, raw, volume, run_as_root=False)
+
+    def validate_connector(self, connector: Json) -> None:
+        if _host_of(connector) is None:
+            raise exception.InvalidConnectorException(missing="host")
+
+    @_translated()
+    def initialize_connection(self, volume: Any, connector: Json, **_: Any) -> Json:
+        self.validate_connector(connector)
+        return {"driver_volume_type": "nvmeof", "data": self._backend.attach(volume.name, connector["host"])}
+
+    @_translated()
+    def terminate_connection(self, volume: Any, connector: Json | None, **_: Any) -> bool:
+        """Returns whether another guest on that host still uses the connection. No connector means all hosts."""
+        if connector:
+            self.validate_connector(connector)
+        host = _host_of(connector)
+        # The attachment that is ending is still among these.
+        is_shared = host is not None and sum(_host_of(it.connector) == host for it in volume.volume_attachment) > 1
+        if not is_shared:
+            self._backend.detach(volume.name, host)
+        return is_shared
+
+    def create_export(self, context: Any, volume: Any, connector: Json) -> None:
+        """An attachment is its own export, and Weir keeps it through any restart."""
+
+    def ensure_export(self, context: Any, volume: Any) -> None:
+        """See `create_export`."""
+
+    def remove_export(self, context: Any, volume: Any) -> None:
+        """See `create_export`."""
