@@ -120,7 +120,7 @@ pub async fn set_quota(
 /// Replace a tenant's default caps
 ///
 /// They hold for each of its volumes by itself, as far as that has none of its own.
-#[utoipa::path(put, path = "/v1/tenants/{tenant}/caps", params(("tenant" = Name, Path)), request_body = Caps,
+#[utoipa::path(put, path = "/v1/tenants/{tenant}/caps", params(("tenant" = Holder, Path)), request_body = Caps,
     responses((status = 200, description = "The tenant.", body = Tenant)))]
 pub async fn set_default_caps(
     caller: Caller,
