@@ -221,3 +221,22 @@ band of volumes whose rates lay within a factor of three. Controllers and etcd h
 Logs and reads now go around a late node within milliseconds, which was shown only with processes that we stopped on one machine.
 Real machines are late in ways that we cannot imitate there: a tunnel that is short of processor time, a host that withholds a core, a round trip of over a millisecond.
 The question is whether the main job now holds on them, beside 21f389c9 on the same ones. The smallest cluster that can answer it has 16 machines, at 75,000 op/s with the busiest volumes at 12,000.
+
+### The first answer
+
+Each of 16 four-core VMs had a node of `quarter-peak`'s cluster on tmpfs, and all but the first had a gateway and checked load. The three smallest also had a controller and an etcd member.
+The 750 weights were worked out once, with the busiest at 12,000 op/s, and dealt out as above. The first machine, with a 48 TB node, was cut off in silence 42 s into 85 s of load.
+Each run had a fresh cluster on the same VMs. Beside the load, every machine asked the others for 4 KiB over TCP, 200 times a second. The hosts withheld 6 to 10 of the 64 cores.
+
+| Build, in turn | Op/s carried | Reads over 10 ms before, during and after | Echoes over 10 ms | Degraded at the most | Whole again |
+|---|---|---|---|---|---|
+| 8555e2af | **67,500** | 2.7, **23** and **47%** | 3.6, 1.9 and 2.5% | 4,841 MiB | 44 s |
+| 21f389c9 | 75,000 | 26, 23 and 28% | 7.4, 8.8 and 11% | 4,678 MiB | 33 s |
+| 8555e2af | 75,000 | 2.5, 3.8 and 2.6% | 3.5, 8.4 and 6.2% | 2,644 MiB | 24 s |
+
+No answer was wrong. A mistake in our script stopped the first cluster while it was being verified, and every block of the other two was read back.
+
+- **A late machine no longer decides.** Between four and nine nodes were late at any time. The old build had three times as many slow reads as the echo had slow answers, and the new one fewer than the echo.
+  Most of that is the gateway's cache, which answered 89% of the reads, and which these small volumes flatter. Most of what is left came from the two machines whose own load generator ran 8 ms late.
+- **The first run collapsed for another reason.** Its lost node was full, so the rebuild left the cell crowded, and the busiest volumes' writes fell to a third of what was offered, with waits of 10 to 17 s.
+  The old build carried everything in that state. In the third run the lost node had been late during the fill, and held little.
