@@ -99,6 +99,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [cells](cells.md): growing past one controller
 - [metadata-secret](metadata-secret.md): the secret that seals the nodes' copy of the metadata, and the directory after a loss of every store
 - [http-api](http-api.md): an API that passes its caller's name on, the roles, and how every request can be repeated
+- [drivers](drivers.md): how Cinder and Proxmox attach without saying why, and what has been run with their real code
 - [security](security.md): mutual TLS, and bounds on what a client can hold
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
 - [watching](watching.md): standbys, slow disks, counting for each volume, bursts, and the trend of space

@@ -27,3 +27,22 @@ fn the_cinder_driver_passes_its_tests() {
     tests.env("WEIR", env!("CARGO_BIN_EXE_weir")).env("WEIR_CLUSTER", cluster.path("cluster"));
     succeed(tests.args(["-B", "-m", "unittest", "discover", "--start-directory", "tests"]));
 }
+#[test]
+fn the_proxmox_plugin_passes_its_tests_as_it_is_packaged() {
+    let cluster = start_for("proxmox");
+    let package = succeed(Command::new(format!("{DRIVERS}/proxmox/build-deb")).arg(cluster.path("deb")));
+    succeed(Command::new("lintian").args(["--fail-on", "error,warning", package.trim()]));
+    succeed(Command::new("dpkg").args(["-x", package.trim()]).arg(cluster.path("root")));
+    let address = |process: &str, kind: &str| cluster.process(process)[kind].as_str().unwrap().to_owned();
+    let mut tests = Command::new("perl");
+    tests
+        .args(["-T", "-I"])
+        .arg(cluster.path("root/usr/share/perl5"))
+        .arg(format!("{DRIVERS}/proxmox/t/plugin.t"));
+    succeed(
+        tests
+            .arg(address("a0", "address"))
+            .arg(cluster.path("cluster/tls/proxmox"))
+            .arg(address("g0", "nbd")),
+    );
+}

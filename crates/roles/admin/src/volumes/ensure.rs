@@ -9,7 +9,7 @@ use weir_wire::admin::{AnnounceVolume, CreateVolumes, DeleteVolumes, check_names
 use weir_wire::snapshots::CloneSnapshot;
 use weir_wire::{AdminError, ErrorCode, Subject, refusal};
 
-use super::{Create, Delete, MakeClones, Volume};
+use super::{Create, Delete, MakeClones, Volume, VolumeInUse};
 use crate::phrase::some_of;
 use crate::snapshots::{Snapshot, Take};
 use crate::{Client, Named, RequestId, Result};
@@ -232,12 +232,14 @@ impl Client {
     }
 
     async fn check_unused(&self, volume: &Volume) -> Result<()> {
-        let (name, clients) = (&volume.name, self.list_clients(&volume.named()).await?);
-        if volume.attachments().next().is_some() || !clients.clients.is_empty() {
-            return Err(refusal!(VolumeInUse, "volume '{name}' is attached or has clients: end that use")
-                .volume(name));
+        let VolumeInUse { volume, clients } = self.volume_in_use(&volume.named()).await?;
+        let attached = volume.attachments().map(|it| format!("attached for {}", it.hypervisor));
+        let uses = Vec::from_iter(attached.chain(clients.iter().map(|client| format!("used by {client}"))));
+        if uses.is_empty() {
+            return Ok(());
         }
-        Ok(())
+        Err(refusal!(VolumeInUse, "volume '{}' is {}: end that use", volume.name, some_of(&uses))
+            .volume(&volume.name))
     }
 
     /// Grows a volume, and returns once every gateway that serves it has the new size.

@@ -1,0 +1,76 @@
+package PVE::Storage::Custom::Weir::Api;
+
+# A client of Weir's HTTP API. Every request there is safe to repeat, so this repeats them at each server in turn.
+
+use v5.36;
+
+use HTTP::Tiny;
+use JSON::PP qw(decode_json encode_json);
+use Time::HiRes qw(clock_gettime sleep CLOCK_MONOTONIC);
+
+use constant {
+    USUAL_PORT => 7443,
+    # Only a server of the API has a certificate for this name, whatever else runs on its machine.
+    SERVER_NAME => 'api.weir',
+    # Proxmox gives a storage's lock up after a minute.
+    PATIENCE_SECONDS => 20,
+    PAUSE_SECONDS => 0.2,
+    # HTTP::Tiny has this status for a request that got no answer.
+    NO_ANSWER => 599,
+};
+
+# The server that has answered last, for each list of servers.
+my %preferred;
+
+sub new($class, $servers, $credentials, $patience_seconds = PATIENCE_SECONDS) {
+    my @servers = map {
+        my ($host, $port) = /^([\w.-]+|\[[[:xdigit:]:]+\])(?::(\d+))?\z/a
+            or die "'$_' is not the address of a server of Weir's API: give HOST or HOST:PORT\n";
+        "$host:" . ($port // USUAL_PORT);
+    } grep { length } split(/[\s,;]+/, $servers);
+    die "no server of Weir's API is named\n" if !@servers;
+
+    my %files = (SSL_ca_file => 'ca-cert.pem', SSL_cert_file => 'client-cert.pem', SSL_key_file => 'client-key.pem');
+    for my $file (values %files) {
+        $file = "$credentials/$file";
+        die "cannot read $file, which `weir ca issue platform` makes\n" if !-r $file;
+    }
+    my $http = HTTP::Tiny->new(
+        verify_SSL => 1,
+        SSL_options => { %files, SSL_verifycn_name => SERVER_NAME },
+        timeout => $patience_seconds,
+        map { $_ => undef } qw(proxy http_proxy https_proxy),
+    );
+    return bless { http => $http, servers => \@servers, patience_seconds => $patience_seconds }, $class;
+}
+
+# `$path` lies below /v1/. It returns undef for the error `unless`, and waits `seconds` for the error `wait_out` to pass.
+sub call($self, $method, $path, $body = undef, %how) {
+    my ($servers, $began) = ($self->{servers}, clock_gettime(CLOCK_MONOTONIC));
+    my $first = $preferred{"@$servers"} // 0;
+    my %request = $body ? (content => encode_json($body), headers => { 'Content-Type' => 'application/json' }) : ();
+    for (my $tries = 1;; $tries++) {
+        my $nth = ($first + $tries - 1) % @$servers;
+        my $response = $self->{http}->request($method, "https://$servers->[$nth]/v1/$path", \%request);
+        my ($why, $patience) = ("Weir's API at $servers->[$nth] gave no answer: ", $self->{patience_seconds});
+        if ($response->{status} == NO_ANSWER) {
+            $why .= $response->{content} =~ s/\s+\z//r;
+        } else {
+            $preferred{"@$servers"} = $nth;
+            my $answer = length($response->{content}) ? decode_json($response->{content}) : {};
+            my $error = $answer->{error} or return $answer;
+            return undef if $error->{code} eq ($how{unless} // '');
+            $why = "Weir: $error->{message} ($error->{code})";
+            if ($error->{code} eq ($how{wait_out} // '')) {
+                $patience = $how{seconds};
+            } elsif (!$error->{retry}) {
+                die "$why\n";
+            }
+        }
+        next if $tries < @$servers;
+        die "$why\n" if clock_gettime(CLOCK_MONOTONIC) - $began >= $patience;
+        sleep(PAUSE_SECONDS);
+    }
+}
+
+1;

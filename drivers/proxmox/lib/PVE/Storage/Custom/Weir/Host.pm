@@ -1,0 +1,113 @@
+package PVE::Storage::Custom::Weir::Host;
+
+# This machine's NVMe/TCP connections. A target is what the API says of an attachment: its `nqn`, `uuid` and `portals`.
+
+use v5.36;
+
+use Fcntl qw(O_WRONLY);
+use Time::HiRes qw(sleep);
+
+use constant {
+    # Proxmox asks for a volume's path before it is activated, and the kernel's names are not known by then.
+    LINKS => '/dev/weir',
+    WAIT_SECONDS => 10,
+    POLL_SECONDS => 0.05,
+    PROBE_LOOKS => 10,
+    PROBE_PAUSE_SECONDS => 0.2,
+    SECTOR_BYTES => 512,
+};
+
+sub path_of($name) {
+    return LINKS . "/$name";
+}
+
+my sub read_line($path) {
+    open(my $file, '<', $path) or return '';
+    my $line = <$file> // '';
+    return $line =~ s/\s+\z//r;
+}
+
+# Returns the names in a directory that match. They are untainted, since Proxmox runs Perl with -T.
+my sub entries($directory, $pattern) {
+    opendir(my $handle, $directory) or return;
+    return map { /^($pattern)\z/a } readdir($handle);
+}
+
+my sub wait_for($what, $look) {
+    for (1 .. WAIT_SECONDS / POLL_SECONDS) {
+        my $found = $look->();
+        return $found if $found;
+        sleep(POLL_SECONDS);
+    }
+    die "gave up waiting for $what\n";
+}
+
+my sub write_line($path, $line) {
+    sysopen(my $file, $path, O_WRONLY) or return 0;
+    return defined(syswrite($file, $line));
+}
+
+my sub controllers($target) {
+    return grep { read_line("$_/subsysnqn") eq $target->{nqn} }
+        map { "/sys/class/nvme/$_" } entries('/sys/class/nvme', qr/nvme\d+/);
+}
+
+# Returns the kernel's name for the target's disk, if it is connected.
+sub disk_of($target) {
+    my ($disk) = grep { read_line("/sys/block/$_/uuid") eq $target->{uuid} } entries('/sys/block', qr/nvme\d+n\d+/);
+    return $disk;
+}
+
+my sub is_open($disk) {
+    return 1 if entries("/sys/block/$disk/holders", qr/\w.*/);
+    for my $process (entries('/proc', qr/\d+/)) {
+        my @open = map { readlink("/proc/$process/fd/$_") // () } entries("/proc/$process/fd", qr/\d+/);
+        return 1 if grep { m{^/dev/$disk(?:p\d+)?\z} } @open;
+    }
+    return 0;
+}
+
+# udev and LVM open a disk for a moment whenever a writer has closed it, and that does not count.
+sub is_in_use($target) {
+    my $disk = disk_of($target) or return 0;
+    for (1 .. PROBE_LOOKS) {
+        return 0 if !is_open($disk);
+        sleep(PROBE_PAUSE_SECONDS);
+    }
+    return 1;
+}
+
+# Connects to every portal that has no controller yet. One is enough.
+sub connect_to($name, $target) {
+    my ($nqn) = $target->{nqn} =~ /^([\w.:-]+)\z/a or die "Weir has named an unusable subsystem\n";
+    local $ENV{PATH} = '/usr/sbin:/usr/bin';
+    system('modprobe', 'nvme-tcp') if !-d '/sys/module/nvme_tcp';
+    for my $portal ($target->{portals}->@*) {
+        my ($address, $port) = $portal =~ /^\[?(\w[\w.:-]*|::[\w:]*)\]?:(\d+)\z/a or die "'$portal' is not a portal\n";
+        next if grep { read_line("$_/address") =~ /^traddr=\Q$address\E,trsvcid=$port\b/ } controllers($target);
+        # However long Weir is away, the guest waits and gets no error.
+        my @options = ('--ctrl-loss-tmo=-1', '--reconnect-delay=1');
+        system('nvme', 'connect', '--transport=tcp', "--traddr=$address", "--trsvcid=$port", "--nqn=$nqn", @options) == 0
+            or warn "'$name' has no path through $portal\n";
+    }
+    die "cannot connect to '$name' at any of @{$target->{portals}}\n" if !controllers($target);
+    my $disk = wait_for("the disk of '$name'", sub { my $it = disk_of($target); $it && -b "/dev/$it" && $it });
+    mkdir(LINKS);
+    my $link = path_of($name);
+    symlink("/dev/$disk", "$link~$$") && rename("$link~$$", $link) or die "cannot make $link: $!\n";
+}
+
+# The link goes even without a target, since the kernel gives a disk's name to the next one.
+sub disconnect($name, $target) {
+    unlink(path_of($name));
+    for my $controller ($target ? controllers($target) : ()) {
+        write_line("$controller/delete_controller", '1') || !-d $controller or die "cannot disconnect '$name': $!\n";
+    }
+}
+
+sub await_size($target, $bytes) {
+    my $disk = disk_of($target) or return;
+    wait_for("/dev/$disk to grow", sub { read_line("/sys/block/$disk/size") * SECTOR_BYTES >= $bytes });
+}
+
+1;

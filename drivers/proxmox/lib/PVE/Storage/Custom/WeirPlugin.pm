@@ -1,0 +1,259 @@
+package PVE::Storage::Custom::WeirPlugin;
+
+# The storage type `weir`. The disk `vm-100-disk-0` is Weir's volume `TENANT.vm-100-disk-0`, and is used over NVMe/TCP.
+#
+# Later versions of Proxmox pass further arguments, which each method therefore ignores.
+
+use v5.36;
+
+use List::Util qw(any min);
+
+use PVE::INotify;
+use PVE::Storage::Custom::Weir::Api;
+use PVE::Storage::Custom::Weir::Attachments;
+use PVE::Storage::Custom::Weir::Host;
+
+use base qw(PVE::Storage::Plugin);
+
+use constant {
+    NEWEST_API => 17,
+    # Every storage of a node waits while one is asked for its status.
+    STATUS_SECONDS => 3,
+    # A node that has disconnected may be listed as a client for a moment longer.
+    LINGER_SECONDS => 5,
+};
+
+my $NAME = qr/[A-Za-z0-9][A-Za-z0-9._-]*/;
+
+sub api(@) { return min(PVE::Storage::APIVER(), NEWEST_API) }
+
+sub type(@) { return 'weir' }
+
+sub plugindata(@) {
+    return {
+        content => [{ images => 1 }, { images => 1 }],
+        format => [{ raw => 1 }, 'raw'],
+        'sensitive-properties' => {},
+        meta => { 'display-name' => 'Weir' },
+    };
+}
+
+sub properties(@) {
+    return {
+        'weir-api' => { description => "The servers of Weir's HTTP API, each as HOST or HOST:PORT.", type => 'string' },
+        'weir-tenant' => {
+            description => "Whose the volumes are in Weir. No other storage or Proxmox cluster may have this one.",
+            type => 'string',
+            pattern => '[A-Za-z0-9][A-Za-z0-9_-]{0,63}',
+        },
+        'weir-credentials' => {
+            description => "The directory from `weir ca issue platform`. By default it is /etc/pve/priv/weir.",
+            type => 'string',
+        },
+        'weir-gateways' => { description => "The gateways to use. By default, all that run.", type => 'string' },
+        'weir-copies' => {
+            description => "How many copies the data of new disks gets.",
+            type => 'integer',
+            minimum => 2,
+            maximum => 3,
+            default => 3,
+        },
+    };
+}
+
+sub options(@) {
+    my @optional = qw(weir-credentials weir-gateways weir-copies nodes disable content shared bwlimit);
+    return { 'weir-api' => {}, 'weir-tenant' => { fixed => 1 }, map { $_ => { optional => 1 } } @optional };
+}
+
+# Proxmox would otherwise migrate a guest by copying its disks onto themselves, and then delete the source.
+sub check_config($class, $storeid, $config, $create, @rest) {
+    my $checked = $class->SUPER::check_config($storeid, $config, $create, @rest);
+    $checked->{shared} = 1 if $create || exists($checked->{shared});
+    return $checked;
+}
+
+my sub client($scfg, @patience) {
+    my $credentials = $scfg->{'weir-credentials'} // '/etc/pve/priv/weir';
+    return PVE::Storage::Custom::Weir::Api->new($scfg->{'weir-api'}, $credentials, @patience);
+}
+
+my sub plain($text) {
+    return $text =~ /^($NAME)\z/ ? $1 : die "Weir cannot use the name '$text'\n";
+}
+
+my sub attachments($scfg) {
+    my @gateways = grep { length } split(/[\s,;]+/, $scfg->{'weir-gateways'} // '');
+    return PVE::Storage::Custom::Weir::Attachments->new(client($scfg), plain(PVE::INotify::nodename()), \@gateways);
+}
+
+sub parse_volname($class, $volname, @) {
+    my ($name, $kind, $vmid) = $volname =~ /^((vm|base)-(\d+)-$NAME)\z/a or die "'$volname' is not the name of a Weir disk\n";
+    return ('images', $name, $vmid, undef, undef, $kind eq 'base', 'raw');
+}
+
+my sub name_of($scfg, $volname) {
+    return plain($scfg->{'weir-tenant'}) . '.' . (__PACKAGE__->parse_volname($volname))[1];
+}
+
+# Proxmox's own snapshots, such as `__base__`, may begin with a character that no name in Weir does.
+my sub snapshot_of($snapname) {
+    return plain("pve-$snapname");
+}
+
+my sub find($scfg, $volname) {
+    return client($scfg)->call(GET => 'volumes/' . name_of($scfg, $volname), undef, unless => 'no_such_volume');
+}
+
+my sub get($scfg, $volname) {
+    return find($scfg, $volname) // die "there is no disk '$volname'\n";
+}
+
+my sub once_unused($scfg, $method, $path, $body = undef) {
+    return client($scfg)->call($method, $path, $body, wait_out => 'volume_in_use', seconds => LINGER_SECONDS);
+}
+
+# The API would take a volume that is like the new one for the work of an earlier try.
+my sub create($scfg, $volname, %new) {
+    die "disk '$volname' already exists\n" if find($scfg, $volname);
+    client($scfg)->call(PUT => 'volumes/' . name_of($scfg, $volname), { %new, tenant => $scfg->{'weir-tenant'} });
+    return $volname;
+}
+
+my sub rename_to($scfg, $volname, $new) {
+    my ($name, $new_name) = map { name_of($scfg, $_) } $volname, $new;
+    attachments($scfg)->release($name);
+    my $volume = get($scfg, $volname);
+    die "disk '$volname' is in use\n" if $volume->{attachments}->@*;
+    client($scfg)->call(POST => "volumes/$name/rename", { name => $new_name, lasting_id => $volume->{lasting_id} });
+    return $new;
+}
+
+sub activate_storage(@) { return 1 }
+
+sub on_add_hook($class, $storeid, $scfg, @) {
+    $class->status($storeid, $scfg);
+    return undef;
+}
+
+sub status($class, $storeid, $scfg, @) {
+    my $total = client($scfg, STATUS_SECONDS)->call(GET => 'capacity')->{total};
+    my ($policy) = grep { $_->{copies} == ($scfg->{'weir-copies'} // 3) } $total->{policies}->@*;
+    return ($policy->{free_bytes} + $total->{stored_bytes}, $policy->{free_bytes}, $total->{stored_bytes}, 1);
+}
+
+sub list_images($class, $storeid, $scfg, $vmid = undef, $vollist = undef, @) {
+    my ($api, $tenant, @images) = (client($scfg), plain($scfg->{'weir-tenant'}));
+    for (my $after = ''; defined($after);) {
+        my $page = $api->call(GET => "volumes?tenant=$tenant&limit=1000&after=$after");
+        for my $volume ($page->{items}->@*) {
+            my ($volname, $owner) = $volume->{name} =~ /^\Q$tenant\E\.((?:vm|base)-(\d+)-$NAME)\z/a or next;
+            my $volid = "$storeid:$volname";
+            next if $vollist ? !any { $_ eq $volid } @$vollist : defined($vmid) && $vmid ne $owner;
+            my ($size, $used) = map { /^(\d+)\z/a ? $1 + 0 : 0 } $volume->@{qw(size_bytes stored_bytes)};
+            push @images, { volid => $volid, vmid => $owner, format => 'raw', size => $size, used => $used };
+        }
+        $after = defined($page->{next}) ? plain($page->{next}) : undef;
+    }
+    return \@images;
+}
+
+sub volume_size_info($class, $scfg, $storeid, $volname, @) {
+    my ($size, $used) = map { /^(\d+)\z/a ? $1 + 0 : 0 } get($scfg, $volname)->@{qw(size_bytes stored_bytes)};
+    return wantarray ? ($size, 'raw', $used, undef) : $size;
+}
+
+sub alloc_image($class, $storeid, $scfg, $vmid, $format, $name, $size_kib, @) {
+    die "Weir holds only raw disks, and not '$format'\n" if $format ne 'raw';
+    die "the name '$name' must begin with 'vm-$vmid-'\n" if $name && $name !~ /^vm-$vmid-/;
+    my $copies = 0 + ($scfg->{'weir-copies'} // 3);
+    $name ||= $class->find_free_diskname($storeid, $scfg, $vmid, $format);
+    return create($scfg, $name, size_bytes => $size_kib * 1024, copies => $copies);
+}
+
+# A clone does not depend on its source, so its name need not say what that was.
+sub clone_image($class, $scfg, $storeid, $volname, $vmid, $snapname = undef, @) {
+    my $source = name_of($scfg, $volname) . ($snapname ? '@' . snapshot_of($snapname) : '');
+    return create($scfg, $class->find_free_diskname($storeid, $scfg, $vmid, 'raw'), source => $source);
+}
+
+sub create_base($class, $storeid, $scfg, $volname, @) {
+    die "'$volname' is a template's disk already\n" if $volname =~ /^base-/;
+    return rename_to($scfg, $volname, $volname =~ s/^vm-/base-/r);
+}
+
+sub rename_volume($class, $scfg, $storeid, $volname, $vmid, $new = undef, @) {
+    return "$storeid:" . rename_to($scfg, $volname, $new || $class->find_free_diskname($storeid, $scfg, $vmid, 'raw'));
+}
+
+sub free_image($class, $storeid, $scfg, $volname, @) {
+    my ($name, $volume) = (name_of($scfg, $volname), find($scfg, $volname) // return undef);
+    attachments($scfg)->release($name);
+    once_unused($scfg, DELETE => "volumes/$name?with_snapshots=true&id=" . plain($volume->{lasting_id}));
+    return undef;
+}
+
+sub volume_resize($class, $scfg, $storeid, $volname, $bytes, $running = undef, $snapname = undef, @) {
+    die "a snapshot cannot be resized\n" if $snapname;
+    my $name = name_of($scfg, $volname);
+    client($scfg)->call(PUT => "volumes/$name/size", { size_bytes => 0 + $bytes });
+    attachments($scfg)->await_size($name, $bytes);
+    return 1;
+}
+
+sub volume_snapshot($class, $scfg, $storeid, $volname, $snapname, @) {
+    my $path = 'volumes/' . name_of($scfg, $volname) . '/snapshots/' . snapshot_of($snapname);
+    die "'$volname' has a snapshot '$snapname' already\n"
+        if client($scfg)->call(GET => $path, undef, unless => 'no_such_snapshot');
+    client($scfg)->call(PUT => $path);
+    return undef;
+}
+
+sub volume_snapshot_delete($class, $scfg, $storeid, $volname, $snapname, @) {
+    once_unused($scfg, DELETE => 'volumes/' . name_of($scfg, $volname) . '/snapshots/' . snapshot_of($snapname));
+    return undef;
+}
+
+sub volume_snapshot_rollback($class, $scfg, $storeid, $volname, $snapname, @) {
+    my $name = name_of($scfg, $volname);
+    attachments($scfg)->release($name);
+    my $to = { snapshot => snapshot_of($snapname), volume_id => get($scfg, $volname)->{id} };
+    once_unused($scfg, POST => "volumes/$name/rollback", $to);
+    return undef;
+}
+
+sub rename_snapshot(@) { die "Weir cannot rename a snapshot\n" }
+
+sub volume_has_feature($class, $scfg, $feature, $storeid, $volname, $snapname = undef, @) {
+    my %features = (
+        snap => [qw(snapshot clone)],
+        base => [qw(clone copy sparseinit)],
+        current => [qw(snapshot template copy sparseinit rename)],
+    );
+    my $kind = $snapname ? 'snap' : ($class->parse_volname($volname))[5] ? 'base' : 'current';
+    return (any { $_ eq $feature } $features{$kind}->@*) ? 1 : undef;
+}
+
+sub path($class, $scfg, $volname, $storeid = undef, $snapname = undef, @) {
+    die "a snapshot on Weir is read by making a linked clone of it\n" if $snapname;
+    my $path = PVE::Storage::Custom::Weir::Host::path_of(name_of($scfg, $volname));
+    return wantarray ? ($path, ($class->parse_volname($volname))[2], 'images') : $path;
+}
+
+# A snapshot is activated before it is cloned, which needs no disk.
+sub activate_volume($class, $storeid, $scfg, $volname, $snapname = undef, @) {
+    attachments($scfg)->activate(name_of($scfg, $volname)) if !$snapname;
+    return 1;
+}
+
+sub deactivate_volume($class, $storeid, $scfg, $volname, $snapname = undef, @) {
+    attachments($scfg)->deactivate(name_of($scfg, $volname)) if !$snapname;
+    return 1;
+}
+
+sub map_volume($class, $storeid, $scfg, $volname, $snapname = undef, @) {
+    $class->activate_volume($storeid, $scfg, $volname, $snapname);
+    return scalar($class->path($scfg, $volname, $storeid, $snapname));
+}
+
+1;

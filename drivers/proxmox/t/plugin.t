@@ -1,0 +1,145 @@
+#!/usr/bin/perl -T
+
+# The plugin against a real local cluster. `real::drivers` starts one, and gives these arguments:
+#
+#   plugin.t API_ADDRESS CREDENTIALS NBD_ADDRESS
+#
+# Proxmox and the kernel's NVMe host are stood in for. A node writes here through its attachment's NBD export, which has
+# the same rights as its NVMe subsystem.
+
+use v5.36;
+
+use Test::More;
+
+our $node = 'pve1';
+# By node: the subsystem that each volume is connected to, and the subsystems that a guest has open.
+my (%connected, %in_use);
+
+BEGIN {
+    $INC{$_} = __FILE__ for qw(PVE/INotify.pm PVE/Storage/Plugin.pm PVE/Storage/Custom/Weir/Host.pm);
+}
+
+package PVE::INotify {
+    sub nodename() { return $node }
+}
+
+package PVE::Storage::Plugin {
+    sub check_config($class, $storeid, $config, @) { return {%$config} }
+
+    sub find_free_diskname($class, $storeid, $scfg, $vmid, @) {
+        my %taken = map { $_->{volid} =~ /-disk-(\d+)\z/ ? ($1 => 1) : () } $class->list_images($storeid, $scfg, $vmid)->@*;
+        return "vm-$vmid-disk-" . (grep { !$taken{$_} } 0 .. 99)[0];
+    }
+}
+
+package PVE::Storage::Custom::Weir::Host {
+    sub path_of($name) { return "/dev/weir/$name" }
+    sub connect_to($name, $target) { $connected{$node}{$name} = $target->{nqn} }
+    sub disconnect($name, $target) { delete $connected{$node}{$name} }
+    sub is_in_use($target) { return $in_use{$node}{ $target->{nqn} } }
+    sub await_size(@) { }
+}
+
+use PVE::Storage::Custom::WeirPlugin;
+
+%ENV = (PATH => '/usr/bin');
+my ($api, $credentials, $nbd) = map { /(.*)/ } @ARGV;
+my $plugin = 'PVE::Storage::Custom::WeirPlugin';
+my $scfg = { 'weir-api' => "127.0.0.1:1, $api", 'weir-credentials' => $credentials, 'weir-tenant' => 'lab' };
+use constant MIB => 1 << 20;
+
+sub works($export, $action) {
+    my ($host, $port) = split(/:/, $nbd);
+    my @tls = ('--object', "tls-creds-x509,id=tls,endpoint=client,dir=$credentials", $action =~ /^read/ ? '-r' : ());
+    my ($image) = "driver=nbd,host=$host,port=$port,export=$export,tls-creds=tls" =~ /(.*)/;
+    return system('sh', '-c', 'qemu-io "$@" >/dev/null 2>&1', 'sh', @tls, '-c', $action, '--image-opts', $image) == 0;
+}
+
+sub allocate($vmid) { return $plugin->alloc_image('weir', $scfg, $vmid, 'raw', undef, 64 * 1024) }
+
+sub disks(@which) { return [map { $_->{volid} } $plugin->list_images('weir', $scfg, @which)->@*] }
+
+# Returns the export that has the token of the node's subsystem.
+sub activate($disk, $on) {
+    local $node = $on;
+    $plugin->activate_volume('weir', $scfg, $disk);
+    return "lab.$disk/" . ($connected{$on}{"lab.$disk"} =~ s/.*://r);
+}
+
+sub deactivate($disk, $on) {
+    local $node = $on;
+    $plugin->deactivate_volume('weir', $scfg, $disk);
+}
+
+sub refusal($action) {
+    return eval { $action->(); 'no refusal' } // $@;
+}
+
+subtest 'disks are allocated, listed, grown and freed' => sub {
+    is_deeply([allocate(100), allocate(100), allocate(1001)], [qw(vm-100-disk-0 vm-100-disk-1 vm-1001-disk-0)]);
+    is_deeply(disks(100), [qw(weir:vm-100-disk-0 weir:vm-100-disk-1)]);
+    is_deeply(disks(undef, ['weir:vm-1001-disk-0']), ['weir:vm-1001-disk-0']);
+    is_deeply($plugin->list_images('other', { %$scfg, 'weir-tenant' => 'other' }), []);
+    like(refusal(sub { $plugin->alloc_image('weir', $scfg, 100, 'raw', 'vm-100-disk-0', 64 * 1024) }), qr/already exists/);
+
+    $plugin->volume_resize($scfg, 'weir', 'vm-100-disk-0', 65 * MIB + 1024, 1);
+    is(scalar($plugin->volume_size_info($scfg, 'weir', 'vm-100-disk-0')), 65 * MIB + 1024);
+    $plugin->volume_snapshot($scfg, 'weir', 'vm-100-disk-0', '__base__');
+    activate('vm-100-disk-0', 'crashed');
+    $plugin->free_image('weir', $scfg, 'vm-100-disk-0') for 1, 2;
+    is_deeply(disks(100), ['weir:vm-100-disk-1']);
+
+    my ($total, $free, $used, $active) = $plugin->status('weir', $scfg);
+    ok($active && $free > 0 && $total == $free + $used);
+};
+
+subtest 'snapshots and templates are cloned, and a disk is rolled back' => sub {
+    my $disk = allocate(200);
+    ok(works(activate($disk, 'pve1'), 'write -P 1 0 64k'));
+    $plugin->volume_snapshot($scfg, 'weir', $disk, 'first');
+    like(refusal(sub { $plugin->volume_snapshot($scfg, 'weir', $disk, 'first') }), qr/already/);
+    ok(works(activate($disk, 'pve1'), 'write -P 2 0 64k'));
+    ok(works('lab.' . $plugin->clone_image($scfg, 'weir', $disk, 201, 'first'), 'read -P 1 0 64k'));
+    $plugin->volume_snapshot_rollback($scfg, 'weir', $disk, 'first');
+    $plugin->volume_snapshot_delete($scfg, 'weir', $disk, 'first');
+
+    my $base = $plugin->create_base('weir', $scfg, $disk);
+    is_deeply(disks(200), ['weir:base-200-disk-0']);
+    my $clone = $plugin->clone_image($scfg, 'weir', $base, 202);
+    $plugin->free_image('weir', $scfg, $base);
+    is($plugin->rename_volume($scfg, 'weir', $clone, 201), 'weir:vm-201-disk-1');
+    ok(works('lab.vm-201-disk-1', 'read -P 1 0 64k'));
+};
+
+subtest 'no activation or deactivation takes a disk from a running guest' => sub {
+    my $disk = allocate(300);
+    my $source = activate($disk, 'pve1');
+    local $in_use{pve1}{ $connected{pve1}{"lab.$disk"} } = 1;
+    my $failed = activate($disk, 'pve2');
+    is(activate($disk, 'pve1'), $source);
+    deactivate($disk, $_) for qw(pve1 pve2);
+    ok(works($source, 'write 0 4k') && !works($failed, 'write 0 4k'));
+
+    my $target = activate($disk, 'pve2');
+    ok(works($source, 'write 0 4k') && works($target, 'write 0 4k') && !works($source, 'write 0 4k'));
+    deactivate($disk, 'pve1');
+    ok(works($target, 'write 0 4k') && !$connected{pve1}{"lab.$disk"});
+};
+
+subtest 'a guest that has not written since it failed over migrates back to the node that crashed' => sub {
+    my $disk = allocate(400);
+    my ($before, $elsewhere, $back) = map { activate($disk, $_) } qw(pve1 pve2 pve1);
+    ok(works($elsewhere, 'write 0 4k'), 'it writes during the migration');
+    ok(works($back, 'write 0 4k') && !works($before, 'write 0 4k'));
+};
+
+subtest 'a storage is always shared, and a mistake is named' => sub {
+    is($plugin->check_config('weir', $_->[0], $_->[1])->{shared}, 1) for [{}, 1], [{ shared => 0 }, 0];
+    like(refusal(sub { $plugin->on_add_hook('weir', { %$scfg, $_->@[0, 1] }) }), $_->[2])
+        for ['weir-api', 'https://s1', qr/not the address/], ['weir-api', $nbd, qr/gave no answer/],
+        ['weir-credentials', '/nowhere', qr/cannot read/];
+    like(refusal(sub { $plugin->free_image('weir', $scfg, 'vm-1-x?force=true') }), qr/not the name/);
+    like(refusal(sub { $plugin->alloc_image('weir', $scfg, 1, 'qcow2', undef, 4) }), qr/only raw/);
+};
+
+done_testing();
