@@ -33,6 +33,16 @@ try ends deletes all with that hash.
 
 A growth tells every gateway that serves the volume, and then polls for clients. A gateway takes its notifications in order, so its answer proves that it has the size. Both are in one call, since a failover between two would lose the first.
 
+## A hypervisor went on reading
+
+A fence stops only writes, which was right while every client was also its volume's tenant. Tried with `qemu-io` and a hypervisor's key, a connection still read after its attachment had been detached, and would have for ever. So would an NVMe host.
+
+| Option | Against |
+|---|---|
+| The command that detaches also evicts | A migration's first write ends an attachment with no command, and a dead gateway would hold every detach up |
+| The controller tells the gateways | A failover loses that, and a client can stay in its handshake until the news has passed |
+| **Each gateway asks each cell once a second,** about all such clients in one call | It may read for that second |
+
 ## Timings
 
 Milliseconds for one client on one connection, as the median of 31 requests and the worst of them, and of 3 for all pages. It is one run of a release build on 8 reserved cores of a busy machine,

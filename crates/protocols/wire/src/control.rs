@@ -46,6 +46,7 @@ crate::service! {
         314: WantsGateway by Gateway => Answer<bool>,
         315: ListSnapshotNames by Gateway => Answer<Vec<String>>,
         316: FindAttachment by Gateway => Answer<Option<String>>,
+        1024: FindEndedAttachments by Gateway => Answer<Vec<AttachmentId>>,
         318: ReportClients by Gateway => Answer<()>,
         319: ListNamesOf by Gateway => Answer<Vec<String>>,
         320: Claim by Gateway => Answer<Result<Claimed, Refusal>>,
@@ -596,6 +597,13 @@ pub struct ListNamesOf {
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct FindAttachment {
     pub attachment: AttachmentId,
+}
+
+/// Asks which of these attachments have ended. Those of a volume that is gone have.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct FindEndedAttachments {
+    pub gate: Gate<10>,
+    pub among: Vec<(VolumeId, AttachmentId)>,
 }
 
 /// Lists a volume's snapshots as `VOLUME@NAME`, from oldest to newest.

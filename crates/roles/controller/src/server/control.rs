@@ -172,6 +172,12 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
         ControlCall::FindAttachment(call, to) => answer_from_records(dispatcher, to, move |state| {
             state.volumes().name_of_attached(call.attachment)
         }),
+        ControlCall::FindEndedAttachments(call, to) => answer_from_records(dispatcher, to, move |state| {
+            let lasts = |volume, id| {
+                state.volumes().get(volume).is_some_and(|it| it.record.writers.attachments.has(id))
+            };
+            call.among.iter().filter(|&&(volume, id)| !lasts(volume, id)).map(|&(_, id)| id).collect()
+        }),
         ControlCall::ListSnapshotNames(call, to) => {
             answer_from_records(dispatcher, to, move |state| state.volumes().snapshot_names_of(&call.volume))
         }

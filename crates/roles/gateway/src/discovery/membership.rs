@@ -13,10 +13,11 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use weir_core::compat::Added;
 use weir_core::compat::Gate;
-use weir_core::{CellId, SessionId};
+use weir_core::{CellId, SessionId, VolumeId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
-use weir_wire::control::{Leave, ListSnapshotNames, LookedUp, Lookup, WantsGateway};
+use weir_wire::control::{FindEndedAttachments, Leave, ListSnapshotNames, LookedUp, Lookup, WantsGateway};
+use weir_wire::writers::AttachmentId;
 
 use super::CellLocator;
 use super::renewal::keep_lease;
@@ -112,6 +113,17 @@ impl Membership {
     /// Returns the full names of a volume's snapshots, oldest first.
     pub async fn snapshot_names(&self, volume: &str) -> Vec<String> {
         self.controllers.call(&ListSnapshotNames { volume: volume.into() }).await
+    }
+
+    /// Returns those of the attachments that have ended. It is none if the cell cannot say just now, or is at version 9.
+    pub async fn ended_among(&self, among: Vec<(VolumeId, AttachmentId)>) -> Vec<AttachmentId> {
+        let version =
+            self.state.borrow().settings_and_space.as_ref().map(|(settings, _)| settings.cluster_version);
+        let Some(Ok(gate)) = version.map(Gate::open) else { return Vec::new() };
+        self.controllers
+            .try_each(&FindEndedAttachments { gate, among }, ANSWER_WITHIN)
+            .await
+            .unwrap_or_default()
     }
 
     /// Changes the gateway's state in the cell, and tells every shard.

@@ -7,5 +7,5 @@ mod renewal;
 mod turns;
 
 pub use locator::{CellLocator, Found};
-pub use membership::SessionGuard;
+pub use membership::{Membership, SessionGuard};
 pub use turns::{Question, Turns, take_turn};

@@ -33,6 +33,8 @@ pub struct Export {
     pub info: VolumeInfo,
     pub connection: ConnectionId,
     pub attachment: Option<Attachment>,
+    /// Whether the client has no right to the volume once its attachment has ended.
+    pub needs_attachment: bool,
     /// This is set for a snapshot, or if the volume is attached and the client has opened it by its plain name.
     pub is_read_only: bool,
     pub quota: ConnectionPermit<Principal, Quota>,
@@ -156,6 +158,7 @@ pub async fn open(front: &Front, client: Option<&Identity>, export: &str) -> Res
         info,
         connection: ConnectionId { fencing_token, attachment },
         attachment: attachments.all().find(|one| Some(one.id) == attachment).cloned(),
+        needs_attachment: matches!(right, Right::Attachments(_)),
         is_read_only,
         quota,
         opened_at: front.host.now(),

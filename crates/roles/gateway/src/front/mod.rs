@@ -17,6 +17,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use quota::Quotas;
+use session::Tenures;
 use weir_host::net::{Listener, Stream};
 use weir_host::{HandshakeLimiter, Host};
 
@@ -33,6 +34,7 @@ pub struct Front {
     locator: Rc<CellLocator>,
     budget: Arc<SharedBudget>,
     quotas: Quotas,
+    tenures: Tenures,
     handshakes: HandshakeLimiter,
 }
 
@@ -43,6 +45,7 @@ impl Front {
             locator,
             budget: Arc::default(),
             quotas: Quotas::default(),
+            tenures: Tenures::default(),
             handshakes: HandshakeLimiter::default(),
         }
     }

@@ -1,6 +1,8 @@
 //! What each role may do, at the API and past it, and what the log says of it.
 
 use std::fs;
+use std::io::Write;
+use std::process::Stdio;
 
 use weir_core::{CellId, Identity, Role, VolumeId};
 use weir_host::Host;
@@ -11,7 +13,7 @@ use weir_wire::rpc::{Call, Link, LinkError};
 use weir_wire::snapshots::{CloneSnapshot, DeleteSnapshots, RollBack, RollbackTarget};
 
 use super::{User, export_of, start};
-use crate::support::{Cluster, holding, refuse, succeed};
+use crate::support::{Cluster, eventually, holding, items, refuse, succeed};
 
 const WRITE: &str = "write 0 4k";
 const READ: &str = "read 0 4k";
@@ -51,6 +53,27 @@ fn a_hypervisor_opens_its_own_attachments_of_any_tenant_and_nothing_else() {
     assert!(g0.can(&by_default, WRITE) && !h1.can(&by_default, READ));
     let named = cluster.json("volume attach red --gateway g0 --force --hypervisor h2")["export"].clone();
     assert!(h2.can(named.as_str().unwrap(), WRITE) && !g0.can(named.as_str().unwrap(), READ));
+}
+
+#[test]
+fn a_hypervisor_that_stays_connected_can_read_no_more_once_its_attachment_has_ended() {
+    let cluster = with_tenants(1);
+    let (platform, hypervisor) =
+        (User::new(&cluster, "platform", "cloud"), User::new(&cluster, "hypervisor", "g0"));
+    let mut guests = ["red", "blue"].map(|volume| {
+        let line = format!(r#"PUT volumes/{volume}/attachments/vm {{"gateways": ["g0"]}}"#);
+        let mut qemu = hypervisor.qemu_io(&export_of(&platform.expect(201, &line)));
+        qemu.stdin(Stdio::piped()).stdout(Stdio::null()).spawn().unwrap()
+    });
+    let clients_of = |volume| items(&platform.get(&format!("volumes/{volume}/clients"))["clients"]).len();
+    eventually("both are connected", || ["red", "blue"].map(clients_of) == [1, 1]);
+    platform.expect(204, "DELETE volumes/red/attachments/vm");
+    eventually("that one is disconnected", || clients_of("red") == 0);
+    let reads = guests.each_mut().map(|guest| {
+        writeln!(guest.stdin.take().unwrap(), "{READ}").unwrap();
+        guest.wait().unwrap().success()
+    });
+    assert_eq!(reads, [false, true]);
 }
 
 #[test]

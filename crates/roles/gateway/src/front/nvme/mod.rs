@@ -147,5 +147,7 @@ impl Nvme {
 
 /// The attachment's token is all the right that a host has.
 async fn look_up(front: &Front, volume: &str, attachment: AttachmentId) -> Result<Export, OpenError> {
-    exports::open(front, None, &format!("{volume}/{attachment}")).await
+    let mut export = exports::open(front, None, &format!("{volume}/{attachment}")).await?;
+    export.needs_attachment = true;
+    Ok(export)
 }

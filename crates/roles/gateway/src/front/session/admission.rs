@@ -1,6 +1,7 @@
 //! Admits a client whose handshake has chosen a volume, and takes its queues to that volume's thread.
 
 use std::net::IpAddr;
+use std::rc::Rc;
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -10,6 +11,7 @@ use weir_host::net::Stream;
 use weir_host::{ConnectionPermit, Instant};
 use weir_wire::writers::ConnectionId;
 
+use super::tenure::Tenure;
 use super::{Join, Session};
 use crate::budget::{CellBudgets, InboxRoom, SharedBudget};
 use crate::changes::Base;
@@ -57,6 +59,7 @@ pub struct Admitted {
     /// This goes with the first queue.
     admission: Option<Admission>,
     ended: oneshot::Receiver<()>,
+    _tenure: Option<Rc<Tenure>>,
     _held: Vec<(SessionGuard, ConnectionPermit<Principal, Quota>)>,
 }
 
@@ -95,8 +98,9 @@ pub async fn admit(
         inbox_room: Arc::new(InboxRoom::new(export.quota.budget.clone(), front.budget.clone(), cell_budgets)),
         _is_open: Arc::new(is_open),
     };
+    let _tenure = front.tenures.watch(&front.locator, &export);
     let _held = bases.into_iter().chain([export]).map(|opened| (opened.guard, opened.quota)).collect();
-    Some(Admitted { id, destination, admission: Some(admission), ended, _held })
+    Some(Admitted { id, destination, admission: Some(admission), ended, _tenure, _held })
 }
 
 impl Admitted {

@@ -10,6 +10,7 @@ mod batch;
 mod peer;
 mod reservation;
 mod socket;
+mod tenure;
 mod write_groups;
 
 use std::any::Any;
@@ -21,6 +22,7 @@ use futures::future::LocalBoxFuture;
 pub use peer::Peer;
 pub use reservation::Reservation;
 pub use socket::{Halt, Intake, Socket};
+pub use tenure::Tenures;
 use weir_core::FencingToken;
 use weir_host::Host;
 use write_groups::WriteGroups;
