@@ -31,6 +31,8 @@ pub struct Config {
 #[derive(Clone, Debug)]
 pub struct NvmeConfig {
     pub listen: String,
+    /// Where hosts are told to connect.
+    pub advertise: String,
     pub networks: Vec<IpNet>,
 }
 
@@ -42,7 +44,7 @@ impl Config {
     }
 
     pub(crate) fn portal(&self) -> Option<String> {
-        self.nvme.as_ref().map(|nvme| self.as_reached(nvme.listen.clone()))
+        self.nvme.as_ref().map(|nvme| self.as_reached(nvme.advertise.clone()))
     }
 
     /// A gateway that listens on all interfaces is reached under the name that it advertises.

@@ -8,6 +8,7 @@
 //! | An acknowledged write is durable on the full count of nodes | `nemesis`: a blackout just after an acknowledgement, which all copies but one do not survive |
 //! | No acknowledged write is lost | `nemesis` destroys as much as the policy tolerates, and everything is read back |
 //! | Every read returns the latest acknowledged write | `check::history` |
+//! | A write that an NVMe host gave up on never lands on a later one | `check::history`, in [`run_with_nvme_hosts`] |
 //! | Writes are refused, not co-located | `check::placement`, and `guest::connection` for the form of a refusal |
 //! | With several cells, a name is in one at most, and a call creates all of its volumes or none | [`run_cells`] |
 //! | A snapshot is its volume at one instant, and never changes. A clone or a rollback starts as it | `check::cut`, in [`run_with_snapshots`] |
@@ -36,9 +37,10 @@ pub use check::losses::Ledger;
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
 pub use full::run_full;
-pub use guest::{Guest, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
+pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
 pub use run::{
-    Report, replay_command, run, run_with_checked_jobs, run_with_late_signatures, run_with_snapshots,
+    Report, replay_command, run, run_with_checked_jobs, run_with_late_signatures, run_with_nvme_hosts,
+    run_with_snapshots,
 };
 pub use snapshots::{Snapshot, SnapshotTally};
 pub use trials::{

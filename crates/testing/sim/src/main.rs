@@ -72,6 +72,9 @@ struct Kind {
     /// Runs clusters that get credentials under load, and then sign what they had written.
     #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked"])]
     signed_late: bool,
+    /// The writers are NVMe hosts with several paths, whose connections are held up.
+    #[arg(long, conflicts_with_all = ["cells", "snapshots", "full", "checked", "beyond", "signed_late"])]
+    nvme: bool,
 }
 
 impl Kind {
@@ -80,6 +83,7 @@ impl Kind {
             _ if self.full => weir_sim::run_full(seed),
             _ if self.beyond => println!("{} blocks were lost", weir_sim::run_beyond_tolerance(seed)),
             _ if self.signed_late => println!("{:?}", weir_sim::run_with_late_signatures(seed)),
+            _ if self.nvme => println!("{:?}", weir_sim::run_with_nvme_hosts(seed)),
             _ if self.checked => println!("{:?}", weir_sim::run_with_checked_jobs(seed)),
             (false, false) => println!("{:?}", weir_sim::run(seed)),
             (false, true) => println!("{:?}", weir_sim::run_with_snapshots(seed)),
@@ -96,6 +100,7 @@ impl Kind {
             (self.checked, "--checked"),
             (self.beyond, "--beyond"),
             (self.signed_late, "--signed-late"),
+            (self.nvme, "--nvme"),
         ];
         flags.into_iter().filter_map(|(is_set, flag)| is_set.then_some(flag))
     }

@@ -40,22 +40,27 @@ pub fn replay_command(seed: u64) -> String {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run(seed: u64) -> Report {
-    run_seed(seed, false, Credentials::Never)
+    run_seed(seed, false, Credentials::Never, false)
 }
 
 /// Runs the same cluster and the same kinds of fault, with operators who use snapshots and clones throughout.
 pub fn run_with_snapshots(seed: u64) -> Report {
-    run_seed(seed, true, Credentials::Never)
+    run_seed(seed, true, Credentials::Never, false)
 }
 
 /// Runs a cluster whose controllers check the work of jobs, as they do with credentials. Odd seeds use snapshots.
 pub fn run_with_checked_jobs(seed: u64) -> Report {
-    run_seed(seed, seed % 2 == 1, Credentials::Always)
+    run_seed(seed, seed % 2 == 1, Credentials::Always, false)
 }
 
 /// Runs a cluster that gets credentials under load, so that the faults meet the signing of what it had written.
 pub fn run_with_late_signatures(seed: u64) -> Report {
-    run_seed(seed, seed % 2 == 1, Credentials::Late)
+    run_seed(seed, seed % 2 == 1, Credentials::Late, false)
+}
+
+/// Runs a cluster whose volumes are all written by NVMe hosts with several paths.
+pub fn run_with_nvme_hosts(seed: u64) -> Report {
+    run_seed(seed, false, Credentials::Never, true)
 }
 
 #[derive(Clone, Copy, PartialEq)]
@@ -65,7 +70,7 @@ enum Credentials {
     Late,
 }
 
-fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials) -> Report {
+fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials, has_nvme_hosts: bool) -> Report {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let tight = rng.random_bool(0.3);
     let mut shape = Shape { checks_jobs: credentials == Credentials::Always, ..Shape::random(rng, tight) };
@@ -103,9 +108,18 @@ fn run_seed(seed: u64, has_snapshots: bool, credentials: Credentials) -> Report 
 
     let host = cluster.world.host();
     let start_load = |volume: &Rc<Volume>| {
-        volume.needs_attachment.set(rng.random_bool(if volume.shared { 0.6 } else { 0.35 }));
+        volume
+            .needs_attachment
+            .set(rng.random_bool(if volume.shared { 0.6 } else { 0.35 }) || has_nvme_hosts);
         let orchestrator = volume.needs_attachment.get().then(|| cluster.orchestrator_of(volume));
-        Workload::start(&host, volume, gateways, WorkloadProfile::random(rng), orchestrator)
+        let profile = WorkloadProfile::random(rng);
+        Workload::start(
+            &host,
+            volume,
+            gateways,
+            if has_nvme_hosts { profile.over_nvme() } else { profile },
+            orchestrator,
+        )
     };
     let workloads: Vec<Workload> = volumes.iter().map(start_load).collect();
     let snapshots = has_snapshots.then(|| SnapshotLoad::start(&cluster, &volumes, rng));

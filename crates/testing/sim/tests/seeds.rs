@@ -132,6 +132,16 @@ fn clusters_that_sign_their_older_data_keep_every_promise() {
     }
 }
 
+#[test]
+fn nvme_hosts_with_several_paths_are_kept_every_promise() {
+    let sent_back = |seed| {
+        let report = std::panic::catch_unwind(|| weir_sim::run_with_nvme_hosts(seed));
+        let report = report.unwrap_or_else(|_| panic!("replay with: {} --nvme", replay_command(seed)));
+        report.volumes.iter().map(|tally| tally.sent_back).sum::<u64>()
+    };
+    assert!(drawn(0..25).map(sent_back).sum::<u64>() > 0, "no session has been reopened");
+}
+
 /// This makes a test for each range, so that they share the cores.
 macro_rules! ranges {
     ($($name:ident: $seeds:expr,)*) => {

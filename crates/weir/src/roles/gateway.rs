@@ -1,6 +1,7 @@
 //! `weir gateway` runs a gateway. When it is asked to stop, it first hands its volumes back, so that no successor has
 //! to wait for its lease to run out.
 
+use std::net::{IpAddr, SocketAddr, UdpSocket};
 use std::path::PathBuf;
 
 use anyhow::{Result, ensure};
@@ -67,6 +68,21 @@ fn portal(text: &str) -> Result<String> {
     crate::address::to_connect_to(text)
 }
 
+/// One setting can then serve all machines, whose names may lead to another network than the hosts'.
+fn nvme_config(listen: String, networks: Vec<IpNet>) -> NvmeConfig {
+    let on_all_addresses = listen.parse::<SocketAddr>().ok().filter(|at| at.ip().is_unspecified());
+    let facing =
+        on_all_addresses.and_then(|at| Some(SocketAddr::new(address_facing(networks.first()?)?, at.port())));
+    NvmeConfig { advertise: facing.map_or(listen.clone(), |at| at.to_string()), listen, networks }
+}
+
+/// To connect a datagram socket only looks a route up, and sends nothing.
+fn address_facing(network: &IpNet) -> Option<IpAddr> {
+    let socket = UdpSocket::bind(if network.addr().is_ipv4() { "0.0.0.0:0" } else { "[::]:0" }).ok()?;
+    socket.connect((network.hosts().next_back()?, 1)).ok()?;
+    Some(socket.local_addr().ok()?.ip())
+}
+
 impl Gateway {
     pub async fn run(mut self, host: Host, output: Output) -> Result<()> {
         self.common.check_exposure(&host, Role::Gateway, &self.nbd)?;
@@ -89,7 +105,7 @@ impl Gateway {
             name: self.common.name,
             listen: self.common.listen,
             nbd: self.nbd,
-            nvme: self.nvme.map(|listen| NvmeConfig { listen, networks: self.nvme_from }),
+            nvme: self.nvme.map(|listen| nvme_config(listen, self.nvme_from)),
             labels: self.place.labels(),
             cluster: match self.directory.is_empty() {
                 true => Cluster::Controllers(self.controllers),
@@ -103,5 +119,16 @@ impl Gateway {
         weir_gateway::run_monitored(host, config, signals::stop_request()?, monitor).await?;
         tracing::info!("stopped");
         Ok(())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn hosts_are_told_the_address_that_faces_their_network_unless_one_is_given() {
+        let told = |listen: &str| nvme_config(listen.into(), vec!["127.0.0.0/8".parse().unwrap()]).advertise;
+        assert_eq!(["[::]:4420", "127.0.0.9:1", "h1:2"].map(told), ["127.0.0.1:4420", "127.0.0.9:1", "h1:2"]);
     }
 }

@@ -21,6 +21,7 @@ mod malformed_nbd;
 mod metadata;
 mod migrations;
 mod monitoring;
+mod nvme;
 mod old_clusters;
 mod package;
 mod plan;

@@ -156,6 +156,7 @@ impl Cluster {
             nbd: vec![machine.nbd_address()],
             nvme: Some(weir_gateway::NvmeConfig {
                 listen: machine.nvme_address(),
+                advertise: machine.nvme_address(),
                 networks: vec![Default::default()],
             }),
             listen: machine.address(),

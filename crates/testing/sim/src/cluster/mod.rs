@@ -109,9 +109,13 @@ impl Cluster {
     /// Stops a gateway as `SIGTERM` does, and waits for it to hand its volumes back and exit.
     pub fn stop_gateway(&self, gateway: usize) {
         let process = self.process(Machine::Gateway(gateway));
-        self.stop_buttons.borrow_mut().remove(&gateway);
+        self.ask_gateway_to_stop(gateway);
         process.resume();
         self.wait_until("a gateway to exit", || !process.is_alive());
+    }
+
+    pub fn ask_gateway_to_stop(&self, gateway: usize) {
+        self.stop_buttons.borrow_mut().remove(&gateway);
     }
 
     /// Stops every gateway and starts it again, so that each volume has a checkpoint and no owner.

@@ -1,18 +1,25 @@
-//! An NBD connection whose every answer is checked.
+//! An NBD connection, or an NVMe controller, whose every answer is checked.
 //!
 //! The only errors that a client may get are ENOSPC for a request that needs space, or EPERM if it has no right to write.
 //! Few trims do: see [`Volume::may_refuse_trim_of`].
 
+use std::cell::RefCell;
 use std::rc::Rc;
 
 use futures::FutureExt;
 use weir_host::Host;
-use weir_nbd::{Client, ClientError, Errno};
+use weir_host::net::Stream;
+use weir_nbd::{ClientError, Errno};
+use weir_nvme::Status;
+use weir_nvme::host::{Controller, HostError, Options};
 
-use super::Uri;
+use super::client::Client;
+use super::client::Failure::{AsInNbd, SentBack};
 use super::registers::{self, Registers};
 use super::volume::{Lifetime, Volume};
+use super::{Lag, Uri};
 use crate::Machine;
+use crate::check::history::{Moment, NEVER};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Change {
@@ -31,13 +38,20 @@ pub enum Outcome {
     /// The volume was opened read-only, since it is attached.
     NotPermitted,
     Disconnected,
+    /// An NVMe host is to send the write again. This attempt counts as given up.
+    SentBack,
 }
+
+/// An NVMe host has been told not to try again.
+#[derive(Debug)]
+pub struct RefusedForGood;
 
 /// Dropping it hangs up. A request is sent when it is made, and its answer is checked when it is awaited.
 pub struct Connection {
     client: Client,
     volume: Rc<Volume>,
     lifetime: Rc<Lifetime>,
+    lags: Vec<Rc<Lag>>,
 }
 
 impl Connection {
@@ -50,7 +64,7 @@ impl Connection {
     /// refuses it.
     pub async fn open_at(host: &Host, volume: &Rc<Volume>, uri: &Uri) -> Option<Self> {
         let (opened, gateway, generation) = (volume.now(), uri.gateway, uri.generation);
-        match Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &uri.export).await {
+        match weir_nbd::Client::connect(host, &Machine::Gateway(gateway).nbd_address(), &uri.export).await {
             Ok(client) => {
                 let lifetime = Rc::new(Lifetime {
                     gateway,
@@ -61,13 +75,54 @@ impl Connection {
                     established: volume.now(),
                     closed: None.into(),
                 });
-                Some(Self { client, volume: volume.clone(), lifetime })
+                Some(Self { client: Client::Nbd(client), volume: volume.clone(), lifetime, lags: Vec::new() })
             }
             Err(ClientError::Disconnected(_)) => None,
             Err(ClientError::Refused(why)) if uri.export != volume.name && why.contains("attach") => None,
             Err(ClientError::Refused(_)) if volume.is_leaving.get() => None,
             Err(error) => panic!("g{gateway} would not open {}: {error}", volume.name),
         }
+    }
+
+    /// Returns none if the gateway is down, goes down, or tells the host to try again.
+    pub async fn open_over_nvme(
+        host: &Host,
+        volume: &Rc<Volume>,
+        uri: &Uri,
+        options: Options,
+    ) -> Result<Option<Self>, RefusedForGood> {
+        let (opened, gateway, lags) = (volume.now(), uri.gateway, RefCell::new(Vec::new()));
+        let dial = async || {
+            let lag = Lag::before(host, host.connect(&Machine::Gateway(gateway).nvme_address()).await?);
+            lags.borrow_mut().push(lag.clone());
+            Ok(lag as Rc<dyn Stream>)
+        };
+        let client = match Controller::connect_over(host, dial, &uri.nqn(), options).await {
+            Ok(controller) => Client::Nvme(controller),
+            Err(HostError::Disconnected(_) | HostError::Failed(Status::BUSY)) => return Ok(None),
+            Err(HostError::Failed(Status::INVALID_CONNECTION)) => return Err(RefusedForGood),
+            Err(error) => panic!("g{gateway} would not make a controller for {}: {error}", volume.name),
+        };
+        let lifetime = Rc::new(Lifetime {
+            gateway,
+            generation: uri.generation,
+            is_attached: true,
+            accepts_late_writes: false,
+            opened,
+            // It may be opened again at any time, so no other connection is newer for good.
+            established: Moment { serial: NEVER.serial - 1, ..NEVER },
+            closed: None.into(),
+        });
+        Ok(Some(Self { client, volume: volume.clone(), lifetime, lags: lags.take() }))
+    }
+
+    /// An NVMe controller has one for each queue, beginning with the admin queue.
+    pub fn lags(&self) -> &[Rc<Lag>] {
+        &self.lags
+    }
+
+    pub fn controller(&self) -> Option<&Controller> {
+        if let Client::Nvme(controller) = &self.client { Some(controller) } else { None }
     }
 
     pub fn read(&self, registers: Registers) -> impl Future<Output = Outcome> + use<> {
@@ -80,8 +135,9 @@ impl Connection {
                 volume.tally.borrow_mut().reads += 1;
                 Outcome::Done
             }
-            Err(ClientError::Disconnected(_)) => Outcome::Disconnected,
-            Err(error) => failed(&volume, &error, "read", &registers),
+            Err(AsInNbd(ClientError::Disconnected(_))) => Outcome::Disconnected,
+            Err(SentBack) => panic!("g{gateway} sent a read back"),
+            Err(AsInNbd(error)) => failed(&volume, &error, "read", &registers),
         })
     }
 
@@ -92,13 +148,7 @@ impl Connection {
         volume.note_change(&registers, matches!(change, Change::Trim | Change::Punch));
         let (offset, bytes) = (registers::offset_of(registers.start), registers::bytes_in(&registers));
         tracing::trace!(volume = volume.name, gateway, ?registers, ?id, "sending {change:?}");
-        let answer = match change {
-            Change::Write => self.client.write(offset, volume.data_of(id, registers.clone())).boxed_local(),
-            Change::Trim => self.client.trim(offset, bytes).boxed_local(),
-            Change::Punch | Change::Zero => {
-                self.client.zero(offset, bytes, change == Change::Zero).boxed_local()
-            }
-        };
+        let answer = self.client.change(change, (offset, bytes), || volume.data_of(id, registers.clone()));
         volume.tally.borrow_mut().unanswered += 1;
         answer.map(move |answer| {
             tracing::trace!(volume = volume.name, ?id, ?answer);
@@ -114,7 +164,7 @@ impl Connection {
                     tally.acknowledged += 1;
                     Outcome::Done
                 }
-                Err(ClientError::Failed { errno: Errno::NoSpace, .. })
+                Err(AsInNbd(ClientError::Failed { errno: Errno::NoSpace, .. }))
                     if matches!(change, Change::Write | Change::Zero)
                         || volume.may_refuse_trim_of(&registers) =>
                 {
@@ -122,11 +172,16 @@ impl Connection {
                     tally.refused += 1;
                     Outcome::NoSpace
                 }
-                Err(ClientError::Failed { errno: Errno::NotPermitted, .. }) if is_superseded => {
+                Err(AsInNbd(ClientError::Failed { errno: Errno::NotPermitted, .. })) if is_superseded => {
                     Outcome::NotPermitted
                 }
-                Err(ClientError::Disconnected(_)) => return Outcome::Disconnected,
-                Err(error) => return failed(&volume, &error, &format!("{change:?}"), &registers),
+                Err(SentBack) => {
+                    volume.give_up(id);
+                    tally.sent_back += 1;
+                    Outcome::SentBack
+                }
+                Err(AsInNbd(ClientError::Disconnected(_))) => return Outcome::Disconnected,
+                Err(AsInNbd(error)) => return failed(&volume, &error, &format!("{change:?}"), &registers),
             };
             tally.unanswered -= 1;
             outcome

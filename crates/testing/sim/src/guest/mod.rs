@@ -1,6 +1,8 @@
-//! The VMs: NBD clients that check every answer.
+//! The VMs: NBD clients and NVMe hosts that check every answer.
 
+mod client;
 mod connection;
+mod lag;
 mod multipath;
 mod orchestrator;
 pub mod registers;
@@ -10,6 +12,7 @@ mod volume;
 mod workload;
 
 pub use connection::{Change, Connection, Outcome};
+pub use lag::Lag;
 pub use multipath::MultipathClient;
 pub use orchestrator::{Orchestrator, Uri};
 pub use scenario::{Guest, requests};

@@ -92,7 +92,9 @@ impl Vm {
             match self.host.timeout(self.timeout, request).await {
                 Ok(Outcome::Done) if writes => self.written_at.set(self.host.now()),
                 Ok(Outcome::Done | Outcome::NoSpace) => {}
-                Ok(Outcome::Disconnected | Outcome::NotPermitted) | Err(_) => return Err(()),
+                Ok(Outcome::Disconnected | Outcome::NotPermitted | Outcome::SentBack) | Err(_) => {
+                    return Err(());
+                }
             }
             *unanswered = None;
         }

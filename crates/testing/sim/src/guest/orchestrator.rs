@@ -3,7 +3,7 @@
 use std::rc::Rc;
 use std::time::Duration;
 
-use weir_core::compat::Gate;
+use weir_core::compat::{Added, ClusterVersion, Gate};
 use weir_host::Host;
 use weir_wire::Controllers;
 use weir_wire::admin::{AttachMode, AttachmentChange, ChangeAttachments, DescribeVolume, Fence};
@@ -22,6 +22,16 @@ pub struct Uri {
     /// Each attachment has a higher generation than all before it. So has the plain name, after each detach.
     pub(super) generation: u64,
     pub(super) accepts_late_writes: bool,
+}
+
+impl Uri {
+    fn attachment(&self) -> AttachmentId {
+        parse_export_name(&self.export).and_then(|(_, id)| id).expect("it is an attachment's URI")
+    }
+
+    pub fn nqn(&self) -> String {
+        self.attachment().nqn()
+    }
 }
 
 pub struct Orchestrator {
@@ -49,9 +59,37 @@ impl Orchestrator {
         mode: AttachMode,
         accepts_late_writes: bool,
     ) -> Option<Uri> {
-        let (id, gateway_name) = (AttachmentId(self.host.random()), Machine::Gateway(gateway).to_string());
-        let attachment = Attachment::at(id, gateway_name, String::new(), accepts_late_writes);
-        let export = attachment.export_name(&self.volume.name);
+        self.make(self.draw_attachment(gateway, accepts_late_writes), gateway, mode).await
+    }
+
+    /// Returns a URI for each of the `gateways`, of which the first is preferred.
+    pub async fn attach_over_nvme(&self, gateways: &[usize], mode: AttachMode) -> Option<Vec<Uri>> {
+        let each = |name: fn(Machine) -> String, gateways: &[usize]| {
+            let names = gateways.iter().map(|&gateway| name(Machine::Gateway(gateway)));
+            Added::if_switched_on(ClusterVersion::OF_THIS_RELEASE, names.collect())
+        };
+        let (standbys, portals) =
+            (each(|it| it.to_string(), &gateways[1..]), each(Machine::nvme_address, gateways));
+        let attachment = Attachment { standbys, portals, ..self.draw_attachment(gateways[0], false) };
+        let first = self.make(attachment, gateways[0], mode).await?;
+        Some(gateways.iter().map(|&gateway| Uri { gateway, ..first.clone() }).collect())
+    }
+
+    /// A host that is refused for good deletes its path, so no passing trouble may lead to that.
+    pub(super) async fn check_has_ended(&self, uri: &Uri) {
+        let report = self.controllers.call(&DescribeVolume { name: self.volume.name.clone() }).await;
+        let is_attached = report.is_some_and(|report| report.attachments.has(uri.attachment()));
+        assert!(!is_attached, "g{} has refused {} for good, which has not ended", uri.gateway, uri.export);
+    }
+
+    fn draw_attachment(&self, gateway: usize, accepts_late_writes: bool) -> Attachment {
+        let (id, gateway) = (AttachmentId(self.host.random()), Machine::Gateway(gateway).to_string());
+        Attachment::at(id, gateway, String::new(), accepts_late_writes)
+    }
+
+    async fn make(&self, attachment: Attachment, gateway: usize, mode: AttachMode) -> Option<Uri> {
+        let (export, accepts_late_writes) =
+            (attachment.export_name(&self.volume.name), attachment.accepts_late_writes());
         let generation = self.change(AttachmentChange::Attach(attachment, mode)).await?;
         if mode != AttachMode::Migrate && !self.volume.shared {
             self.volume.end_generations_before(generation);
@@ -69,9 +107,7 @@ impl Orchestrator {
 
     /// Ends one attachment of a shared volume. Returns None if the controller refuses.
     pub async fn detach_one(&self, uri: &Uri) -> Option<()> {
-        let gate = Gate::ALWAYS;
-        let id = parse_export_name(&uri.export).and_then(|(_, id)| id).expect("it is an attachment's URI");
-        self.change(AttachmentChange::DetachOne(gate, id)).await?;
+        self.change(AttachmentChange::DetachOne(Gate::ALWAYS, uri.attachment())).await?;
         self.volume.end_sharer(uri.generation);
         Some(())
     }

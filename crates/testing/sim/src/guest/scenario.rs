@@ -4,9 +4,10 @@ use std::ops::Range;
 use std::rc::Rc;
 use std::time::Duration;
 
+use weir_nvme::host::{Controller, Options};
 use weir_wire::admin::AttachMode;
 
-use super::{Change, Connection, Outcome, Uri, Volume, registers};
+use super::{Change, Connection, Lag, Outcome, Uri, Volume, registers};
 use crate::Cluster;
 
 /// The most blocks in one request of a longer range.
@@ -37,6 +38,14 @@ impl Cluster {
         let connection =
             self.wait("an NBD handshake", Connection::open_at(&self.world.host(), volume, uri))?;
         Some(Guest { cluster: self, connection })
+    }
+
+    /// Returns None if the gateway refuses the attachment for good.
+    #[track_caller]
+    pub fn connect_over_nvme(&self, volume: &Rc<Volume>, uri: &Uri, options: Options) -> Option<Guest<'_>> {
+        let opened =
+            self.wait("a controller", Connection::open_over_nvme(&self.world.host(), volume, uri, options));
+        Some(Guest { cluster: self, connection: opened.ok()?.expect("the gateway hung up on a host") })
     }
 
     /// Gives a shared volume another attachment, and connects to that. It accepts late writes, so it overwrites the others'
@@ -84,6 +93,15 @@ pub fn requests(blocks: Range<u32>) -> impl Iterator<Item = Range<u32>> {
 }
 
 impl Guest<'_> {
+    /// See [`Connection::lags`].
+    pub fn lags(&self) -> &[Rc<Lag>] {
+        self.connection.lags()
+    }
+
+    pub fn controller(&self) -> &Controller {
+        self.connection.controller().expect("it is an NVMe host")
+    }
+
     #[track_caller]
     pub fn write(&self, blocks: Range<u32>) {
         assert_eq!(

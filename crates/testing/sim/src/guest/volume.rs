@@ -60,6 +60,7 @@ pub struct Tally {
     pub acknowledged: u64,
     pub refused: u64,
     pub unanswered: u64,
+    pub sent_back: u64,
 }
 
 /// The lifetime of one connection.
@@ -274,6 +275,12 @@ impl Volume {
             || self.newest_sharers.borrow().get(&generation).is_some_and(|&newest| newest > established);
         (!self.shared || is_attached)
             && (self.newest_writer.get() > (generation, established) || is_replaced())
+    }
+
+    /// Notes that one write is given up, although its connection goes on.
+    pub(super) fn give_up(&self, id: WriteId) {
+        let (sender, _) = &mut self.family.senders.borrow_mut()[id.0 as usize - 1];
+        *sender = Rc::new(Lifetime { closed: Some(self.now()).into(), ..**sender });
     }
 
     pub(super) fn refuse(&self, id: WriteId, registers: Registers) {

@@ -7,9 +7,10 @@
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
+use std::time::Duration;
 
 use futures::channel::{mpsc, oneshot};
-use futures::future::{LocalBoxFuture, join as both, ready, select};
+use futures::future::{LocalBoxFuture, join3, ready, select};
 use weir_host::Signal;
 use weir_nvme::target::Replies;
 use weir_nvme::{MAX_IO_QUEUES, MAX_QUEUE_ENTRIES, Status};
@@ -22,6 +23,7 @@ use crate::volume::{IoError, Reply};
 const MAX_HELD: usize = MAX_IO_QUEUES as usize * MAX_QUEUE_ENTRIES as usize;
 /// The session has this much in flight while writes are held, so that it does not move to another thread without them.
 const HOLDING_BYTES: u64 = 1;
+const LOOK_AT_LEASE_EVERY: Duration = Duration::from_secs(1);
 
 /// What the controller is told. It learns of the session's end when the channel closes.
 pub enum Event {
@@ -32,6 +34,8 @@ pub enum Event {
 pub struct Association {
     session: Rc<Session>,
     events: RefCell<Option<mpsc::UnboundedSender<Event>>>,
+    /// Whether the attachment names another gateway after this one.
+    has_standby: bool,
     writes_under_way: Cell<usize>,
     /// Each command is kept with the replies of its queue.
     held: RefCell<Vec<(Rc<Replies>, u16)>>,
@@ -39,12 +43,13 @@ pub struct Association {
 }
 
 /// This must join before the controller's I/O queues.
-pub fn join(events: mpsc::UnboundedSender<Event>) -> Join {
+pub fn join(events: mpsc::UnboundedSender<Event>, has_standby: bool) -> Join {
     Box::new(move |session| {
         let (writes_under_way, held, may_reopen) = Default::default();
         let association = Rc::new(Association {
             session: session.clone(),
             events: Some(events).into(),
+            has_standby,
             writes_under_way,
             held,
             may_reopen,
@@ -53,7 +58,8 @@ pub fn join(events: mpsc::UnboundedSender<Event>) -> Join {
         session.add(association.clone());
         session.host().spawn(async move {
             let peer = &association.session.peer;
-            let serve = both(association.report_size(), association.reopen_when_needed());
+            let serve =
+                join3(association.report_size(), association.reopen_when_needed(), association.make_way());
             select(pin!(peer.changed.until(|| peer.is_disconnected())), pin!(serve)).await;
         });
     })
@@ -96,6 +102,23 @@ impl Association {
         loop {
             size_bytes = self.session.volume.route().limits.until_larger_than(size_bytes).await;
             self.tell(Event::Size(size_bytes));
+        }
+    }
+
+    /// A gateway that is cut off from its cell still answers keep-alives, so its host would wait 30 s to try another. The last
+    /// path is kept, since the whole cell may be down.
+    async fn make_way(&self) {
+        let (Session { peer, volume, .. }, mut was_stuck) = (&*self.session, false);
+        while self.has_standby && !peer.is_disconnected() {
+            self.session.host().sleep(LOOK_AT_LEASE_EVERY).await;
+            let is_stuck = !peer.budget.is_idle() && volume.route().cell.leased_session().is_none();
+            if std::mem::replace(&mut was_stuck, is_stuck) && is_stuck {
+                tracing::warn!(
+                    client = peer.name(),
+                    "sending an NVMe host to its other paths, since the lease has run out"
+                );
+                peer.disconnect();
+            }
         }
     }
 
@@ -147,6 +170,6 @@ impl Queue for Association {
     }
 
     fn detach(&self) -> LocalBoxFuture<'_, Option<Join>> {
-        Box::pin(ready(self.events.take().map(join)))
+        Box::pin(ready(self.events.take().map(|events| join(events, self.has_standby))))
     }
 }

@@ -52,10 +52,11 @@ pub async fn serve(nvme: &Nvme, stream: Rc<dyn Stream>, greeted: Greeted, path: 
     let (front, Greeted { inbox, dialect, connect }) = (&*nvme.front, greeted);
     let (Path { export, attachment, rank }, (events, news)) = (path, mpsc::unbounded());
     let volume = export.info.clone();
+    let has_standby = export.attachment.as_ref().is_some_and(|made| rank + 1 < made.gateways().count());
     let Some(mut admitted) = Box::pin(session::admit(front, export, Vec::new(), &*stream)).await else {
         return;
     };
-    admitted.add_queue(front, association::join(events));
+    admitted.add_queue(front, association::join(events, has_standby));
 
     let id = nvme.free_id(attachment, rank);
     let subsystem =

@@ -10,6 +10,7 @@ mod queue;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
+use std::net::Ipv4Addr;
 use std::rc::Rc;
 
 use controller::Controller;
@@ -55,8 +56,9 @@ impl Nvme {
     pub async fn serve(self: Rc<Self>, listener: Box<dyn Listener>) {
         loop {
             let stream = self.front.accept(&*listener).await;
-            // A connection that has been reset already has no origin.
-            let Some(origin) = stream.origin() else { continue };
+            // One that has no origin has been reset already, or is the Unix socket that stands in for loopback.
+            let is_local = || (!stream.peer_has_closed()).then_some(Ipv4Addr::LOCALHOST.into());
+            let Some(origin) = stream.origin().or_else(is_local) else { continue };
             match self.config.networks.iter().any(|network| network.contains(&origin)) {
                 true => self.front.host.spawn(self.clone().serve_connection(stream)),
                 false => tracing::warn!(%origin, "refusing an NVMe host that is outside --nvme-from"),

@@ -2,6 +2,7 @@
 
 mod abandoned_requests;
 mod late_writes;
+mod nvme;
 mod one_writer;
 mod renamed_attachments;
 mod sharing;

@@ -3,6 +3,8 @@
 //! Load comes in bursts, so that a long stretch of virtual time is cheap. Whoever is about to inject a fault
 //! asks for a burst first, to have requests in flight when it strikes.
 
+mod nvme_host;
+
 use std::cell::{Cell, RefCell};
 use std::pin::pin;
 use std::rc::Rc;
@@ -47,6 +49,8 @@ pub struct WorkloadProfile {
     fallback_rate: f64,
     /// The probability that a change is followed at once by one to a part of the same bytes.
     amendment_rate: f64,
+    /// Whether the writers are NVMe hosts, if the volume needs an attachment. They deal in whole blocks.
+    speaks_nvme: bool,
 }
 
 impl WorkloadProfile {
@@ -67,7 +71,12 @@ impl WorkloadProfile {
             migration_rate: rng.one_of([0.0, 0.0, 0.05, 0.3]),
             fallback_rate: rng.one_of([0.0, 0.0, 0.1, 0.5]),
             amendment_rate: rng.one_of([0.0, 0.1, 0.5]),
+            speaks_nvme: false,
         }
+    }
+
+    pub fn over_nvme(self) -> Self {
+        Self { speaks_nvme: true, unaligned_share: 0.0, amendment_rate: 0.0, ..self }
     }
 }
 
@@ -88,6 +97,8 @@ struct Vm {
     orchestrator: Option<Orchestrator>,
     /// Every attachment that the VM has had, oldest first.
     uris: RefCell<Vec<Uri>>,
+    /// The paths of the latest attachment for NVMe, unless that is known to have ended.
+    nvme_uris: RefCell<Option<Vec<Uri>>>,
     bursts_asked: Cell<u64>,
     moves_asked: Cell<u64>,
     /// While this is set, a writer opens a second connection to that gateway, and does not use it yet.
@@ -112,6 +123,7 @@ impl Workload {
             home: Cell::new(host.rng().random_range(0..gateways)),
             orchestrator,
             uris: RefCell::default(),
+            nvme_uris: RefCell::default(),
             bursts_asked: Cell::new(0),
             moves_asked: Cell::new(0),
             new_path: Cell::new(None),
@@ -154,6 +166,10 @@ impl Vm {
     }
 
     async fn run(self: Rc<Self>, writes: bool) {
+        if let Some(orchestrator) = self.orchestrator.as_ref().filter(|_| writes && self.profile.speaks_nvme)
+        {
+            return self.run_over_nvme(orchestrator).await;
+        }
         let mut rng = self.host.rng();
         let (mut left_behind, mut older, mut own_uri) = (None, None, None);
         let (unanswered, mut spare_attachments) = (&mut Vec::new(), NEW_PATH_ATTACHMENTS);
@@ -320,6 +336,10 @@ impl Vm {
                 Ok(None) => return true,
                 Ok(Some((changed, Outcome::Done | Outcome::NoSpace))) => {
                     unanswered.retain(|registers| Some(registers) != changed.as_ref())
+                }
+                Ok(Some((changed, Outcome::SentBack))) => {
+                    planned.extend(changed);
+                    unsent += 1;
                 }
                 Ok(Some((_, Outcome::Disconnected | Outcome::NotPermitted))) | Err(_) => return false,
             }

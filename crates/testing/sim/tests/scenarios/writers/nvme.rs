@@ -1,0 +1,347 @@
+//! NVMe hosts with several paths. A write that a host gave up on must not land on what it wrote next over another.
+
+use std::rc::Rc;
+
+use bytes::Bytes;
+use futures::FutureExt;
+use futures::future::join_all;
+use weir_core::Policy;
+use weir_nvme::host::{Controller, HostError, Options};
+use weir_nvme::target::PathState;
+use weir_nvme::{Command, Digests, Status};
+use weir_sim::Machine::{self, Gateway};
+use weir_sim::{Cluster, Guest, Outcome, Shape, Uri, Volume};
+use weir_wire::admin::{AttachMode, CapVolume, GrowVolume};
+use weir_wire::usage::Caps;
+
+use crate::{MILLISECOND, SECOND};
+
+const BLOCKS: u32 = 64;
+const BLOCK: u32 = 4096;
+
+/// Returns a volume, and the paths of an attachment through two of three gateways.
+fn attached(seed: u64, shared: bool) -> (Cluster, Rc<Volume>, Vec<Uri>) {
+    let cluster = Cluster::new(seed, Shape { gateways: 3, ..Shape::roomy(4) });
+    let volume = cluster.create_volume("disk", BLOCKS, Policy::new(3, None).unwrap(), shared);
+    let uris = attach(&cluster, &volume, &[0, 1], AttachMode::Exclusive);
+    (cluster, volume, uris)
+}
+
+fn attach(cluster: &Cluster, volume: &Rc<Volume>, gateways: &[usize], mode: AttachMode) -> Vec<Uri> {
+    cluster.wait("an attachment", cluster.orchestrator_of(volume).attach_over_nvme(gateways, mode)).unwrap()
+}
+
+/// Its keep-alives are so rare that no test here depends on them.
+fn patient() -> Options {
+    Options { keep_alive: 600 * SECOND, ..Options::default() }
+}
+
+fn both<'a>(cluster: &'a Cluster, volume: &Rc<Volume>, uris: &[Uri]) -> [Guest<'a>; 2] {
+    [0, 1].map(|nth| cluster.connect_over_nvme(volume, &uris[nth], patient()).unwrap())
+}
+
+fn unchecked(
+    cluster: &Cluster,
+    gateway: usize,
+    nqn: &str,
+    options: Options,
+) -> Result<Controller, HostError> {
+    let (host, address) = (cluster.world.host(), Gateway(gateway).nvme_address());
+    cluster.wait("a controller", Controller::connect(&host, &address, nqn, options))
+}
+
+/// Returns how often the write was sent back.
+fn write_insistently(guest: &Guest, block: u32) -> usize {
+    let outcomes = Vec::from_iter(
+        (0..5).map(|_| guest.try_write(block..block + 1)).take_while(|&it| it != Outcome::Done),
+    );
+    assert!(outcomes.len() < 5 && outcomes.iter().all(|&it| it == Outcome::SentBack), "{outcomes:?}");
+    outcomes.len()
+}
+
+/// Each of these arrives by itself, once the I/O queue lets it go.
+fn leave_writes(guest: &Guest, blocks: impl IntoIterator<Item = u32>) {
+    guest.lags()[1].hold();
+    blocks.into_iter().for_each(|block| guest.leave_write(block..block + 1));
+}
+
+fn read_back_later(cluster: &Cluster, volume: &Rc<Volume>) {
+    cluster.world.run_for(20 * SECOND);
+    cluster.read_back(volume, 2);
+}
+
+#[test]
+fn a_host_changes_paths_at_the_cost_of_one_write_that_is_sent_back_and_status_does_not_warn() {
+    for shared in [false, true] {
+        let (cluster, volume, uris) = attached(0, shared);
+        let paths = both(&cluster, &volume, &uris);
+        write_insistently(&paths[0], 0);
+        for path in paths.iter().cycle().skip(1).take(6) {
+            assert_eq!([write_insistently(path, 0), write_insistently(path, 1)], [1, 0]);
+            paths.iter().for_each(|path| path.verify(0..2));
+        }
+        cluster.world.run_for(5 * SECOND);
+        assert!(!format!("{:?}", cluster.status().warnings).contains("disk"));
+    }
+}
+
+/// The first write to arrive has the session reopened. Without the probe, the second would land under the new token.
+#[test]
+fn writes_that_were_held_up_on_a_path_that_was_given_up_do_not_land() {
+    for (seed, shared) in (0..8).map(|seed| (seed, seed % 2 == 1)) {
+        let (cluster, volume, uris) = attached(seed, shared);
+        let [first, second] = both(&cluster, &volume, &uris);
+        // In half of the runs it is the standby that is given up, at its first writes.
+        write_insistently(if seed < 4 { &first } else { &second }, 9);
+        let lags = first.lags().to_vec();
+        leave_writes(&first, 0..4);
+        lags[0].hold();
+        drop(first);
+        (0..4).for_each(|block| _ = write_insistently(&second, block));
+        for _ in 0..4 {
+            lags[1].let_one_go();
+            cluster.world.run_for(SECOND);
+        }
+        second.verify(0..4);
+        read_back_later(&cluster, &volume);
+    }
+}
+
+/// The answer shows only that the host was there after the reopening. What it wrote elsewhere since must still count.
+#[test]
+fn an_answer_to_a_probe_that_arrives_after_the_host_has_moved_on_lets_no_write_land() {
+    for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
+        let (cluster, volume, uris) = attached(seed, shared);
+        let [first, second] = both(&cluster, &volume, &uris);
+        write_insistently(&first, 9);
+        let lags = second.lags().to_vec();
+        lags[0].hold();
+        second.leave_write(0..1);
+        cluster.wait_until("the host has answered the probe", || lags[0].held() > 0);
+        leave_writes(&second, 1..4);
+        drop(second);
+        (0..4).for_each(|block| _ = write_insistently(&first, block));
+        for lag in [0, 1, 1, 1] {
+            lags[lag].let_one_go();
+            cluster.world.run_for(SECOND);
+        }
+        first.verify(0..4);
+        read_back_later(&cluster, &volume);
+    }
+}
+
+/// The host answered a notice of growth before it gave up. That request is still on its way when the probe is due.
+#[test]
+fn a_request_for_an_event_that_was_held_up_does_not_count_as_an_answer() {
+    let (cluster, volume, uris) = attached(0, false);
+    let [first, second] = both(&cluster, &volume, &uris);
+    write_insistently(&first, 9);
+    let lags = first.lags().to_vec();
+    lags[0].hold();
+    grow(&cluster, 2 * BLOCKS);
+    cluster.wait_until("the host asks for the size", || lags[0].held() > 0);
+    lags[0].let_one_go();
+    cluster.wait_until("the host asks for the next event", || {
+        first.controller().size_bytes() == u64::from(2 * BLOCKS * BLOCK) && lags[0].held() > 0
+    });
+    leave_writes(&first, 0..2);
+    drop(first);
+    (0..2).for_each(|block| _ = write_insistently(&second, block));
+    for lag in [1, 0, 1] {
+        lags[lag].let_one_go();
+        cluster.world.run_for(SECOND);
+    }
+    second.verify(0..2);
+}
+
+#[test]
+fn writes_in_the_sockets_of_a_frozen_gateway_do_not_land_when_it_wakes() {
+    for (seed, shared) in (0..4).map(|seed| (seed, seed % 2 == 1)) {
+        let (cluster, volume, uris) = attached(seed, shared);
+        let [first, second] = both(&cluster, &volume, &uris);
+        write_insistently(&first, 9);
+        cluster.process(Gateway(0)).pause();
+        (0..4).for_each(|block| first.leave_write(block..block + 1));
+        first.lags().iter().for_each(|lag| lag.hold());
+        drop(first);
+        (0..4).for_each(|block| _ = write_insistently(&second, block));
+        cluster.process(Gateway(0)).resume();
+        read_back_later(&cluster, &volume);
+    }
+}
+
+/// Its host would otherwise wait for half a minute, since keep-alives are still answered.
+#[test]
+fn a_gateway_that_is_cut_off_from_its_cell_sends_its_host_on_unless_it_is_the_last() {
+    let (cluster, volume, uris) = attached(0, false);
+    let [first, second] = both(&cluster, &volume, &uris);
+    let cut_off = |gateway: &str| {
+        let controllers = (0..cluster.shape.controllers).map(Machine::Controller);
+        for other in controllers.chain((0..4).map(Machine::Node)).chain((0..3).map(Gateway)) {
+            cluster.world.partition(gateway, &other.to_string());
+        }
+    };
+    write_insistently(&first, 0);
+    cut_off("g0");
+    assert_eq!(cluster.world.try_block_on(9 * SECOND, first.begin_write(0..1)), Some(Outcome::Disconnected));
+    drop(first);
+    write_insistently(&second, 0);
+    cut_off("g1");
+    assert_eq!(cluster.world.try_block_on(30 * SECOND, second.begin_write(0..1)), None);
+}
+
+#[test]
+fn a_host_that_does_not_answer_a_probe_is_disconnected() {
+    let (cluster, volume, uris) = attached(0, false);
+    let [first, second] = both(&cluster, &volume, &uris);
+    write_insistently(&first, 0);
+    second.lags()[0].hold();
+    assert_eq!(second.try_write(0..1), Outcome::Disconnected);
+    assert_eq!(write_insistently(&first, 0), 0);
+}
+
+#[test]
+fn the_target_of_a_migration_takes_over_with_no_new_connection_and_its_source_is_refused_for_good() {
+    let (cluster, volume, uris) = attached(0, false);
+    let [source, _] = both(&cluster, &volume, &uris);
+    let [target, _] = both(&cluster, &volume, &attach(&cluster, &volume, &[2, 1], AttachMode::Migrate));
+    write_insistently(&source, 0);
+    write_insistently(&target, 0);
+    assert_eq!(source.try_write(0..1), Outcome::Disconnected);
+    assert!(cluster.connect_over_nvme(&volume, &uris[0], patient()).is_none());
+    target.verify(0..1);
+}
+
+#[test]
+fn only_an_attachment_that_was_made_for_nvme_at_this_gateway_is_served() {
+    let (cluster, volume, uris) = attached(0, true);
+    let for_nbd = cluster.uri_of_sharer(&volume, 0).nqn();
+    for (gateway, nqn) in
+        [(2, &*uris[0].nqn()), (0, &for_nbd), (0, "disk"), (0, "nqn.2014-08.org.nvmexpress.discovery")]
+    {
+        let refusal = unchecked(&cluster, gateway, nqn, patient()).err();
+        assert_eq!(refusal, Some(HostError::Failed(Status::INVALID_CONNECTION)), "{nqn} at g{gateway}");
+    }
+}
+
+#[test]
+fn a_host_that_connects_while_no_controller_answers_waits_and_is_not_refused() {
+    let (cluster, _, uris) = attached(0, false);
+    let controllers = Vec::from_iter((0..cluster.shape.controllers).map(Machine::Controller));
+    controllers.iter().for_each(|&controller| cluster.process(controller).pause());
+    let (host, address, nqn) = (cluster.world.host(), Gateway(0).nvme_address(), uris[0].nqn());
+    let mut connecting = Controller::connect(&host, &address, &nqn, patient()).boxed_local();
+    assert!(cluster.world.try_block_on(30 * SECOND, &mut connecting).is_none());
+    controllers.iter().for_each(|&controller| cluster.process(controller).resume());
+    assert!(
+        !matches!(cluster.wait("an answer", connecting), Err(HostError::Failed(status)) if !status.may_be_retried())
+    );
+}
+
+#[test]
+fn the_first_gateway_is_preferred_until_it_stops_and_each_has_its_own_numbers() {
+    let (cluster, _, uris) = attached(0, false);
+    let paths = [0, 1].map(|gateway| unchecked(&cluster, gateway, &uris[0].nqn(), patient()).unwrap());
+    let state = |nth: usize| cluster.wait("a log", paths[nth].path_state());
+    assert_eq!([state(0), state(1)], [Ok(PathState::Optimized), Ok(PathState::NonOptimized)]);
+    assert!(paths[0].id() <= 4096 && paths[1].id() > 4096);
+    cluster.ask_gateway_to_stop(0);
+    let changed = std::iter::repeat_with(|| state(0)).find(|state| *state != Ok(PathState::Optimized));
+    assert_eq!(changed, Some(Ok(PathState::Inaccessible)));
+}
+
+fn grow(cluster: &Cluster, blocks: u32) {
+    let size_bytes = u64::from(blocks * BLOCK);
+    cluster.ask(&GrowVolume { name: "disk".into(), size_bytes, seen: Default::default() }).unwrap();
+}
+
+#[test]
+fn every_path_sees_a_volume_grow_even_if_the_controller_fails_before_it_has_told_the_gateway() {
+    let (cluster, _, uris) = attached(0, false);
+    let paths = [0, 1].map(|gateway| unchecked(&cluster, gateway, &uris[0].nqn(), patient()).unwrap());
+    let all_have = |blocks: u32| paths.iter().all(|path| path.size_bytes() == u64::from(blocks * BLOCK));
+    let read_last =
+        |blocks: u32| cluster.wait("a read", paths[1].read(u64::from((blocks - 1) * BLOCK), BLOCK));
+    assert_eq!(read_last(2 * BLOCKS), Err(HostError::Failed(Status::OUT_OF_RANGE)));
+    grow(&cluster, 2 * BLOCKS);
+    cluster.wait_until("both paths have grown", || all_have(2 * BLOCKS));
+
+    cluster.world.isolate("g1");
+    grow(&cluster, 3 * BLOCKS);
+    (0..cluster.shape.controllers).for_each(|controller| cluster.restart(Machine::Controller(controller)));
+    cluster.world.reset_connections("c0");
+    cluster.world.heal();
+    cluster.wait_until("both paths have grown again", || all_have(3 * BLOCKS));
+    assert_eq!(read_last(3 * BLOCKS), Ok(vec![0; BLOCK as usize].into()));
+}
+
+/// The cap also leaves the session little room, so commands wait in front of data that has been asked for.
+#[test]
+fn keep_alives_are_answered_while_every_queue_is_full_and_waits_for_a_cap() {
+    for max_capsule_bytes in [0, 8 << 10, usize::MAX] {
+        let (cluster, _, uris) = attached(0, false);
+        let caps = Caps { ops_per_second: 100.try_into().ok(), ..Caps::default() };
+        cluster.ask(&CapVolume { name: "disk".into(), caps, seen: Default::default() }).unwrap();
+        let options =
+            Options { queues: 4, max_capsule_bytes, keep_alive: 500 * MILLISECOND, ..Options::default() };
+        let path = unchecked(&cluster, 0, &uris[0].nqn(), options).unwrap();
+        let writes =
+            (0..1200).map(|nth| path.write(0, vec![7; [1, 1, 4, 32, 1][nth % 5] * BLOCK as usize].into()));
+        assert!(cluster.wait("the writes", join_all(writes)).iter().all(Result::is_ok));
+    }
+}
+
+#[test]
+fn a_host_that_stops_sending_keep_alives_is_no_longer_a_client() {
+    let (cluster, volume, uris) = attached(0, false);
+    let path = cluster.connect_over_nvme(&volume, &uris[0], Options::default()).unwrap();
+    let volumes =
+        vec![cluster.ask(&weir_wire::admin::DescribeVolume { name: "disk".into() }).unwrap().info.id];
+    let clients = || cluster.ask(&weir_wire::admin::ListClients { volumes: volumes.clone() }).clients.len();
+    cluster.world.run_for(60 * SECOND);
+    assert_eq!(clients(), 1);
+    path.lags().iter().for_each(|lag| lag.hold());
+    cluster.wait_until("it has been dropped", || clients() == 0);
+}
+
+#[test]
+fn sectors_are_written_zeroed_and_discarded_with_every_way_of_sending_data() {
+    let (cluster, _, uris) = attached(0, false);
+    for (byte, max_capsule_bytes) in (1..=8).zip([0, usize::MAX].into_iter().cycle()) {
+        let digests = Digests { header: byte & 2 != 0, data: byte & 4 != 0 };
+        let path =
+            unchecked(&cluster, 0, &uris[0].nqn(), Options { digests, max_capsule_bytes, ..patient() })
+                .unwrap();
+        let mut expected = vec![byte; 200 << 10];
+        cluster.wait("a write", path.write(512, expected.clone().into())).unwrap();
+        cluster.wait("a trim", path.trim(&[(1024, 512), (8192, 0), (16384, 9216)])).unwrap();
+        cluster.wait("zeros", path.zero(65536, 1024, byte > 4)).unwrap();
+        for (offset, bytes) in [(1024, 512), (16384, 9216), (65536, 1024)] {
+            expected[offset - 512..][..bytes].fill(0);
+        }
+        assert_eq!(cluster.wait("a read", path.read(512, 200 << 10)).unwrap(), expected);
+    }
+}
+
+#[test]
+fn a_bad_command_gets_an_error_and_changes_nothing() {
+    let (cluster, _, uris) = attached(0, false);
+    let path = unchecked(&cluster, 0, &uris[0].nqn(), patient()).unwrap();
+    let (write, sector) = (Command::new(1, 1), Bytes::from(vec![9; 512]));
+    let whole_volume = [&[0; 4][..], &u32::MAX.to_le_bytes(), &[0; 8]].concat();
+    for (command, data, expected_bytes, status) in [
+        (Command::new(0x55, 1), Bytes::new(), 0, Status::INVALID_OPCODE),
+        (Command::new(1, 2), sector.clone(), 0, Status::INVALID_NAMESPACE),
+        (write.with_word(12, 1), sector.clone(), 0, Status::INVALID_DATA_LENGTH),
+        (write.with_words(10, u64::MAX), sector.clone(), 0, Status::OUT_OF_RANGE),
+        (write.with_words(10, u64::from(BLOCKS) * 8), sector.clone(), 0, Status::OUT_OF_RANGE),
+        (Command::new(2, 1).with_word(12, 0xffff), Bytes::new(), 32 << 20, Status::INVALID_FIELD),
+        (Command::new(9, 1).with_word(11, 4), whole_volume.into(), 0, Status::OUT_OF_RANGE),
+    ] {
+        assert_eq!(
+            cluster.wait("an answer", path.send(command, data, expected_bytes)),
+            Err(HostError::Failed(status))
+        );
+    }
+    assert!(cluster.wait("a read", path.read(0, BLOCKS * BLOCK)).unwrap().iter().all(|&byte| byte == 0));
+}

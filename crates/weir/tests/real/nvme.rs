@@ -1,0 +1,70 @@
+//! Turning NVMe/TCP on, and Weir's own host on it. Linux is the host in `guest::nvme`.
+
+use std::io::{Read, Write};
+use std::net::{SocketAddr, TcpStream};
+use std::process::Stdio;
+
+use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, refuse, spec};
+
+const GREETING: [u8; 8] = [0, 0, 128, 0, 128, 0, 0, 0];
+
+/// Returns all that a gateway answers before it hangs up.
+fn answer_to(portal: SocketAddr, sent: &[u8]) -> Vec<u8> {
+    let (mut stream, mut answer) = (TcpStream::connect(portal).unwrap(), Vec::new());
+    stream.set_read_timeout(Some(TEST_TIMEOUT)).unwrap();
+    let _unless_reset = stream.write_all(sent).and_then(|()| stream.read_to_end(&mut answer));
+    answer
+}
+
+#[test]
+fn the_benchmark_moves_to_another_path_and_finds_every_read_right_and_no_garbage_harms_it() {
+    let cluster = Cluster::start(&spec("gateways = 2\ntls = true\nnvme = true", &[256; 4]));
+    cluster.run("volume create disk --size 16MiB --tenant red");
+    let target = &cluster.json("volume attach disk --gateway g0 --gateway g1")["nvme"];
+    assert_eq!(*target, cluster.json("volume show disk")["attachment"]["nvme"]);
+    let (nqn, portals) = (target["nqn"].as_str().unwrap(), items(&target["portals"]));
+    let [first, second] = [0, 1].map(|nth| portals[nth].as_str().unwrap());
+
+    let too_long = [&GREETING[..], &[0; 120], &[4, 0, 72, 72, 0xff, 0xff, 0xff, 0xff], &[0; 64]].concat();
+    for (garbage, fault) in [(&b"GET / HTTP/1.1\r\n\r\n"[..], 1), (&too_long, 5)] {
+        let answer = answer_to(first.parse().unwrap(), garbage);
+        assert!(
+            matches!(answer.last_chunk::<24>(), Some(&[3, _, _, _, _, _, _, _, said, ..]) if said == fault)
+        );
+    }
+
+    let line =
+        format!("bench nvme://{first}/{nqn} --via {second} --sizes 4KiB:9,1MiB --warm-up 0s --read-back");
+    let bench = cluster.command(&format!("{line} --duration 5s")).stdout(Stdio::piped()).spawn().unwrap();
+    eventually("it writes", || cluster.run("volume show disk").contains("(writing)"));
+    cluster.run("restart g0");
+    let report = String::from_utf8(bench.wait_with_output().unwrap().stdout).unwrap();
+    assert!(report.contains("Every read was checked, and was right."), "{report}");
+    assert!(refuse(&mut cluster.command(&line)).contains("holds data"));
+    cluster.run("volume detach disk");
+    assert!(refuse(&mut cluster.command(&line)).contains("no such subsystem"));
+}
+
+#[test]
+fn nvme_is_served_only_to_the_networks_that_are_named() {
+    let cluster = Cluster::start(&spec("", &[64; 4]));
+    cluster.run("volume create a b --size 4MiB");
+    assert!(cluster.json("volume attach a --gateway g0")["nvme"].is_null());
+
+    let controller = cluster.process("c0")["address"].as_str().unwrap().to_owned();
+    // Nothing else uses the cluster's own loopback address.
+    let [portal, listen, nbd] =
+        [4420, 4421, 4422].map(|port| SocketAddr::new(controller.parse::<SocketAddr>().unwrap().ip(), port));
+    let line =
+        format!("gateway --name h --listen {listen} --nbd {nbd} --controllers {controller} --nvme {portal}");
+    assert!(cluster.command(&line).output().unwrap().status.code() == Some(2));
+    let gateway =
+        cluster.command(&format!("{line} --nvme-from 10.0.0.0/8")).stderr(Stdio::null()).spawn().unwrap();
+    let _gateway = scopeguard::guard(gateway, |mut gateway| _ = gateway.kill().and_then(|()| gateway.wait()));
+    eventually("it has reported its portal", || {
+        let attach = cluster.command("volume attach b --force --gateway h --gateway g0").output().unwrap();
+        String::from_utf8_lossy(&attach.stderr).contains("'g0' is not running or serves no NVMe/TCP")
+    });
+    assert_eq!(cluster.json("volume attach b --force --gateway h")["nvme"]["portals"][0], portal.to_string());
+    assert!(answer_to(portal, &[&GREETING[..], &[0; 120]].concat()).is_empty());
+}
