@@ -46,9 +46,10 @@ impl Site {
         let peers = all(&|nth| format!("s{nth}=http://{}{nth}:2380", site.network));
         site.write("cluster.env", &format!("STORE_PEERS={peers}\nSTORE_STATE=new\n"));
         site.write("env", &format!("export ETCDCTL_ENDPOINTS={}\n", all(&|nth| site.endpoint(nth))));
-        let command =
-            UNIT.split_once("ExecStart=/usr/bin/").unwrap().1.split_once("--client-cert-auth").unwrap().0;
-        site.write("unit", &format!("M=$MACHINE\nexec {}\n", site.localise(command)));
+        // This does what `weir etcd` does without credentials.
+        let flags = UNIT.split_once(" -- ").unwrap().1.split_once("\nRestart=").unwrap().0;
+        let command = format!("etcd {} {}", weir_stores::ETCD_FLAGS.join(" "), site.localise(flags));
+        site.write("unit", &format!("M=$MACHINE\nexec {command}\n"));
         for nth in 1..=5 {
             fs::create_dir(site.path().join(format!("s{nth}"))).unwrap();
             site.write(&format!("s{nth}/machine.env"), "");
@@ -71,7 +72,7 @@ impl Site {
     fn localise(&self, commands: &str) -> String {
         let address_of = |name: &str| format!("http://{}${{{name}#s}}", self.network);
         commands
-            .replace("https://0.0.0.0", &address_of("MACHINE"))
+            .replace("https://${WEIR_LISTEN_HOST}", &address_of("MACHINE"))
             .replace("https://${MACHINE}", &address_of("MACHINE"))
             .replace("https://$1", &address_of("1"))
             .replace("/var/lib/weir-etcd", "./$M")
