@@ -6,11 +6,14 @@
 use std::cell::Cell;
 
 use bytes::{BufMut, BytesMut};
+use postcard::ser_flavors::Size;
 use serde::{Deserialize, Serialize};
 
 use super::{FIRST_VERSION, VERSION};
 
 const PLAIN_DATA: &str = "messages and records are plain data";
+/// A message of up to this size is encoded on the stack, since a buffer takes many small parts slowly.
+const SHORT_MESSAGE_BYTES: usize = 128;
 
 thread_local! {
     /// The format of the value that is being encoded or decoded, if there is one.
@@ -48,7 +51,16 @@ pub enum DecodeError {
 
 /// Encodes a value in the oldest format that can hold it.
 pub fn encode(value: &impl Serialize) -> Vec<u8> {
-    in_oldest_format(FIRST_VERSION, |format| postcard::to_extend(value, vec![format]).expect(PLAIN_DATA))
+    let mut bytes = Vec::new();
+    in_oldest_format(FIRST_VERSION, |format| {
+        // Counting costs less than letting the buffer grow, and finds out whether the format will do.
+        let length: usize = postcard::serialize_with_flavor(value, Size::default()).expect(PLAIN_DATA);
+        if current() == Some(format) {
+            bytes = vec![format; 1 + length];
+            postcard::to_slice(value, &mut bytes[1..]).expect(PLAIN_DATA);
+        }
+    });
+    bytes
 }
 
 /// Like [`encode`], but appends to a buffer, and uses no format before `oldest`.
@@ -57,14 +69,16 @@ pub fn append(value: &impl Serialize, oldest: u8, buffer: &mut BytesMut) {
     in_oldest_format(oldest, |format| {
         buffer.truncate(start);
         buffer.extend_from_slice(&[format]);
-        postcard::to_io(value, (&mut *buffer).writer()).expect(PLAIN_DATA);
+        match postcard::to_slice(value, &mut [0; SHORT_MESSAGE_BYTES]) {
+            Ok(short) => buffer.extend_from_slice(short),
+            Err(_) => _ = postcard::to_io(value, (&mut *buffer).writer()).expect(PLAIN_DATA),
+        }
     });
 }
 
 /// Returns the most that a value takes as a part of another, whichever format that one needs.
 pub fn max_encoded_bytes(value: &impl Serialize) -> usize {
-    let size = postcard::ser_flavors::Size::default();
-    with_format(VERSION, || postcard::serialize_with_flavor(value, size)).expect(PLAIN_DATA)
+    with_format(VERSION, || postcard::serialize_with_flavor(value, Size::default())).expect(PLAIN_DATA)
 }
 
 /// Decodes a value. Bytes that follow it are ignored.
