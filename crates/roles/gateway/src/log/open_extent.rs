@@ -10,6 +10,9 @@ use super::queue::{Entry, Need};
 use crate::cell::Lane;
 use crate::extents::Location;
 
+/// Small writes pile up like this when nodes are a few milliseconds late. They wait at the nodes and not in the link, and a
+/// pause would only fill their client's window.
+pub const MAX_URGENT_IN_FLIGHT_SLOTS: u32 = 160;
 /// An extent is not left for a mere backlog until it holds this much.
 const WORTH_SEALING_SLOTS: u32 = 64;
 /// Nor is an extent left while it is so small that it would be merged later, unless it has been written to for this
@@ -110,13 +113,18 @@ impl<C: Copies> OpenExtent<C> {
         self.closed = true;
     }
 
-    /// Returns how many slots may be sent now, given how many are `waiting`. A log that has outgrown the urgent lane
-    /// pauses for one round trip, so that it can change lanes.
-    pub fn choose_lane(&mut self, waiting: impl FnOnce() -> u32) -> u32 {
-        let in_flight = self.sent - self.acknowledged;
+    /// Returns how many slots may be sent now, given how many the log has `unacknowledged` and `waiting`. A log that has
+    /// outgrown the urgent lane pauses for one round trip, so that it can change lanes. Its next extent needs no such pause.
+    pub fn choose_lane(&mut self, unacknowledged: u32, waiting: impl FnOnce() -> u32) -> u32 {
+        let is_bulk = || {
+            let waiting = waiting();
+            Lane::for_slots(waiting) == Lane::Bulk || unacknowledged + waiting > MAX_URGENT_IN_FLIGHT_SLOTS
+        };
         match self.lane {
-            _ if in_flight == 0 => self.lane = Lane::for_slots(waiting()),
-            Lane::Urgent if Lane::for_slots(in_flight + waiting()) == Lane::Bulk => return 0,
+            _ if self.sent == self.acknowledged => {
+                self.lane = if is_bulk() { Lane::Bulk } else { Lane::Urgent }
+            }
+            Lane::Urgent if is_bulk() => return 0,
             Lane::Urgent | Lane::Bulk => {}
         }
         self.room()

@@ -55,7 +55,7 @@ impl Remainder {
         let (host, mut locations) = (&self.ownership.host, Vec::new());
         while let Some(extent) = self.extents.front_mut().filter(|_| !slots.is_empty()) {
             let wanted = slot::count(slots).min(MAX_APPEND_SLOTS);
-            let count = extent.choose_lane(|| wanted).min(wanted);
+            let count = extent.choose_lane(0, || wanted).min(wanted);
             let entry = Entry {
                 slots: slot::slice(slots, 0, count),
                 heat: if heat == Heat::COLD { Vec::new() } else { vec![heat; count as usize] },

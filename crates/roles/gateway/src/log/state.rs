@@ -12,7 +12,7 @@ use weir_host::Instant;
 use weir_wire::control::{Grade, WriteAdmission};
 
 use super::WINDOW_SLOTS;
-use super::open_extent::{Copies, OpenExtent};
+use super::open_extent::{Copies, MAX_URGENT_IN_FLIGHT_SLOTS, OpenExtent};
 use super::queue::{Destination, Entry, Queue};
 use crate::cell::Lane;
 use crate::extents::Location;
@@ -231,7 +231,7 @@ impl<C: Copies> LogState<C> {
             false if unacknowledged + MAX_APPEND_SLOTS <= WINDOW_SLOTS => MAX_APPEND_SLOTS,
             false => 0,
         };
-        let slots = extent.choose_lane(|| queue.slots_up_to(Lane::MAX_URGENT_SLOTS + 1));
+        let slots = extent.choose_lane(unacknowledged, || queue.slots_up_to(Lane::MAX_URGENT_SLOTS + 1));
         Destination { grade: extent.grade, slots: slots.min(most) }
     }
 
@@ -270,6 +270,11 @@ impl<C: Copies> LogState<C> {
         (self.unacknowledged_slots, self.window_slots) = (0, WINDOW_SLOTS_AFTER_FAILURE);
         self.failures += 1;
         self.failed_nodes = failed_nodes;
+    }
+
+    /// Widens the window after a failure that was one copy's alone. The others have shown that the link carries this much.
+    pub fn keep_urgent_window(&mut self) {
+        self.window_slots = self.window_slots.max(MAX_URGENT_IN_FLIGHT_SLOTS);
     }
 
     /// Fixes a cut. No record from the queue goes below `cut` from now on.
@@ -386,6 +391,24 @@ mod tests {
             extent.copies.sent_slots += entries.iter().map(|sent| sent.entry.count()).sum::<u32>();
         });
         assert_eq!((log.extents()[0].copies.sent_slots, log.unacknowledged_slots()), (64, 64));
+    }
+
+    #[test]
+    fn small_writes_that_pile_up_at_the_nodes_pause_their_log_once_at_most() {
+        let (mut log, mut queue) = log_with(&[], &[]);
+        (1..=2).for_each(|number| {
+            log.add_extent(OpenExtent::new(ExtentNumber(number), Grade::NewBlocks, 200, [0, 1], NOW))
+        });
+        let mut is_sent = |log: &mut LogState<_>| {
+            if queue.is_empty() {
+                queue = log_with(&[], &[8]).1;
+            }
+            !send_all(log, &mut queue).is_empty()
+        };
+        assert_eq!((0..30).take_while(|_| is_sent(&mut log)).count(), 20);
+        log.extents[0].close();
+        assert!((0..25).all(|_| is_sent(&mut log)));
+        assert_eq!(log.extents()[1].lane(), Lane::Bulk);
     }
 
     #[test]

@@ -127,7 +127,10 @@ impl Writer {
     fn leave_last_copy(&mut self, queue: &mut Queue) -> bool {
         let node =
             self.last_copy().map(|(node, _)| node.id).filter(|&node| self.state.has_way_round(&[node]));
-        node.map(|node| self.abandon_appends(queue, vec![node])).is_some()
+        let Some(node) = node else { return false };
+        self.abandon_appends(queue, vec![node]);
+        self.state.keep_urgent_window();
+        true
     }
 
     /// Probes the copies that owe the oldest answer, and decides by what their probes have shown so far.
