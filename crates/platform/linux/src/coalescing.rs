@@ -6,6 +6,7 @@
 //!
 //! The pauses are short while the machine has cores to spare, and grow when threads have to wait for one. A few clients
 //! that each wait for their answers would only be slowed down, so the loop pauses only if it serves many streams.
+//! A gateway moves its hottest volumes to threads of their own, though. While cores are short, those pause with the rest.
 
 use std::time::Duration;
 
@@ -24,12 +25,16 @@ const ENOUGH_MESSAGES: u32 = 6;
 const LONGEST_COUNTED_OVERRUN: Duration = Duration::from_micros(400);
 /// Sleeping for less than this costs more than it saves.
 const SHORTEST_PAUSE: Duration = Duration::from_micros(30);
+/// Cores are short if pauses overrun by this much.
+const OVERRUN_OF_A_FULL_MACHINE: Duration = Duration::from_micros(110);
 const MANY_STREAMS: usize = 12;
 const BETWEEN_DECISIONS: Duration = Duration::from_millis(10);
 
 pub struct Coalescer {
     /// How many independent streams of requests the thread is serving.
     pub streams: usize,
+    /// Whether another loop of this process [serves a crowd on a full machine](Self::serves_crowd_on_full_machine).
+    pub follows_crowd: bool,
     period: Duration,
     /// A moving average of how late pauses end, which is mostly the wait for a core.
     overrun: Duration,
@@ -44,6 +49,7 @@ impl Default for Coalescer {
     fn default() -> Self {
         Self {
             streams: 0,
+            follows_crowd: false,
             period: SHORTEST_PERIOD,
             overrun: Duration::ZERO,
             expects_messages: false,
@@ -56,6 +62,10 @@ impl Default for Coalescer {
 impl Coalescer {
     pub fn has_many_streams(&self) -> bool {
         self.streams >= MANY_STREAMS
+    }
+
+    pub fn serves_crowd_on_full_machine(&self) -> bool {
+        self.has_many_streams() && self.overrun >= OVERRUN_OF_A_FULL_MACHINE
     }
 
     pub fn note_messages(&mut self, messages: usize) {
@@ -74,7 +84,8 @@ impl Coalescer {
         let until = began + self.period;
         // A pause that ends with nothing to do would add a wake-up instead of saving one.
         let ends_in_work = self.expects_messages || alarm.is_some_and(|alarm| alarm <= until);
-        Some(until - now).filter(|&pause| self.has_many_streams() && ends_in_work && pause >= SHORTEST_PAUSE)
+        let may_pause = self.has_many_streams() || self.follows_crowd;
+        Some(until - now).filter(|&pause| may_pause && ends_in_work && pause >= SHORTEST_PAUSE)
     }
 
     fn decide(&mut self, now: Instant) {
@@ -114,6 +125,20 @@ mod tests {
         assert_eq!(
             [pause_for(500, OFTEN), pause_for(8, OFTEN), pause_for(500, SELDOM)],
             [Some(SHORTEST_PERIOD - WORK), None, None]
+        );
+    }
+
+    #[test]
+    fn a_loop_with_few_streams_pauses_beside_a_crowd_only_if_that_finds_cores_short() {
+        let pause_beside = |streams, overrun| {
+            let mut other = serving(streams);
+            (0..200).for_each(|_| other.note_overrun(overrun));
+            let follows_crowd = other.serves_crowd_on_full_machine();
+            run(&mut Coalescer { follows_crowd, ..serving(2) }, OFTEN, WORK, SELDOM).is_some()
+        };
+        assert_eq!(
+            [pause_beside(500, SELDOM), pause_beside(500, USUAL_OVERRUN), pause_beside(2, SELDOM)],
+            [true, false, false]
         );
     }
 

@@ -6,6 +6,7 @@ use std::io;
 use std::num::NonZero;
 use std::pin::pin;
 use std::rc::{Rc, Weak};
+use std::sync::atomic::{AtomicU64, Ordering};
 use std::task::{Context, Poll, Waker};
 use std::time::Duration;
 
@@ -29,6 +30,9 @@ const BETWEEN_REVIEWS: Duration = Duration::from_secs(1);
 const POLLS_PER_CLOCK_READING: u32 = 16;
 /// By default Linux lets a sleep run 50 µs over, which is much of a pause.
 const TIMER_SLACK_NANOS: u64 = 1000;
+
+/// Until this [`Instant`], all loops of the process pause as those with many streams do.
+static CROWDED_UNTIL: AtomicU64 = AtomicU64::new(0);
 
 thread_local!(static CURRENT: RefCell<Weak<EventLoop>> = const { RefCell::new(Weak::new()) });
 
@@ -123,7 +127,12 @@ impl EventLoop {
 
     /// Adapts the thread to its load.
     fn review(&self, affinity: &mut Affinity, now: Instant) {
-        let has_many_streams = self.coalescer.borrow().has_many_streams();
+        let mut coalescer = self.coalescer.borrow_mut();
+        if coalescer.serves_crowd_on_full_machine() {
+            CROWDED_UNTIL.store((now + 2 * BETWEEN_REVIEWS).0, Ordering::Relaxed);
+        }
+        coalescer.follows_crowd = now.0 < CROWDED_UNTIL.load(Ordering::Relaxed);
+        let has_many_streams = coalescer.has_many_streams();
         if self.is_a_node.get() {
             self.preemption.review(has_many_streams);
             self.polling.borrow_mut().review(if has_many_streams {
