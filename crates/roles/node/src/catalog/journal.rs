@@ -37,9 +37,10 @@ impl Catalog {
     /// ends when such a spindle works again or is given up, or when its pieces have been rebuilt elsewhere
     /// and are deleted.
     pub fn journal_is_blocked(&self) -> bool {
-        let blocked = u64::from(self.backlog.blocked_slots(&self.space));
-        let is_blocked = |it: &Segments| blocked * 100 > u64::from(it.nominal_slots()) * MAX_BLOCKED_PERCENT;
-        self.segments.as_ref().is_some_and(is_blocked)
+        let Some(segments) = &self.segments else { return false };
+        let are_too_many =
+            |slots: u32| u64::from(slots) * 100 > u64::from(segments.nominal_slots()) * MAX_BLOCKED_PERCENT;
+        are_too_many(self.backlog.slots()) && are_too_many(self.backlog.blocked_slots(&self.space))
     }
 
     pub fn journal_room(&self) -> JournalRoom {
@@ -83,6 +84,8 @@ impl Catalog {
     }
 
     fn log_lengths_of(&mut self, mut pieces: Vec<PieceId>) {
+        pieces.sort_unstable();
+        pieces.dedup();
         pieces.retain(|&id| self.length_to_log(id).is_some());
         for id in &pieces {
             self.unsaved.unlogged.entry(*id).or_insert(self.pieces[id].spindle);

@@ -156,12 +156,14 @@ impl<T: Waiting> AppendQueue<T> {
         order.extend(self.pieces.iter().map(|(&piece, queue)| (self.given_to(queue.flow), piece)));
         order.sort_unstable();
         let mut finished = Vec::with_capacity(self.calls.min(room.batch_slots) as usize);
-        let (mut heavy_slots, most_heavy_slots) = (0, self.most_heavy_slots_beside_light());
+        // Short queues and long ones have an allowance each, or a large append would keep small ones out of several batches.
+        let (mut heavy_slots, most_heavy_slots) = ([0; 2], self.most_heavy_slots_beside_light());
         for (_, piece) in order.drain(..) {
             let queue = self.pieces.get_mut(&piece).expect("it has just been listed");
             let given = self.given_slots.entry(queue.flow).or_default();
             // Waiting slots count too, so that a flood is heavy from its first append.
             let is_heavy = *given + queue.slots >= HEAVY_SLOTS;
+            let heavy_slots = &mut heavy_slots[usize::from(queue.slots > LITTLE_SLOTS)];
             if !is_heavy && piece.is_some() {
                 self.light_flow_seen_at = Some(now);
             }
@@ -170,7 +172,7 @@ impl<T: Waiting> AppendQueue<T> {
                 .batch_slots
                 .min(room.free_slots.saturating_sub(reserve_from(*given + queue.demand(now), room)));
             if is_heavy && is_beside_light {
-                most = most.min(most_heavy_slots.saturating_sub(heavy_slots));
+                most = most.min(most_heavy_slots.saturating_sub(*heavy_slots));
             }
             let (slots_before, finished_before) = (queue.slots, finished.len());
             let taken = queue.take(most, &mut add, &mut finished);
@@ -180,7 +182,7 @@ impl<T: Waiting> AppendQueue<T> {
             if taken > 0 {
                 queue.served_at = now;
             }
-            heavy_slots += if is_heavy { taken } else { 0 };
+            *heavy_slots += if is_heavy { taken } else { 0 };
             // A call that nobody wants any more is dropped whole, so it may count for more than there was room for.
             room.batch_slots -= taken.min(most);
             room.free_slots -= taken.min(most);
@@ -319,6 +321,16 @@ mod tests {
         // One quick commit says nothing about a device whose queue is usually long.
         queue.note_commit(Duration::from_millis(8));
         assert_eq!(batch(&mut queue, AMPLE), [320, 0, 0]);
+    }
+
+    #[test]
+    fn the_small_appends_of_a_heavy_flow_do_not_wait_behind_a_large_one() {
+        let mut queue = AppendQueue::default();
+        push(&mut queue, 1, 900);
+        batch(&mut queue, AMPLE);
+        [256, 8, 1].into_iter().zip(0..).for_each(|(slots, flow)| push(&mut queue, flow, slots));
+        queue.light_flow_seen_at = Some(Instant(0));
+        assert_eq!(batch(&mut queue, AMPLE), [60, 8, 1]);
     }
 
     #[test]

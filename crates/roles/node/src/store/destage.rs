@@ -100,7 +100,7 @@ impl Store {
                 );
             }
             if is_durable {
-                self.commits.ask();
+                self.commits.want();
                 if !self.unconfirmed_slots.borrow().is_empty() && self.commit().await.is_ok() {
                     self.prune_unconfirmed();
                 }

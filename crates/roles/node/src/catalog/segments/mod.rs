@@ -126,12 +126,17 @@ impl Segments {
         self.free.len().saturating_sub(RESERVE_FROM_APPENDS) as u32 * self.segment_slots()
     }
 
+    /// Whether appends are down to their last segment.
+    pub fn is_all_but_full(&self) -> bool {
+        self.room_for_appends() <= self.segment_slots()
+    }
+
     /// Like [`Segments::room_for_appends`], plus the room that compaction is sure to make without any
     /// destage. That does not count once appends are down to their last segment.
     pub fn room_after_compaction(&self) -> u32 {
-        match self.room_for_appends() {
-            room if room <= self.segment_slots() => room,
-            room => room.max(self.nominal_slots().saturating_sub(self.live_slots)),
+        match self.is_all_but_full() {
+            true => self.room_for_appends(),
+            false => self.room_for_appends().max(self.nominal_slots().saturating_sub(self.live_slots)),
         }
     }
 

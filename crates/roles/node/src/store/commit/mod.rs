@@ -49,6 +49,8 @@ pub struct Commits {
     /// their destages are tried again.
     rewrites: RefCell<Vec<RewriteCopy>>,
     is_asked: Cell<bool>,
+    /// Whether background work wants a commit. On a busy node it waits for the next one, as appends do.
+    is_wanted: Cell<bool>,
     /// Whether the next commit's records will free a segment.
     frees_segments: Cell<bool>,
     work: Signal,
@@ -141,11 +143,16 @@ impl Commits {
 
     pub fn stage_rewrite_copy(&self, copy: RewriteCopy) {
         self.rewrites.borrow_mut().push(copy);
-        self.ask();
+        self.want();
     }
 
     pub fn ask(&self) {
         self.is_asked.set(true);
+        self.work.raise();
+    }
+
+    pub fn want(&self) {
+        self.is_wanted.set(true);
         self.work.raise();
     }
 
@@ -161,9 +168,15 @@ impl Store {
     /// Returns once all that the catalog knows now is durable. Without the journal, that leaves out the pieces on
     /// spindles that have failed.
     pub(super) async fn commit(&self) -> Result<(), NodeError> {
+        self.commits.ask();
+        self.commit_in_turn().await
+    }
+
+    /// Does the same without hurrying a node that is gathering appends.
+    pub(super) async fn commit_in_turn(&self) -> Result<(), NodeError> {
         let commits = &self.commits;
         let needed = commits.begun_count.get() + 1;
-        commits.ask();
+        commits.want();
         commits
             .ended
             .until(|| commits.ended_count.get() >= needed || self.phase.get() == Phase::Stopped)
@@ -203,6 +216,7 @@ impl Store {
             self.begin_using_secret().await;
             self.erase_outdated_segments().await;
             commits.is_asked.set(false);
+            commits.is_wanted.set(false);
             commits.begun_count.update(|count| count + 1);
             if self.commit_to_journal().await || self.commit_to_tables().await {
                 commits.last_durable_count.set(commits.begun_count.get());
@@ -220,8 +234,9 @@ impl Store {
         let (commits, mut alarm) = (&self.commits, Alarm::default());
         poll_fn(|cx| {
             let appends = commits.appends.borrow();
-            let held_until = appends.held_until(self.host.now()).filter(|_| !appends.is_empty());
-            if commits.is_asked.get() || held_until.is_none() && self.has_slots_to_log() {
+            let is_wanted = commits.is_wanted.get();
+            let held_until = appends.held_until(self.host.now()).filter(|_| is_wanted || !appends.is_empty());
+            if commits.is_asked.get() || held_until.is_none() && (is_wanted || self.has_slots_to_log()) {
                 return Poll::Ready(());
             }
             commits.work.register(cx);
