@@ -33,7 +33,7 @@ impl ExtentReader {
     }
 
     pub fn signing_key(&self, extent: ExtentNumber) -> Option<ExtentKey> {
-        self.extents.all().entry(extent)?.key
+        self.is_signed(extent).then(|| self.extents.all().entry(extent)?.key)?
     }
 
     /// Takes intact slots of a signed extent, which should be those with these `numbers`. Returns the true ones, plain.
@@ -56,6 +56,9 @@ impl ExtentReader {
             (Vec::from_iter(false_slots), slots)
         };
         let (false_slots, mut slots) = self.host().offload_if_large(bytes, check).await;
+        if false_slots.is_empty() {
+            return Ok(slots.freeze());
+        }
         let search = async |(nth, number): (usize, u32)| {
             let found = Box::pin(self.find_true_slot(Location::new(extent, number), class)).await;
             found.map(|slot| (nth, slot))
