@@ -40,6 +40,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [floods](floods.md): sharing a gateway's network and threads, by holding floods to a rate
 - [hand-over](hand-over.md): an owner that is asked for its volume while it recovers it, and stalls after a partition
 - [one-stream](one-stream.md): reading ahead far enough to keep several spindles busy
+- [fast-tls](fast-tls.md): a cheaper signature, TLS on other threads, TLS 1.2, and what bounds one volume
 - [large-requests](large-requests.md): long reads and writes on a fragmented volume
 
 ## Nodes

@@ -161,7 +161,7 @@ puts the woken thread on its waker's. That was [tried](#scheduling-the-threads-t
 a volume at about 1,500 MiB/s by that arithmetic.
 
 Letting a large append skip the journal would save a fifth of the CPU, and was not built: its answer would wait for a seek and for the spindle, and then for a
-commit of its row. TLS still encrypts, sends and receives on the loop, and was not measured.
+commit of its row. TLS has [its own entry](fast-tls.md).
 
 ## Scheduling the threads that copy
 

@@ -56,4 +56,15 @@ A node lends its connections once its thread is 80% busy with over 30,000 calls 
 | None | 117,000; 131,000; 133,000 | 1.0 |
 | Four | 142,000; 114,000; 146,000 | 1.6 |
 
-**That is no clear gain.** It has not been measured since the fix, nor with TLS, where it should matter most. If it shows none there, take it out.
+That was no clear gain, so it was measured again after the fix, with `--tls` too. There were two runs of 2 s at depth 256, over Unix sockets:
+
+| | No threads | Four | The node's own thread, µs for a read | Cores |
+|---|---|---|---|---|
+| With TLS | 162,000; 150,000 | 221,000; 212,000 | From 6.5 to 4.6 | From 1.0 to 1.8 |
+| Without | 201,000; 204,000 | 192,000; 210,000 | 5.0 either way | From 1.0 to 1.4 |
+
+At depth 1,024 with TLS, the node read 254,000 and 209,000 with no threads, and 247,000 and 231,000 with four. Replies are then large enough to be [encrypted on other threads](fast-tls.md) anyway.
+
+Over TCP, on a slower VM, three runs with TLS gave 109,000, 141,000 and 134,000 with no threads, and 200,000, 148,000 and 182,000 with four. Without TLS the medians were 168,000 and 183,000.
+
+**So lending pays with TLS, by 1.4 times, and stays.** The bound is then the store's own thread, at about 230,000 reads a second.

@@ -69,6 +69,21 @@ A C program on that machine agrees. Three threads wrote 8 KiB to a file each, an
 So on this disk the second request alone costs more than a tenth of a lone write. Only the last row could meet the goal, and one stretch of damage would take both of its copies.
 Commits of more than eight slots still take a receipt, which is the likely cause at depth 64.
 
+### The trace
+
+The kernel's events show where the time goes, on a virtual disk that has a write cache, no FUA and one queue. A node submits both writes at once, and all six of a lone write end within 10 µs of each other.
+But each durable write then asks for a flush of its own. The disk takes one flush at a time, in 40 to 50 µs, and a request joins only a flush that has not begun.
+So six requests made three to five flushes in a row, where 6ad5a2e's three made two or three. That is about all of the difference.
+
+Two plain writes and one sync would ask for three again. It was tried, and not kept, since it gained nothing. A likely cause is that the sync has to go back through the loop and on to a worker of io_uring.
+These are medians in ms, from four runs of 2 s in turn, on a 32-core VM whose host was at times short of cores:
+
+| 6ad5a2e | Two durable writes | Two plain writes and one sync |
+|---|---|---|
+| 0.66, 0.71, 0.73, 0.63 | 0.82, 0.81, 0.93, 0.78 | 0.88, 0.90, 0.83, 0.72 |
+
+**So a lone write is still 19% slower.** Three nodes share that disk's flushes. A node with a disk of its own would wait for one more at most, and one whose flash has FUA or a protected cache for none. Neither was measured.
+
 ## What it costs
 
 The twins and the second receipt take 76 KiB from the end of the cache. Its layout stays as it was, so an upgrade keeps it warm.
