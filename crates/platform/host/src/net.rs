@@ -73,8 +73,14 @@ pub trait Stream {
         self.poll_write(cx, &slices_of(parts))
     }
 
-    /// Returns what lets a layer above this stream work on other threads, if the platform has any.
-    fn helper(&self) -> Option<&dyn Helper> {
+    /// Returns a helper, if so much has arrived that reading it on another thread is worth a hand-off. It is for a layer
+    /// above this stream, which reads nothing itself until the helper's job is done.
+    fn helper_to_read(&self) -> Option<&dyn Helper> {
+        None
+    }
+
+    /// Does the same for writing. All earlier writes must have been reported.
+    fn helper_to_write(&self) -> Option<&dyn Helper> {
         None
     }
 
@@ -104,22 +110,19 @@ pub trait Stream {
     }
 }
 
-/// Runs jobs for one stream on other threads.
+/// Lets another thread use a stream, so that bytes are worked on and moved while they are in one processor's cache.
 pub trait Helper {
-    /// Whether so much has arrived that a job to read it is worth its hand-off. No job may read unless this has said so,
-    /// and nobody else may read until that job is done.
-    fn has_much_to_read(&self) -> bool;
-
     fn run(&self, job: HelperJob);
 }
 
-pub type HelperJob = Box<dyn FnOnce(&dyn Input) + Send>;
+pub type HelperJob = Box<dyn FnOnce(&dyn Transfers) + Send>;
 
-/// A stream as a job sees it, which can thus work on bytes while they are in its processor's cache.
-pub trait Input {
-    /// Fills some of the spare capacity of `into`, of which there must be some. `Pending` promises no wake-up: the job is
-    /// to return, and leave the waiting to the stream's own thread.
+/// A stream as a helper's job sees it. Nothing waits, and `Pending` promises no wake-up: the job is to return, and leave
+/// the waiting to the stream's own thread.
+pub trait Transfers {
+    /// Fills some of the spare capacity of `into`, of which there must be some.
     fn try_read(&self, into: &mut BytesMut) -> Poll<io::Result<usize>>;
+    fn try_write(&self, bytes: &[u8]) -> Poll<io::Result<usize>>;
 }
 
 pub fn slices_of(parts: &[Bytes]) -> SmallVec<[IoSlice<'_>; 32]> {

@@ -2,15 +2,12 @@
 
 use std::cell::RefCell;
 use std::io;
-use std::os::fd::OwnedFd;
-use std::sync::Arc;
 use std::task::{Context, Poll, ready};
 
 use bytes::BytesMut;
 use futures::FutureExt;
-use rustix::io::{Errno, retry_on_intr};
+use rustix::io::Errno;
 use tokio::sync::oneshot;
-use weir_host::net::Input;
 
 use crate::poller::Watched;
 use crate::socket::receive_into_room;
@@ -61,18 +58,5 @@ impl BulkReceive {
             Err(Errno::AGAIN | Errno::INTR) => None,
             received => Some(received.map(|(bytes, _)| bytes).map_err(io::Error::from)),
         })
-    }
-}
-
-/// A socket that another thread reads for a layer above it, such as TLS. That thread notes nothing with the poller. So
-/// the loop may try the socket once in vain afterwards, but misses no event.
-pub struct LentInput(pub Arc<OwnedFd>);
-
-impl Input for LentInput {
-    fn try_read(&self, into: &mut BytesMut) -> Poll<io::Result<usize>> {
-        match retry_on_intr(|| receive_into_room(&self.0, into, usize::MAX)) {
-            Err(Errno::AGAIN) => Poll::Pending,
-            received => Poll::Ready(received.map(|(bytes, _)| bytes).map_err(io::Error::from)),
-        }
     }
 }

@@ -4,7 +4,7 @@ use std::io;
 use std::task::Poll;
 
 use bytes::BytesMut;
-use weir_host::net::Input;
+use weir_host::net::Transfers;
 
 use crate::buffer::{borrow_buffer, return_buffer};
 use crate::session::Receiving;
@@ -43,7 +43,7 @@ impl Incoming {
     }
 
     /// Reads until `room` is full, or nothing more has arrived.
-    pub fn fill(&mut self, mut room: BytesMut, below: &dyn Input) -> io::Result<BytesMut> {
+    pub fn fill(&mut self, mut room: BytesMut, below: &dyn Transfers) -> io::Result<BytesMut> {
         while room.len() < room.capacity() {
             match self.poll_read(&mut room, 1, |records| below.try_read(records)) {
                 Poll::Ready(Ok(1..)) => {}

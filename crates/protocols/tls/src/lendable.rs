@@ -7,7 +7,7 @@ use std::task::{Context, Poll, ready};
 
 use futures::FutureExt;
 use futures::channel::oneshot;
-use weir_host::net::{Helper, Input};
+use weir_host::net::{Helper, Transfers};
 
 pub enum Lendable<Half, Outcome> {
     Here(Half),
@@ -22,7 +22,7 @@ impl<Half: Send + 'static, Outcome: Send + 'static> Lendable<Half, Outcome> {
     pub fn lend(
         &mut self,
         helper: &dyn Helper,
-        job: impl FnOnce(&mut Half, &dyn Input) -> io::Result<Outcome> + Send + 'static,
+        job: impl FnOnce(&mut Half, &dyn Transfers) -> io::Result<Outcome> + Send + 'static,
     ) {
         let (done, returned) = oneshot::channel();
         let Self::Here(mut half) = std::mem::replace(self, Self::Lent(returned)) else {

@@ -18,8 +18,6 @@ pub const MAX_CONTENT_BYTES: usize = 1 << 14;
 const MAX_BODY_BYTES: usize = MAX_CONTENT_BYTES + 256;
 pub const MAX_RECORD_BYTES: usize = HEADER_BYTES + MAX_BODY_BYTES;
 const TAG_BYTES: usize = 16;
-/// What sealing adds to the content, at most.
-pub const OVERHEAD_BYTES: usize = HEADER_BYTES + 1 + TAG_BYTES;
 /// In TLS 1.3, every protected record is labelled as application data of TLS 1.2.
 const HEADER_START: [u8; 3] = [23, 3, 3];
 /// AES-GCM is safe for 2^24.5 records under one key (section 5.5), and the other ciphers for longer.

@@ -3,21 +3,21 @@
 //! Streams have no flush. So bytes count as written only once their records have all gone to the stream below, and a
 //! writer that is told to wait is, in effect, the task that flushes.
 //!
-//! The rest of a large message is received and decrypted on another thread. [`Outgoing`] says how large writes go.
+//! Large transfers go to a helper, which moves each batch and works on it while it is in the processor's cache.
 
 use std::cell::RefCell;
 use std::io::{self, IoSlice};
 use std::net::IpAddr;
 use std::rc::Rc;
 use std::sync::Arc;
-use std::task::{Context, Poll, ready};
+use std::task::{Context, Poll, Waker, ready};
 
 use bytes::{Bytes, BytesMut};
 use futures::task::AtomicWaker;
 use rustls::Error;
 use weir_core::Identity;
 use weir_host::MAX_INLINE_BYTES;
-use weir_host::net::{Detached, Stream, sole_owner};
+use weir_host::net::{Detached, Stream, slices_of, sole_owner};
 
 use crate::buffer::BATCH_BYTES;
 use crate::incoming::Incoming;
@@ -31,7 +31,8 @@ pub struct TlsStream {
     below: Rc<dyn Stream>,
     /// A job returns the data that it has read.
     incoming: RefCell<Lendable<Incoming, BytesMut>>,
-    outgoing: RefCell<Outgoing>,
+    /// A job returns how much it has written.
+    outgoing: RefCell<Lendable<Outgoing, usize>>,
     pub peer: Arc<Peer>,
 }
 
@@ -39,11 +40,16 @@ impl TlsStream {
     /// `records` is what has arrived behind the handshake.
     pub fn new(below: Rc<dyn Stream>, session: Session, records: BytesMut, peer: Arc<Peer>) -> Self {
         let incoming = Lendable::Here(Incoming { session: session.receiving, records }).into();
-        Self { below, incoming, outgoing: Outgoing::new(session.sending).into(), peer }
+        Self { below, incoming, outgoing: Lendable::Here(Outgoing::new(session.sending)).into(), peer }
     }
 
+    /// Nothing is sent in the middle of a write, so a writer that is waiting cannot lose its wake-up to this.
     fn send_close_alert(&self, end: Option<&Result<(), Error>>) {
-        self.outgoing.borrow_mut().send_close_alert(&*self.below, end);
+        if let Some(outgoing) = self.outgoing.borrow_mut().here() {
+            let cx = &mut Context::from_waker(Waker::noop());
+            outgoing
+                .send_close_alert(end, |records: &[u8]| self.below.poll_write(cx, &[IoSlice::new(records)]));
+        }
     }
 
     /// Closes the stream if its peer has been revoked. Otherwise `waiter` is told if that happens.
@@ -97,7 +103,7 @@ impl Stream for TlsStream {
     ) -> Poll<io::Result<usize>> {
         if missing_bytes > MAX_INLINE_BYTES
             && self.incoming.borrow_mut().here().is_some()
-            && let Some(helper) = self.below.helper().filter(|helper| helper.has_much_to_read())
+            && let Some(helper) = self.below.helper_to_read()
         {
             into.reserve(missing_bytes);
             let room = into.split_off(into.len());
@@ -108,12 +114,25 @@ impl Stream for TlsStream {
 
     fn poll_write(&self, cx: &mut Context<'_>, parts: &[IoSlice<'_>]) -> Poll<io::Result<usize>> {
         self.check_peer(&self.peer.writer, cx)?;
-        self.outgoing.borrow_mut().poll_write(cx, &*self.below, parts)
+        match ready!(self.outgoing.borrow_mut().poll_here(cx))? {
+            (_, Some(written @ 1..)) => Poll::Ready(Ok(written)),
+            (outgoing, _) => outgoing
+                .poll_write(parts, |records: &[u8]| self.below.poll_write(cx, &[IoSlice::new(records)])),
+        }
     }
 
     fn poll_write_shared(&self, cx: &mut Context<'_>, parts: &[Bytes]) -> Poll<io::Result<usize>> {
-        self.check_peer(&self.peer.writer, cx)?;
-        self.outgoing.borrow_mut().poll_write_shared(cx, &*self.below, parts)
+        if parts.iter().map(Bytes::len).sum::<usize>() > MAX_INLINE_BYTES
+            && self.outgoing.borrow_mut().here().is_some_and(|outgoing| outgoing.is_flushed())
+            && let Some(helper) = self.below.helper_to_write()
+        {
+            self.check_peer(&self.peer.writer, cx)?;
+            let parts = parts.to_vec();
+            self.outgoing
+                .borrow_mut()
+                .lend(helper, move |outgoing, below| outgoing.write_much(&parts, below));
+        }
+        self.poll_write(cx, &slices_of(parts))
     }
 
     fn check_permitted(&self, cx: &Context<'_>) -> io::Result<()> {
