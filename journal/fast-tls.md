@@ -58,8 +58,8 @@ So the signature is worth a tenth of the op/s, and nothing in bandwidth once it 
 
 ## What did not make reads faster
 
-The thread that encrypts and sends looked like the bound. So @PIPE@ had one thread encrypt the next MiB while another sent the last, and also checked a long lone run in one pass off the loop.
-The next commit takes both out. These are from a second, slower VM of the same kind:
+The thread that encrypts and sends looked like the bound. So the commit "Encrypt the next large batch while the last is being sent" had one thread encrypt the next MiB while another sent the last, and a later one checked a long lone run in one pass off the loop.
+"Encrypt and send in one job again" takes both out. These are from a second, slower VM of the same kind:
 
 | | Reads, MiB/s | Writes, MiB/s | Op/s |
 |---|---|---|---|
