@@ -52,6 +52,23 @@ bytes are sampled instead. A straight line through them takes one import for a t
 
 The warning of a loss asked only whether the headroom would still hold. At 88% it did, but nothing was left above the reserves. It now asks what would be writable.
 
+## Reservations
+
+In the trial one tenant filled the cell within its quota, and 2 s later another tenant's guest paused, because it had last night's snapshot.
+
+| Option | Verdict |
+|---|---|
+| Count snapshots and stored bytes against quotas | It bounds one tenant, but the quotas of a thin cell add up to more than it has, so it promises nobody anything |
+| Open the reserved room as extents in advance | Open extents pin nodes, and cannot be repaired or moved |
+| Give each volume its own write admission | Every gateway would have to hear of each, and the waits for idle extents and for squeezing would be needed twice |
+| **Raise the floor of new data by what is reserved and unused** | Chosen. Conversions are promised their room in the same way, and gateways need no change |
+
+A gateway in a full cell asks the controller before each extent for new blocks. A volume within its reservation is simply told yes, down to the floor for overwrites.
+
+The controller sees no blocks. What a volume held at its last checkpoint lags by as much as it writes between two, so its use is taken from the slots of the extents
+that it keeps, less its garbage. Raw bytes would not do: a volume that is fully written and striped would keep half of its reservation for ever. The garbage is in raw bytes, though,
+so the figure is an estimate. A volume that has reserved its whole size does not depend on it, since it cannot hold more.
+
 ## The wait for encoding
 
 It began again with each controller, so with a wait of 20 s and a restart every 14 s nothing was encoded. The time of day would need controllers to agree on it. Dating extents by their

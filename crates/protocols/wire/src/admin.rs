@@ -51,6 +51,7 @@ crate::service! {
         414: ListClients by Operator | Platform | TenantAdmin | Backup | Reader => Answer<ClientList>,
         415: GrowVolume by Controller | Operator | Platform | TenantAdmin => Outcome<()>,
         416: CapVolume by Operator | Platform => Outcome<()>,
+        1042: ReserveSpace by Operator | Platform => Outcome<()>,
         480: ChangePolicy by Operator | Platform => Outcome<()>,
         417: ChangeAttachments by Operator | Platform | TenantAdmin => Outcome<Fence>,
         418: FindGateway by Operator | Platform | TenantAdmin => Answer<Option<String>>,
@@ -339,7 +340,16 @@ pub struct Provisioned {
     pub stored_bytes: u64,
 }
 
-/// Replaces both of a volume's rate limits.
+/// Replaces a volume's [reservation](VolumeInfo::reserved_bytes). With zero it has none.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct ReserveSpace {
+    pub gate: Gate<10>,
+    pub name: String,
+    pub bytes: u64,
+    pub seen: Seen,
+}
+
+/// Replaces all of a volume's rate limits.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct CapVolume {
     pub name: String,

@@ -91,6 +91,7 @@ impl AdminCall {
             Self::SetQuota(call, _) => new_quota(call),
             Self::SwitchOn(call, _) => new_version(call.version),
             Self::CapVolume(call, _) => Change::of([&call.name], format!("{:?}", call.caps)),
+            Self::ReserveSpace(call, _) => Change::of([&call.name], format!("{} bytes", call.bytes)),
             Self::ChangePolicy(call, _) => Change::of([&call.name], call.policy.to_string()),
             Self::ChangeAttachments(call, _) => Change::of([name_of(call.volume)], attaching(&call.change)),
             Self::CreateSnapshots(call, _) => Change::of(&call.names, flag("together", call.together)),

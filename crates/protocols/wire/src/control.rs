@@ -516,6 +516,8 @@ pub struct VolumeInfo {
     pub caps: Caps,
     /// A copy of its tenant's default caps, which the controller keeps up to date.
     pub default_caps: Added<10, Caps>,
+    /// Room is kept for it to hold this much besides what snapshots keep. A snapshot's means nothing.
+    pub reserved_bytes: Added<10, u64>,
     /// This rises with each change of any other field.
     pub revision: u64,
     /// Over TLS, only this tenant and operators can see and open it.

@@ -55,6 +55,7 @@ pub struct VolumeUse {
 pub struct Use {
     pub tally: Tally,
     pub size_bytes: u64,
+    pub reserved_bytes: u64,
     /// The blocks that it holds, as of the last checkpoint.
     pub stored_bytes: u64,
     /// The space on the nodes, with copies, parity and garbage, but without what snapshots keep.

@@ -35,6 +35,7 @@ pub struct ExtentTotals {
     pub open_extents: u64,
     pub striped_extents: u64,
     pub slots: u64,
+    pub open_slots: u64,
     pub raw_bytes: u64,
 }
 
@@ -46,6 +47,7 @@ impl ExtentTotals {
             open_extents: is_open(extent).into(),
             striped_extents: matches!(scheme, Scheme::Stripe(_)).into(),
             slots: slots(extent).into(),
+            open_slots: if is_open(extent) { slots(extent).into() } else { 0 },
             raw_bytes: raw_bytes(scheme, slots(extent)),
         }
     }
@@ -55,6 +57,7 @@ impl ExtentTotals {
         change(&mut self.open_extents, other.open_extents);
         change(&mut self.striped_extents, other.striped_extents);
         change(&mut self.slots, other.slots);
+        change(&mut self.open_slots, other.open_slots);
         change(&mut self.raw_bytes, other.raw_bytes);
     }
 }

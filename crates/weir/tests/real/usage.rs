@@ -155,3 +155,27 @@ fn a_refused_write_is_logged_counted_and_named_in_status_until_its_volume_writes
     assert!(warned(&status), "a paused guest still waits");
     cluster.await_status("it is over", |status| write(refused_at).is_ok() && !warned(status));
 }
+
+#[test]
+fn a_guest_with_last_nights_snapshot_and_a_reservation_overwrites_its_disk_in_a_cell_that_another_has_filled()
+{
+    let cluster = Cluster::start(&spec("", &[128; 5]));
+    ["safe", "plain"].into_iter().for_each(|name| cluster.store(name, 16, "--stripe none"));
+    cluster.run("volume reserve safe --size 16MiB");
+    cluster.run("snapshot create safe@night plain@night");
+    cluster.run("volume create hog --size 1GiB --stripe none");
+    assert!(refuse(&mut cluster.command("volume reserve safe --size 17MiB")).contains("has only"));
+    assert!(refuse(&mut cluster.command("volume reserve hog --size 1GiB")).contains("the cell lacks"));
+    let mib_written = |name: &str, most: u64| {
+        let write = |mib: &u64| {
+            cluster.attach("g0", name, async |it| it.write(mib * MIB, vec![1; 1 << 20].into()).await)
+        };
+        (0..most).take_while(|mib| write(mib).is_ok()).count()
+    };
+    assert!(mib_written("hog", 1024) < 1024);
+    cluster.run("down");
+    cluster.ensure_running();
+    assert!(mib_written("plain", 16) < 16);
+    assert_eq!(mib_written("safe", 16), 16);
+    assert_eq!(cluster.json("volume show safe")["reserved_bytes"], 16 * MIB);
+}

@@ -8,7 +8,7 @@ use weir_wire::usage::Answered;
 
 use super::metric_set::MetricSet;
 
-/// Each has 15 series. Of more, only the busiest are listed, and their tenants' figures still count them all.
+/// Each has 16 series. Of more, only the busiest are listed, and their tenants' figures still count them all.
 const MAX_VOLUMES: usize = 20_000;
 
 pub fn render(report: &UsageReport) -> String {
@@ -62,6 +62,9 @@ fn add<const N: usize>(
     gauge("size_bytes", "The size that clients see.", |it| it.size_bytes);
     gauge("stored_bytes", "The blocks that have been written, as of the last checkpoint.", |it| {
         it.stored_bytes
+    });
+    gauge("reserved_bytes", "The space that is reserved, whether or not it is in use.", |it| {
+        it.reserved_bytes
     });
     gauge("raw_bytes", "The space on the nodes, apart from what snapshots keep.", |it| it.raw_bytes);
     gauge("snapshot_raw_bytes", "The space on the nodes that snapshots keep.", |it| it.snapshot_raw_bytes);

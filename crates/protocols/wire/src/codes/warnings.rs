@@ -122,6 +122,8 @@ codes! {
         WritesLackWitnesses = "writes_lack_witnesses",
         /// Writes to some volumes have been refused for lack of space, and none has succeeded since.
         WritesWereRefused = "writes_were_refused",
+        /// The cell has less room than it has reserved for volumes, as after a loss.
+        ReservationsUnmet = "reservations_unmet",
         /// At the pace at which its data has been growing, the cell will be full within six weeks.
         FillingUp = "filling_up",
         /// Losing the largest failure domain would lose no data, but could stop writes.

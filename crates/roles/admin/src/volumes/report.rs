@@ -43,6 +43,7 @@ pub struct Volume {
     pub caps: Caps,
     /// Its own caps, and its tenant's default for each that it lacks.
     pub caps_in_force: Caps,
+    pub reserved_bytes: u64,
     pub tenant: Option<String>,
     pub owner: Option<String>,
     pub attachment: Option<Attachment>,
@@ -107,6 +108,7 @@ impl Volume {
         let with_uri = |attachment| Attachment::new(client, &report.info.name, attachment);
         Self {
             lasting_id: report.lasting_id(),
+            reserved_bytes: report.info.reserved_bytes.get().copied().unwrap_or(0),
             caps_in_force: report.info.caps_in_force(),
             attachments_revision: report.attachments.revision,
             attachment: report.attachments.holder.as_ref().map(with_uri),

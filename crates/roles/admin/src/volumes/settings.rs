@@ -5,7 +5,7 @@ use std::slice;
 use serde::Serialize;
 use weir_core::VolumeId;
 use weir_core::compat::Gate;
-use weir_wire::admin::GrowVolume;
+use weir_wire::admin::{GrowVolume, ReserveSpace};
 use weir_wire::loss::AcceptLoss;
 use weir_wire::names::RenameVolume;
 use weir_wire::tenants::SetTenant;
@@ -18,6 +18,12 @@ use crate::{Client, Named, RequestId, Result};
 pub struct Grown {
     pub name: String,
     pub size_bytes: u64,
+}
+
+#[derive(Debug, Serialize)]
+pub struct Reserved {
+    pub name: String,
+    pub reserved_bytes: u64,
 }
 
 #[derive(Debug, Serialize)]
@@ -45,6 +51,14 @@ impl Client {
         // Only the directory knows the quotas, and the volume may be getting a tenant.
         self.order(&GrowVolume { name: info.name.clone(), size_bytes, seen: seen([info.id]) }).await?;
         Ok(Grown { name: info.name, size_bytes })
+    }
+
+    /// Replaces the volume's reservation. With zero it has none.
+    pub async fn reserve_space(&self, volume: &Named, bytes: u64) -> Result<Reserved> {
+        let (cell, report) = self.describe(volume).await?;
+        let (gate, name) = (cell.gate().await?, report.info.name);
+        cell.order(&ReserveSpace { gate, name: name.clone(), bytes, seen: seen([report.info.id]) }).await?;
+        Ok(Reserved { name, reserved_bytes: bytes })
     }
 
     pub async fn rename_volume(&self, request: &RequestId, volume: &Named, to: &str) -> Result<Renamed> {

@@ -180,3 +180,26 @@ pub async fn rename_volume(
     };
     Ok(Json(caller.run(rename).await?.into()))
 }
+
+#[derive(Deserialize, ToSchema)]
+#[serde(deny_unknown_fields)]
+pub struct Reservation {
+    /// It is at most the volume's size. With zero the volume has no reservation.
+    reserved_bytes: u64,
+}
+
+/// Replace a volume's reservation
+///
+/// The volume can then still write when others have filled the cell. What its snapshots keep does not count against it.
+#[utoipa::path(put, path = "/v1/volumes/{volume}/reservation", params(("volume" = Name, Path), Guard), request_body = Reservation, responses((status = 200, description = "The volume.", body = Volume)))]
+pub async fn reserve_space(
+    caller: Caller,
+    At(name): At<String>,
+    Asking(Guard { id }): Asking<Guard>,
+    Body(Reservation { reserved_bytes }): Body<Reservation>,
+) -> Reply<Volume> {
+    changed(caller, named(name, id), async move |client, volume| {
+        client.reserve_space(volume, reserved_bytes).await
+    })
+    .await
+}

@@ -36,6 +36,8 @@ pub struct Volume {
     caps: Caps,
     /// Its own caps, and its tenant's default for each that it lacks.
     caps_in_force: Caps,
+    /// Room is kept for it to hold this much besides what its snapshots keep.
+    reserved_bytes: u64,
     /// The snapshot that it was cloned from, which may have been deleted since.
     #[schema(required)]
     origin: Option<String>,
@@ -62,6 +64,7 @@ impl From<volumes::Volume> for Volume {
             tenant: it.tenant,
             caps: it.caps.into(),
             caps_in_force: it.caps_in_force.into(),
+            reserved_bytes: it.reserved_bytes,
             origin: it.origin,
             snapshots: it.snapshots,
             attachments_revision: it.attachments_revision,

@@ -11,6 +11,7 @@ mod log;
 mod loss;
 mod notifications;
 mod renaming;
+mod reservations;
 mod sessions;
 mod succession;
 mod tenants;

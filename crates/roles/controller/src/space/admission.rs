@@ -95,6 +95,7 @@ impl SpaceAccounts {
             level.capacity_after_losses =
                 [1, 2].map(|losses| reserves.capacity_after_losses(Scheme::Copies(copies), losses));
         }
+        self.keep_room_for_reservations(volumes);
         self.note_change(u64::MAX);
         self.evaluate_stripes(volumes, versions);
     }
@@ -102,6 +103,7 @@ impl SpaceAccounts {
     pub fn watch_room(&mut self, now: Instant, volumes: &mut Volumes) {
         self.watch_garbage(now, volumes, now < self.waiting_until);
         self.keep_room_for_shared_trims(volumes);
+        self.keep_room_for_reservations(volumes);
         self.read_levels();
     }
 
@@ -276,7 +278,7 @@ impl SpaceAccounts {
         } else {
             self.pending_frees_that_may_not_help(nodes)
         };
-        let has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
+        level.has_room_to_overwrite = with(sure_bytes - useless_bytes) > level.overwrite_floor_bytes();
         let has_domains = self.domains > copies.into();
         let has_headroom = has_domains && deficit_bytes == 0;
         let open_bytes = extents.open_raw_bytes().saturating_sub(self.begun_trim_bytes);
@@ -296,7 +298,7 @@ impl SpaceAccounts {
         // If nothing could lift us out of the GC reserve, overwrites would wait for ever.
         if has_headroom && with(hoped_for_bytes) > level.gc_bytes && !has_given_up {
             let will_have_room = with(returning_bytes - useless_bytes) > level.new_data_floor_bytes();
-            let may_grow = will_have_room && has_room_to_overwrite;
+            let may_grow = will_have_room && with(sure_bytes - useless_bytes) > level.sure_floor_bytes();
             level.awaits_squeezing = will_have_room && !may_grow;
             level.write_admission =
                 if may_grow { WriteAdmission::Everything } else { WriteAdmission::Overwrites };

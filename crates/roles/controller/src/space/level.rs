@@ -3,6 +3,7 @@
 //! ```text
 //!   free bytes
 //!     |  everything
+//!     +- reservations      new blocks get ENOSPC as they do below, unless their volume has reserved room
 //!     +- growth reserve    new blocks get ENOSPC, once garbage and idle extents could not lift us above this
 //!     |  overwrites
 //!     +- halfway       nothing else is admitted, unless room that is sure to come back would lift us above this
@@ -41,6 +42,10 @@ pub struct Level {
     asked_checkpoint_bytes: u64,
     /// The room that has been promised to the conversions that a change of policy has begun.
     pub(super) conversion_bytes: u64,
+    /// The room that is [reserved](super::reservations) for volumes, and that they have yet to use.
+    pub(super) reserved_bytes: u64,
+    /// Whether room that is sure to come back would lift us above the floor for overwrites.
+    pub(super) has_room_to_overwrite: bool,
     /// The room that is kept for [trims of shared blocks](super::shared_trims).
     pub(super) shared_trim_bytes: u64,
     /// Whether that is gone, and what is left is needed for overwrites or for other trims.
@@ -76,6 +81,8 @@ impl Default for Level {
             extent_bytes: 0,
             asked_checkpoint_bytes: 0,
             conversion_bytes: 0,
+            reserved_bytes: 0,
+            has_room_to_overwrite: false,
             shared_trim_bytes: 0,
             is_scarce: false,
             capacity_after_losses: [0; 2],
@@ -152,7 +159,8 @@ impl Level {
         let slots = slot::slots_in(
             self.reachable_bytes
                 .saturating_sub(self.growth_bytes + gc_floor_bytes)
-                .saturating_sub(self.shared_trim_bytes),
+                .saturating_sub(self.shared_trim_bytes)
+                .saturating_sub(self.reserved_bytes),
             extent_slots,
         );
         if self.shortage.is_some() { 0 } else { less_block_maps(slots * BLOCK_BYTES as u64) }
@@ -160,7 +168,14 @@ impl Level {
 
     /// Returns the free bytes that new data must leave.
     pub(super) fn new_data_floor_bytes(&self) -> u64 {
-        (self.growth_bytes + self.conversion_bytes).saturating_add(self.shared_trim_bytes)
+        (self.growth_bytes + self.conversion_bytes)
+            .saturating_add(self.shared_trim_bytes)
+            .saturating_add(self.reserved_bytes)
+    }
+
+    /// Returns the free bytes that new data and snapshots must leave even if no snapshot's garbage is ever freed.
+    pub(super) fn sure_floor_bytes(&self) -> u64 {
+        self.overwrite_floor_bytes().saturating_add(self.reserved_bytes)
     }
 
     /// Returns the free bytes that conversions, snapshots and clones must leave to overwrites. New data

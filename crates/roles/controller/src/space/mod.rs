@@ -22,6 +22,7 @@ mod pending_frees;
 mod piece_ids;
 mod placement;
 mod refusals;
+mod reservations;
 mod reserve;
 mod rewrites;
 mod settings;

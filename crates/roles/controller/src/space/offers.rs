@@ -46,7 +46,8 @@ impl SpaceAccounts {
         let is_useful = |&stripe: &Stripe| self.map.stripe_gain(stripe, copies).is_ok() && !level.is_short();
         let Some(scheme) = stripe.filter(is_useful).map(Scheme::Stripe) else { return promised_bytes };
         // New data arrives as copies, so it is their reserve that stays free.
-        let kept_bytes = level.growth_bytes * u64::from(copies) + backlog.conversion_bytes;
+        let kept_bytes =
+            (level.growth_bytes + level.reserved_bytes) * u64::from(copies) + backlog.conversion_bytes;
         let gained_bytes = backlog.encoding_gain_bytes as f64 - kept_bytes as f64;
         let room_bytes = self.map.free_bytes(scheme) as f64 + gained_bytes / scheme.expansion();
         let piece_slots = scheme.piece_slots(self.settings.max_extent_slots);

@@ -54,7 +54,7 @@ impl SpaceAccounts {
         policy: Policy,
         open: &Open,
     ) -> Option<(Extent, Grade)> {
-        let grade = self.grade(policy, open);
+        let grade = self.grade(volumes, policy, open);
         let allowed = self.allowed_slots(volumes, policy, grade, open)?;
         let (placement, grade) = match self.find_placement(cx, nodes, volumes, policy, allowed, open) {
             Some(placement) => (placement, grade),
@@ -87,13 +87,13 @@ impl SpaceAccounts {
 
     /// Returns the grade for a repeated call. If the extent may have come out of the last reserve, it takes no more
     /// than it was asked for.
-    pub fn grade_of_repeat(&self, policy: Policy, open: &Open) -> Grade {
-        let grade = Some(self.grade(policy, open)).filter(|&grade| grade > Grade::Trims);
+    pub fn grade_of_repeat(&self, volumes: &Volumes, policy: Policy, open: &Open) -> Grade {
+        let grade = Some(self.grade(volumes, policy, open)).filter(|&grade| grade > Grade::Trims);
         grade.unwrap_or(Grade::Gc).max(least_grade(open.purpose))
     }
 
     /// Returns the best grade that a new log extent could have, unless it comes out of the last reserve.
-    fn grade(&self, policy: Policy, open: &Open) -> Grade {
+    fn grade(&self, volumes: &Volumes, policy: Policy, open: &Open) -> Grade {
         let level = self.level(policy.copies());
         // While busy writers wait for the cleaners, a quiet one need not queue with them.
         let is_quiet = open.slots <= SMALL_WISH_SLOTS && open.waiting_slots <= QUIET_WAITING_SLOTS;
@@ -101,6 +101,7 @@ impl SpaceAccounts {
         match level.write_admission {
             _ if level.free_bytes <= floor_bytes => Grade::Trims,
             WriteAdmission::Everything => Grade::NewBlocks,
+            _ if self.may_draw_on_reservation(volumes, open.volume) => Grade::NewBlocks,
             WriteAdmission::Overwrites => Grade::Overwrites,
             WriteAdmission::Paused | WriteAdmission::Nothing => Grade::Trims,
         }

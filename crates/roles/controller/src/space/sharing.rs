@@ -51,8 +51,7 @@ impl SpaceAccounts {
     ) -> Result<(), AdminError> {
         let is_short = |copies: u8| {
             let level = self.level(copies);
-            matters(level)
-                && level.free_bytes + other_bytes / u64::from(copies) <= level.overwrite_floor_bytes()
+            matters(level) && level.free_bytes + other_bytes / u64::from(copies) <= level.sure_floor_bytes()
         };
         if own_bytes > 0 && volumes.copies_in_use().any(is_short) {
             return Err(refusal!(

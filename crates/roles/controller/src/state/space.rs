@@ -1,6 +1,10 @@
 //! Gives the space accounts what they need of the other parts of the state.
 
 use weir_core::NodeId;
+use weir_core::compat::{Added, Gate};
+use weir_core::size::Size;
+use weir_wire::admin::ReserveSpace;
+use weir_wire::{AdminError, refusal};
 
 use super::ControllerState;
 
@@ -12,6 +16,41 @@ impl ControllerState {
     pub(super) fn update_admission(&mut self) {
         self.with_repairs(|repairs, env| repairs.review_wide_extents(env));
         self.space.update_admission(self.backlog(), &mut self.cx, &self.nodes, &self.volumes, &self.extents)
+    }
+
+    pub fn reserve_space(
+        &mut self,
+        ReserveSpace { name, bytes, seen, .. }: ReserveSpace,
+    ) -> Result<(), AdminError> {
+        let gate = Gate::open(self.cluster_version())?;
+        self.volumes.check_seen(&seen, [&*name])?;
+        let id = self.volumes.find(&name)?;
+        self.space.keep_room_for_reservations(&self.volumes);
+        self.space.read_levels();
+        let (volume, size_bytes) = (&self.volumes[id], self.volumes[id].record.info.size_bytes);
+        if bytes > size_bytes {
+            return Err(
+                refusal!(InvalidRequest, "volume '{name}' has only {}", Size(size_bytes)).volume(&name)
+            );
+        }
+        let more_bytes =
+            volume.lacking_raw_bytes(bytes).saturating_sub(volume.lacking_raw_bytes(volume.reserved_bytes()));
+        if !self.space.has_room_to_reserve(&self.volumes, more_bytes) {
+            let why = refusal!(
+                NoSpace,
+                "that would take {} more of raw space, which the cell lacks: see `weir status`",
+                Size(more_bytes)
+            );
+            return Err(why.volume(&name));
+        }
+        self.volumes.alter_volume(&mut self.cx, &self.cell, &mut self.sessions, &name, |info| {
+            info.reserved_bytes = if bytes == 0 { Added::default() } else { Added::new(gate, bytes) };
+            Ok(())
+        })?;
+        self.volumes.index_reservation(id);
+        self.space.keep_room_for_reservations(&self.volumes);
+        self.update_admission();
+        Ok(())
     }
 
     pub(super) fn writable_bytes(&self, copies: u8) -> u64 {

@@ -72,6 +72,7 @@ impl Versions {
             .collect::<Result<Vec<_>, _>>()?;
         let distinct = BTreeSet::from_iter(heads.iter().copied());
         space.check_can_spare_garbage_of(volumes, &distinct)?;
+        space.check_can_renew_reservations(volumes, &distinct)?;
         if call.together && distinct.len() > MAX_TOGETHER {
             return Err(refusal!(InvalidRequest, "at most {MAX_TOGETHER} volumes can be taken together"));
         }

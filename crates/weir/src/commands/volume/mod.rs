@@ -22,6 +22,7 @@ use deleted::{Purge, Undelete};
 use size::Growth;
 use tenant::ChangeTenant;
 use weir_admin::Client;
+use weir_core::size::Size;
 
 use super::caps::{self, CapFlags};
 use crate::terminal::Output;
@@ -74,6 +75,19 @@ pub enum Command {
     Policy(policy::Change),
     /// Limit what a volume's clients may ask of it, from now on. A cap that is left out stays
     Cap(Cap),
+    /// Keep room for a volume, so that it can still write when others have filled the cell
+    ///
+    /// What its snapshots keep does not count against that. So after each snapshot it can write this much again.
+    Reserve {
+        #[arg(value_parser = volume_name)]
+        name: String,
+        /// How much, up to the volume's size, like 20GiB
+        #[arg(long, value_parser = size::volume_size, required_unless_present = "none")]
+        size: Option<Size>,
+        /// Give the reservation up
+        #[arg(long, conflicts_with = "size")]
+        none: bool,
+    },
     /// Rename a volume and its snapshots, while it is in use
     ///
     /// Its connections go on, and an attachment's URI stays valid. Any other client must use the new name when it next
@@ -134,6 +148,11 @@ impl Command {
                 let capped = client.cap_volume(&name.into(), flags.change()).await?;
                 let caps = caps::with_defaults_in_words(capped.caps, capped.caps_in_force);
                 output.show(&capped, || format!("Caps of {}: {caps}.", capped.name))
+            }
+            Self::Reserve { name, size, .. } => {
+                let reserved = client.reserve_space(&name.into(), size.map_or(0, |size| size.0)).await?;
+                let size = size.map_or("nothing".into(), |size| size.to_string());
+                output.show(&reserved, || format!("Reserved for {}: {size}.", reserved.name))
             }
             Self::Rename { name, new_name } => {
                 let renamed = client.rename_volume(&client.new_request(), &name.into(), &new_name).await?;

@@ -71,6 +71,14 @@ fn details(volume: &Volume, clients: &[String], uris: Vec<String>) -> String {
         ("size", Size(volume.size_bytes).to_string()),
         ("policy", protection(volume)),
         ("caps", with_defaults_in_words(volume.caps, volume.caps_in_force)),
+        (
+            "reserved",
+            if volume.reserved_bytes == 0 {
+                "nothing".into()
+            } else {
+                Size(volume.reserved_bytes).to_string()
+            },
+        ),
         ("tenant", volume.tenant.clone().unwrap_or_else(|| "none".into())),
         ("owner", volume.owner.clone().unwrap_or_else(|| "none".into())),
         (

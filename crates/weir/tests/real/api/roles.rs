@@ -115,6 +115,7 @@ fn a_tenant_s_admin_manages_its_own_volumes_and_another_s_look_like_none() {
             "PUT volumes/own/caps {}",
             "PUT tenants/red/quota {}",
             "PUT tenants/red/caps {}",
+            r#"PUT volumes/own/reservation {"reserved_bytes": 4096}"#,
             "GET tenants/blue",
             "GET capacity",
             "DELETE volumes/own?purge=true",

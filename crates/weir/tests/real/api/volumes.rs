@@ -51,6 +51,10 @@ fn every_change_can_be_repeated_and_a_clone_has_what_its_source_had() {
         assert_eq!(twice(200, r#"PUT volumes/now/policy {"copies": 2.0}"#)["stripe"], "4+1");
         assert_eq!(twice(200, r#"PUT volumes/now/tenant {"tenant": "blue"}"#)["tenant"], "blue");
         assert_eq!(twice(200, r#"PUT tenants/blue/quota {"volumes": 1}"#)["size_bytes"], 128 * MIB);
+        assert_eq!(
+            twice(200, r#"PUT volumes/disk/reservation {"reserved_bytes": 4096}"#)["reserved_bytes"],
+            4096
+        );
         let tenant = twice(200, r#"PUT tenants/blue/caps {"ops_per_second": 900, "burst_seconds": 60}"#);
         assert_eq!([&tenant["default_caps"]["burst_seconds"], &tenant["quota"]["volumes"]], [60, 1]);
         user.is_refused(409, "quota_exceeded", r#"PUT volumes/more {"source": "disk", "tenant": "blue"}"#);

@@ -63,6 +63,7 @@ impl ControllerState {
             let used = Use {
                 tally: self.ledger.by_volume.get(&id).copied().unwrap_or_default(),
                 size_bytes: info.size_bytes,
+                reserved_bytes: volume.reserved_bytes(),
                 stored_bytes: volume.record.stored_bytes,
                 raw_bytes: volume.kept.raw_bytes,
                 snapshot_raw_bytes: self
@@ -75,6 +76,7 @@ impl ControllerState {
                 let sum = report.tenants.entry(tenant.clone()).or_default();
                 sum.size_bytes += used.size_bytes;
                 sum.stored_bytes = sum.stored_bytes.saturating_add(used.stored_bytes);
+                sum.reserved_bytes += used.reserved_bytes;
                 sum.raw_bytes += used.raw_bytes;
                 sum.snapshot_raw_bytes += used.snapshot_raw_bytes;
             }

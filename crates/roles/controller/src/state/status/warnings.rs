@@ -42,6 +42,7 @@ impl ControllerState {
         warnings.extend(self.volumes.eviction_warnings(self.cx.now, &self.sessions));
         self.warn_of_room(&mut warnings);
         warnings.extend(self.refused_writes_warning());
+        warnings.extend(self.space.reservations_warning(&self.volumes));
         warnings.extend(self.filling_warning());
         let deleted = self.trash.deleted_report(&self.volumes);
         if deleted.raw_bytes > 0 && self.space.is_tight() {
@@ -264,7 +265,7 @@ impl ControllerState {
                     warning!(WritesPaused, "Writes to {volumes} wait for nodes, cleaning or encoding: {}.", shortage())
                 }
                 WriteAdmission::Overwrites => warning!(NewBlocksRefused, "Writes to new blocks of {volumes} are refused, or wait while cleaning may make room: the rest \
-                     of the space is needed to rebuild after a failure and to clean, or has no partner on other \
+                     of the space is needed to rebuild after a failure and to clean, is reserved for some volumes, or has no partner on other \
                      nodes. Add nodes, or trim or delete data."
                 ),
                 WriteAdmission::Everything => warning!(LossCouldStopWrites, "Losing the largest failure domain would lose no data, but could stop writes to {volumes}. \

@@ -5,4 +5,5 @@ mod cleaning;
 mod full_cells;
 mod layout;
 mod narrowing;
+mod reservations;
 mod unusable_room;

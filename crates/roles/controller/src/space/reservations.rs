@@ -1,0 +1,74 @@
+//! Keeps room for the volumes that have reservations. `journal/watching.md` has the reasons.
+//!
+//! What they have yet to use raises the floor of new data, so the cell is full that much sooner for all others. A volume
+//! that is within its reservation then still gets extents for new blocks.
+
+use std::collections::BTreeSet;
+
+use weir_core::size::Size;
+use weir_core::{Policy, VolumeId};
+use weir_wire::control::WriteAdmission;
+use weir_wire::{AdminError, Warning, refusal, warning};
+
+use super::SpaceAccounts;
+use crate::ownership::Volumes;
+
+impl SpaceAccounts {
+    /// It looks at each volume that has a reservation, so it is done once a tick. Writes meanwhile count twice.
+    pub fn keep_room_for_reservations(&mut self, volumes: &Volumes) {
+        let raw_bytes = volumes.unused_reserved_bytes();
+        for (level, copies) in self.levels.iter_mut().zip(Policy::COPIES) {
+            level.reserved_bytes = raw_bytes / u64::from(copies);
+        }
+    }
+
+    /// Whether the volume may write new blocks although the cell takes only overwrites.
+    pub fn may_draw_on_reservation(&self, volumes: &Volumes, id: VolumeId) -> bool {
+        let level = self.level(volumes[id].record.info.policy.copies());
+        level.write_admission == WriteAdmission::Overwrites
+            && level.has_room_to_overwrite
+            && volumes[id].is_within_reservation()
+    }
+
+    /// Whether so many raw bytes could still be written as new data.
+    pub fn has_room_to_reserve(&self, volumes: &Volumes, raw_bytes: u64) -> bool {
+        let has_room = |copies: u8| {
+            let level = self.level(copies);
+            let room_bytes = level.free_bytes + self.sure_bytes(volumes) / u64::from(copies);
+            !level.is_short()
+                && room_bytes.saturating_sub(level.new_data_floor_bytes()) >= raw_bytes / u64::from(copies)
+        };
+        raw_bytes == 0 || volumes.copies_in_use().filter(|&copies| self.domains > copies.into()).all(has_room)
+    }
+
+    pub fn check_can_renew_reservations(
+        &self,
+        volumes: &Volumes,
+        heads: &BTreeSet<VolumeId>,
+    ) -> Result<(), AdminError> {
+        let raw_bytes =
+            heads.iter().map(|&id| volumes[id].raw_bytes_to_renew_reservation()).fold(0, u64::saturating_add);
+        self.has_room_to_reserve(volumes, raw_bytes).then_some(()).ok_or_else(|| {
+            refusal!(
+                NoSpace,
+                "a snapshot takes over what its volume has written, and the cell lacks the {} of raw space to reserve \
+                 that again: delete something, add a node, or reserve less",
+                Size(raw_bytes)
+            )
+        })
+    }
+
+    pub fn reservations_warning(&self, volumes: &Volumes) -> Option<Warning> {
+        let lacking_bytes = |copies: u8| {
+            let level = self.level(copies);
+            let room_bytes = level.free_bytes + self.returning_bytes(volumes) / u64::from(copies);
+            level.reserved_bytes.saturating_sub(room_bytes.saturating_sub(level.overwrite_floor_bytes()))
+        };
+        let bytes = volumes.copies_in_use().map(lacking_bytes).max().filter(|&bytes| bytes > 0)?;
+        Some(warning!(
+            ReservationsUnmet,
+            "The cell has room for {} less than is reserved for volumes. Bring back a node, add one, or delete data.",
+            Size(bytes)
+        ))
+    }
+}
