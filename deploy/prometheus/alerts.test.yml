@@ -307,3 +307,15 @@ tests:
           - exp_labels: { severity: ticket }
             exp_annotations: { summary: "At its present pace the cell will be full within six weeks. `weir status` says when." }
       - { eval_time: 6m, alertname: WeirFillingUp }
+
+  - name: a gateway whose guests have another gets a ticket, and no page
+    interval: 1m
+    input_series:
+      - { series: 'weir_cell_warning{instance="c0", code="spare_gateway_missing", about="g1"}', values: "1x4" }
+    alert_rule_test:
+      - { eval_time: 3m, alertname: WeirGatewayMissing }
+      - eval_time: 3m
+        alertname: WeirSpareGatewayMissing
+        exp_alerts:
+          - exp_labels: { severity: ticket, about: g1 }
+            exp_annotations: { summary: "Gateway g1 serves nobody, so some guests have a path less. Start it." }

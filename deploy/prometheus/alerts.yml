@@ -111,6 +111,13 @@ groups:
         annotations:
           summary: "Gateway {{ $labels.about }} has attachments and serves nobody, so its guests wait. Start it."
 
+      - alert: WeirSpareGatewayMissing
+        expr: max without (instance, code) (weir_cell_warning{code="spare_gateway_missing"}) == 1
+        for: 2m
+        labels: { severity: ticket }
+        annotations:
+          summary: "Gateway {{ $labels.about }} serves nobody, so some guests have a path less. Start it."
+
       - alert: WeirStandbyDown
         expr: max without (instance, code) (weir_cell_warning{code=~"standby_down|standby_unfit"}) == 1
         for: 2m
@@ -149,7 +156,7 @@ groups:
       # Whatever else status warns of, apart from what the operator has chosen.
       - alert: WeirNeedsAttention
         expr: >
-          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|not_striped|certificate_due|gateway_missing|standby_.*|etcd_.*|disk_(slow|failed|missing|errors)|node_late|blocks_.*|filling_up|loss_could_stop_writes|all_writes_refused|writes_(were_refused|unplaced)"}) == 1
+          max without (instance, about) (weir_cell_warning{code!~"node_in_maintenance|not_striped|certificate_due|(spare_)?gateway_missing|standby_.*|etcd_.*|disk_(slow|failed|missing|errors)|node_late|blocks_.*|filling_up|loss_could_stop_writes|all_writes_refused|writes_(were_refused|unplaced)"}) == 1
         for: 30m
         labels: { severity: ticket }
         annotations:

@@ -40,6 +40,12 @@ pub struct LastHeartbeat {
     error: Option<String>,
 }
 
+/// A new node asks a controller before it takes any disks.
+pub fn report_while_starting(error: Option<&str>) -> HealthReport {
+    let why = error.map_or("it is starting".into(), |error| format!("no controller answers it: {error}"));
+    HealthReport { not_ready_reason: Some(why), figures: RoleMetrics::Starting }
+}
+
 pub fn health_report(node: &Node) -> HealthReport {
     let (store, last) = (node.store(), node.last_heartbeat.borrow());
     let not_ready_reason = if let Some(trouble) = store.trouble() {

@@ -3,6 +3,7 @@
 //! A blank disk may be new, or lie beneath a mount that is late, and nothing on the machine tells which. So unless the
 //! labels leave only one choice, the node asks the controller, and formats nothing without its word.
 
+use std::cell::RefCell;
 use std::collections::BTreeSet;
 use std::io;
 use std::rc::Rc;
@@ -39,6 +40,8 @@ pub struct Search {
     has_warned: bool,
     /// The identity of disks that have joined an erased store, and have never been used.
     unused: Option<DiskId>,
+    /// Why no controller has answered, if so.
+    pub last_error: Rc<RefCell<Option<String>>>,
 }
 
 /// What the paths lead to.
@@ -81,6 +84,7 @@ impl Search {
             tried,
             has_warned: false,
             unused: None,
+            last_error: Rc::default(),
         }
     }
 
@@ -97,7 +101,9 @@ impl Search {
         let controllers = Controllers::new(&self.host, &self.config.controllers);
         loop {
             let found = self.look(disks).await;
-            let Some((node, founding)) = self.choose(&controllers, &found).await? else { continue };
+            let chosen = self.choose(&controllers, &found).await?;
+            self.last_error.replace(controllers.last_error());
+            let Some((node, founding)) = chosen else { continue };
             found.unopened.iter().for_each(|(path, why)| tracing::error!("cannot open {path}: {why}"));
             self.tried = found.devices_of(node);
             match self.open(disks, found.devices, node, founding).await {

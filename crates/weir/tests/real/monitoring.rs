@@ -11,13 +11,16 @@ use crate::support::{Cluster, Load, TEST_TIMEOUT, eventually, items, refuse, spe
 
 /// Returns the body of a page, which is empty if nothing answers.
 pub fn get(cluster: &Cluster, name: &str, path: &str) -> String {
+    get_at(cluster.process(name)["http"].as_str().unwrap(), path)
+}
+
+pub fn get_at(address: &str, path: &str) -> String {
     let mut reply = String::new();
-    let _unanswered =
-        TcpStream::connect(cluster.process(name)["http"].as_str().unwrap()).and_then(|mut stream| {
-            stream.set_read_timeout(Some(TEST_TIMEOUT))?;
-            stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
-            stream.read_to_string(&mut reply)
-        });
+    let _unanswered = TcpStream::connect(address).and_then(|mut stream| {
+        stream.set_read_timeout(Some(TEST_TIMEOUT))?;
+        stream.write_all(format!("GET {path} HTTP/1.0\r\n\r\n").as_bytes())?;
+        stream.read_to_string(&mut reply)
+    });
     reply.split_once("\r\n\r\n").unwrap_or_default().1.trim_end().into()
 }
 

@@ -6,7 +6,7 @@ use std::process::{Child, Command};
 
 use serde_json::Value;
 
-use crate::monitoring::get;
+use crate::monitoring::{get, get_at};
 use crate::support::{Cluster, TEST_TIMEOUT, eventually, items, refuse, spec, succeed};
 
 /// Returns the names of one kind in all the warnings that have the code.
@@ -150,6 +150,26 @@ fn a_gateway_that_has_an_attachment_is_named_while_it_is_frozen_and_one_that_has
 }
 
 #[test]
+fn either_of_an_attachments_two_gateways_is_a_missing_spare_until_both_are_gone() {
+    let cluster = Cluster::start(&spec("gateways = 2\nnvme = true", &[64; 4]));
+    cluster.run("volume create disk --size 1MiB");
+    cluster.run("volume attach disk --gateway g0 --gateway g1");
+    let await_named = |spares: &[&str], needed: &[&str]| {
+        cluster.await_status(&format!("{spares:?} and {needed:?} are named"), |status| {
+            ["spare_gateway_missing", "gateway_missing"].map(|code| named(status, code, "gateways"))
+                == [spares, needed]
+        });
+    };
+    cluster.freeze("g1");
+    await_named(&["g1"], &[]);
+    cluster.freeze("g0");
+    await_named(&[], &["g0", "g1"]);
+    cluster.thaw("g1");
+    await_named(&["g0"], &[]);
+    cluster.thaw("g0");
+}
+
+#[test]
 fn an_idle_node_whose_disks_take_a_second_is_named_and_the_list_of_disks_shows_it() {
     let cluster = Cluster::start(&spec("", &[64; 4]));
     cluster.run("node throttle n2 --add-latency 1s");
@@ -179,6 +199,25 @@ fn nodes_and_gateways_log_the_address_and_the_error_while_they_have_no_controlle
     });
     cluster.ensure_running();
     await_line(["INFO", "this has ended: no active controller answers"]);
+}
+
+#[test]
+fn a_new_node_that_has_never_reached_a_controller_gives_the_address_and_the_error_when_asked() {
+    let cluster = Cluster::unstarted("");
+    let mut node = cluster.named();
+    node.args(
+        "node --json --name n9 --listen 127.0.0.1:0 --advertise 127.0.0.1:1 --http 127.0.0.1:0".split(' '),
+    );
+    node.args("--controllers 127.0.0.1:1 --capacity 64MiB --flash 8MiB --dir".split(' '))
+        .arg(cluster.path("n9"));
+    let _node = Extra::start(&cluster, node);
+    eventually("it says why it is not ready", || {
+        let log = fs::read_to_string(cluster.path("extra.log")).unwrap();
+        let mut lines = log.lines().filter_map(|line| serde_json::from_str::<Value>(line).ok());
+        lines.find(|line| line["message"] == "serving HTTP").is_some_and(|line| {
+            get_at(line["address"].as_str().unwrap(), "/ready").contains("127.0.0.1:1: cannot connect")
+        })
+    });
 }
 
 #[test]

@@ -150,6 +150,8 @@ codes! {
 
         /// A gateway that has attachments is not running, or has no lease, so its guests wait.
         GatewayMissing = "gateway_missing",
+        /// One of an attachment's gateways is not running, or has no lease, and another serves its guest.
+        SpareGatewayMissing = "spare_gateway_missing",
         /// Nothing answers at the address of a controller or a directory process.
         StandbyDown = "standby_down",
         /// A standby answers, but could not take over.

@@ -2,13 +2,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 
-use weir_wire::{Warning, warning};
+use weir_wire::{Subject, Warning, warning};
 
-use super::warnings::list;
+use super::warnings::{Names, list};
 use crate::state::ControllerState;
 
 /// Beyond this many, the rest share one warning.
 const MAX_NAMED_ALONE: usize = 8;
+
+/// The volumes that are attached at each gateway.
+type VolumesAt<'a> = BTreeMap<&'a str, Vec<&'a str>>;
 
 impl ControllerState {
     pub(super) fn missing_gateway_warnings(&self) -> Vec<Warning> {
@@ -20,26 +23,42 @@ impl ControllerState {
         let is_missing = |name: &String| {
             !leased.contains(name) && (!self.cx.config.has_directory || had_clients.contains(name))
         };
-        let mut waiting = BTreeMap::<&str, Vec<&str>>::new();
+        let (mut waiting, mut exposed) = (VolumesAt::new(), VolumesAt::new());
         for record in self.volumes.heads_by_name().map(|id| &self.volumes[id].record) {
-            for attachment in record.writers.attachments.all().filter(|it| is_missing(&it.gateway)) {
-                waiting.entry(&attachment.gateway).or_default().push(&record.info.name);
+            for attachment in record.writers.attachments.all() {
+                for gateway in attachment.gateways().filter(|name| is_missing(name)) {
+                    let has_another = attachment.gateways().any(|name| leased.contains(name));
+                    let volumes = if has_another { &mut exposed } else { &mut waiting };
+                    volumes.entry(gateway).or_default().push(&record.info.name);
+                }
             }
         }
-        let waiting = Vec::from_iter(waiting);
-        let (alone, together) = waiting.split_at(waiting.len().min(MAX_NAMED_ALONE));
-        let groups = alone.chunks(1).chain(Some(together).filter(|rest| !rest.is_empty()));
-        let warn = |group: &[(&str, Vec<&str>)]| {
-            let gateways = list(group.iter().map(|&(gateway, _)| gateway));
-            let volumes = list(group.iter().flat_map(|(_, volumes)| volumes).copied());
+        let waiting = warn(waiting, |gateways, volumes| {
             warning!(
                 GatewayMissing,
                 "Gateway {gateways} is not running or has no lease, so the guests of {volumes} wait. Start it again, or \
                  move them with `weir volume attach --force`."
             )
-            .naming(weir_wire::Subject::Gateway, gateways.iter())
-            .volumes(volumes.iter())
-        };
-        groups.map(warn).collect()
+        });
+        let exposed = warn(exposed, |gateways, volumes| {
+            warning!(
+                SpareGatewayMissing,
+                "Gateway {gateways} is not running or has no lease, so the guests of {volumes} depend on their other \
+                 gateways. Start it again."
+            )
+        });
+        [waiting, exposed].concat()
     }
+}
+
+fn warn(volumes: VolumesAt, word: impl Fn(&Names, &Names) -> Warning) -> Vec<Warning> {
+    let all = Vec::from_iter(volumes);
+    let (alone, together) = all.split_at(all.len().min(MAX_NAMED_ALONE));
+    let groups = alone.chunks(1).chain(Some(together).filter(|rest| !rest.is_empty()));
+    let warn = |group: &[(&str, Vec<&str>)]| {
+        let gateways = list(group.iter().map(|&(gateway, _)| gateway));
+        let volumes = list(group.iter().flat_map(|(_, volumes)| volumes).copied());
+        word(&gateways, &volumes).naming(Subject::Gateway, gateways.iter()).volumes(volumes.iter())
+    };
+    groups.map(warn).collect()
 }
