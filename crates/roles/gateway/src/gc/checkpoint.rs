@@ -30,6 +30,8 @@ use crate::wakeup::Wakeup;
 
 /// This bounds what the next owner has to replay, at 64 MiB.
 const MAX_UNSAVED_RECORDS: u32 = 16384;
+/// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
+pub const FREE_CHANGED_PAGES: usize = 128;
 /// Pages are stored this many at a time, which is up to 1 MiB. Clients' writes go into the log in between.
 const PAGES_PER_BATCH: usize = 512;
 /// Encoding a page takes as long as copying or checking about this many bytes.
@@ -126,7 +128,13 @@ impl Checkpointer {
     }
 
     pub(super) fn take_request(&self) -> bool {
-        self.is_requested.take()
+        !self.puts_off_requests() && self.is_requested.take()
+    }
+
+    /// A checkpoint that only gives memory back frees no room, and many of them would use up the cell's last reserve. So
+    /// they wait while room is short, unless the volume's writes may be waiting for one.
+    fn puts_off_requests(&self) -> bool {
+        self.ownership.cell.space().under_pressure && self.map.borrow().changed_pages() < FREE_CHANGED_PAGES
     }
 
     /// Counts records that have entered the map, or work that would take the next owner as long.
@@ -159,7 +167,7 @@ impl Checkpointer {
     /// their number counts too.
     pub(super) fn is_due(&self) -> bool {
         let changed = self.map.borrow().changed_pages();
-        let was_requested = self.is_requested.get() && changed > 0;
+        let was_requested = self.is_requested.get() && changed > 0 && !self.puts_off_requests();
         was_requested || self.replay_would_be_long() || changed >= MAX_UNSAVED_RECORDS as usize
     }
 

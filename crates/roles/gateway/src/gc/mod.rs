@@ -29,7 +29,7 @@ use std::rc::Rc;
 use std::time::Duration;
 
 pub use accounting::Accounting;
-pub use checkpoint::Checkpointer;
+pub use checkpoint::{Checkpointer, FREE_CHANGED_PAGES};
 pub use cleaner::Cleaner;
 pub use cutter::Cutter;
 pub use pace::WritePace;

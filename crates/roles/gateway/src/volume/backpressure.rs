@@ -24,6 +24,7 @@ use weir_host::Instant;
 
 use super::Volume;
 use crate::blocks::BLOCK;
+use crate::gc::FREE_CHANGED_PAGES;
 use crate::scheduler::Class;
 use crate::wait_queue::WaitQueue;
 
@@ -34,8 +35,6 @@ const REQUESTS_AT_ONCE: usize = 8;
 const LONGEST_WAIT: Duration = Duration::from_secs(2);
 /// A large request puts off the next for seconds, and by then the limit may have been lifted.
 const LOOK_FOR_LIFTED_LIMIT_EVERY: Duration = Duration::from_millis(250);
-/// A volume may always have this many changed pages, or a checkpoint would be for a handful of writes.
-const FREE_CHANGED_PAGES: usize = 128;
 /// The trims that are under way span no more leaves than this, which is 1 GiB. Their leaves are pinned, and the log may
 /// have them all applied in one step.
 const MAX_LEAVES_BEING_TRIMMED: usize = 1024;
