@@ -61,12 +61,29 @@ That one and `trims_go_on_when_a_node_is_lost_while_another_is_back_from_mainten
 - The request is capped at half of the GC reserve. It is a worst case, and uncapped it could keep all cleaning out.
 - Moving pages of the map opens no extent, so it asks for nothing.
 
+## Checkpoints that freed nothing
+
+**How it showed.** At fd251637, 2 of the seeds from 1000 to 2477 had a request refused. In 1896 the last 46 slots went to one checkpoint after another, of 7 to 10 slots each, while two cleaners were refused.
+That is far too rare to compare fixes by. But the same cell and volumes with other timings failed in 40 runs of 100, and those take a second each.
+
+**The cause.** A full cache of the map asks for checkpoints. One that comes between a cleaner's choice of victims and its output frees nothing, and nor does one of a volume without garbage. The longer summaries had made each of them dearer.
+
+| Change | Timings that fail |
+|---|---|
+| None | 40 of 100 |
+| One summary again | 0 of 80 |
+| The simulator asks for no checkpoints at random, which was a wrong guess | 29 of 80 |
+| The controller keeps volumes without garbage out of the last reserve | 10 of 80 |
+| No requested checkpoint within a round while room is short | 2 of 60 |
+| Nor before one | 1 of 60 |
+| **No requested checkpoint while room is short, unless the volume has 128 changed pages** | 0 of 120 |
+
+**The fix** is the last. From 128 pages on, writes may wait for the checkpoint, so it cannot be put off. The cost is that each volume of a full cell may keep that many pages in memory beyond the cache's limit.
+The test is `checkpoints_that_free_nothing_do_not_use_up_the_last_reserve`.
+
 ## What is left
 
-Before that last fix, one of about 10,000 such seeds still had a trim of a clone refused. It was 93001352, which has not been traced, and has since taken another course.
+Seed 93001352, which once had a trim of a clone refused, was never traced, and has since taken another course.
 
-At fd251637, 2 of the seeds from 1000 to 2477 had a request refused. That is a higher rate, and the longer summaries may be why. The commit before them was not run on these seeds.
-
-- In 1896 the last 46 slots went to one checkpoint after another, of 7 to 10 slots each, which freed next to nothing. Two were of volumes with no garbage at all. Meanwhile two cleaners were refused, since their victims and their checkpoints no longer fitted.
-  A checkpoint may take the last reserve whatever it frees. The next thing to try is to make one that deletes nothing wait, as trims do, while another volume has garbage.
-- In 2086 the level fell from 60 slots to none in one step, with no extent being opened. That has not been traced.
+Seed 2086 fails in 40 timings of 40. In one that was traced, every node moved its copy of the metadata from flash to a spindle once the cell was full, and the level fell to nothing at once.
+`a_full_cell_takes_overwrites_when_the_copies_of_its_metadata_move_to_the_spindles` is expected to fail.

@@ -33,11 +33,16 @@ struct Tenant<'a> {
 
 /// Runs one seed, and panics if a promise is broken.
 pub fn run_full(seed: u64) {
+    run_full_with_other_timing(seed, 0);
+}
+
+/// Runs the cell and the volumes of one seed, in which events take another course for each `timing`.
+pub fn run_full_with_other_timing(seed: u64, timing: u64) {
     let rng = &mut SmallRng::seed_from_u64(seed);
     let mut shape = Shape { rebuild_after: Duration::from_secs(600), ..Shape::random(rng, true) };
     shape.capacities.iter_mut().for_each(|bytes| *bytes = (2 * *bytes).min(16 * MIB));
     tracing::info!(?shape);
-    let cluster = Cluster::new(rng.random(), shape);
+    let cluster = Cluster::new(rng.random::<u64>() ^ timing, shape);
     let copies = rng.one_of([2, 3]);
     let stripe = Stripe::new(2, copies - 1).ok();
     let stripe = stripe.filter(|stripe| stripe.width() < cluster.shape.domains() && rng.random_bool(0.3));

@@ -36,7 +36,7 @@ pub use cells::{run_cells, run_cells_with_snapshots};
 pub use check::losses::Ledger;
 pub use cluster::{Cluster, Machine, Shape};
 pub use dead_links::DeadLink;
-pub use full::run_full;
+pub use full::{run_full, run_full_with_other_timing};
 pub use guest::{Guest, Lag, MultipathClient, Orchestrator, Outcome, Tally, Uri, Volume};
 pub use run::{
     Report, replay_command, run, run_with_checked_jobs, run_with_late_signatures, run_with_nvme_hosts,

@@ -179,7 +179,7 @@ fn no_new_blocks_are_admitted_against_room_that_a_node_has_yet_to_give_back_when
 }
 
 // These two seeds no longer reach what they once found. A flattening waits in a full cell by design, and for the trim see
-// `journal/open-bugs.md`.
+// `journal/bug-no-room-for-a-checkpoint.md`.
 #[test]
 fn a_clone_is_flattened_in_the_end() {
     run_with_snapshots(95000211);
@@ -188,4 +188,17 @@ fn a_clone_is_flattened_in_the_end() {
 #[test]
 fn a_small_full_cell_with_clones_takes_every_trim() {
     run_full(93001352);
+}
+
+/// The map's cache of this seed is so small that it asks for one checkpoint after another.
+#[test]
+fn checkpoints_that_free_nothing_do_not_use_up_the_last_reserve() {
+    (1..=8).for_each(|timing| weir_sim::run_full_with_other_timing(1896, timing));
+}
+
+// P20: the recorders' copies of the metadata outgrow the nodes' flash, and take room that had been offered.
+#[test]
+#[should_panic(expected = "pace")]
+fn a_full_cell_takes_overwrites_when_the_copies_of_its_metadata_move_to_the_spindles() {
+    run_full(2086);
 }

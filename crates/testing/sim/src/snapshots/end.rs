@@ -34,7 +34,7 @@ impl SnapshotLoad {
         for volume in &volumes {
             cluster.read_back(volume, any_gateway(rng));
             if !cluster.shape.is_tight() {
-                cluster.wait_until_flat(volume);
+                cluster.wait_until_flat_or_full(volume);
                 cluster.wait_until("a new policy to be in force", || {
                     cluster.report_on(volume).converting_bytes == 0
                 });

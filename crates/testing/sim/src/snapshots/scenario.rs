@@ -83,8 +83,19 @@ impl Cluster {
         self.wait_until_flat(volume);
     }
 
+    /// With one failure domain to spare, the smallest node bounds a cell, so even one of roomy nodes can be full. The
+    /// flattening may then wait, if status offers no space and says so.
     #[track_caller]
-    pub(super) fn wait_until_flat(&self, volume: &Volume) {
+    pub(super) fn wait_until_flat_or_full(&self, volume: &Volume) {
+        self.wait_until(&format!("{} to be flat", volume.name), || {
+            let (info, status) = (self.report_on(volume).info, self.status());
+            let is_full = status.free_bytes[&info.policy.copies().to_string()] == 0;
+            !info.is_flattening || (is_full && status.warns(weir_wire::WarningCode::FlatteningAwaitsSpace))
+        });
+    }
+
+    #[track_caller]
+    fn wait_until_flat(&self, volume: &Volume) {
         let (admin, what) = (Admin::of(self), format!("{} to be flat", volume.name));
         self.wait_until(&what, || !self.wait("a report", admin.describe(volume)).info.is_flattening);
     }
