@@ -85,5 +85,5 @@ The test is `checkpoints_that_free_nothing_do_not_use_up_the_last_reserve`.
 
 Seed 93001352, which once had a trim of a clone refused, was never traced, and has since taken another course.
 
-Seed 2086 fails in 40 timings of 40. In one that was traced, every node moved its copy of the metadata from flash to a spindle once the cell was full, and the level fell to nothing at once.
+After that fix, of the seeds from 1000 to 2141 only 2086 fails, and it does so in 40 timings of 40. In one that was traced, every node moved its copy of the metadata from flash to a spindle once the cell was full, and the level fell to nothing at once.
 `a_full_cell_takes_overwrites_when_the_copies_of_its_metadata_move_to_the_spindles` is expected to fail.
