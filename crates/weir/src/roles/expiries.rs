@@ -68,9 +68,10 @@ pub fn keep_reporting(host: &Host, name: &str, audience: WarningTarget) {
             let is_known = reported.as_ref().is_some_and(|(at, told)| {
                 *told == holders && (holders.is_empty() || host.now() - *at < BETWEEN_REPORTS)
             });
-            if !is_known && audience.tell(&host, &ReportExpiries { name: name.clone(), due }).await.is_some()
-            {
-                reported = Some((host.now(), holders));
+            if !is_known {
+                // A report that is not answered may have arrived, and must then be withdrawn too.
+                let told = audience.tell(&host, &ReportExpiries { name: name.clone(), due }).await;
+                reported = told.map(|()| (host.now(), holders));
             }
         }
     };
