@@ -53,7 +53,7 @@ fn callers_that_attach_at_once_get_one_attachment_for_each_key() {
     let attach = |nth: usize| {
         let user = User { server: ["a0", "a1"][nth % 2], ..user.clone() };
         let (status, answer) =
-            user.send(&format!(r#"PUT volumes/disk/attachments/h{} {{"gateways": ["g0"]}}"#, nth / 4));
+            user.settle(&format!(r#"PUT volumes/disk/attachments/h{} {{"gateways": ["g0"]}}"#, nth / 4));
         assert!(matches!(status, 200 | 201), "{answer}");
         export_of(&answer)
     };

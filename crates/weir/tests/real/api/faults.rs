@@ -9,16 +9,12 @@ use super::{MIB, User, start};
 use crate::support::{eventually, items};
 
 impl User<'_> {
-    /// Repeats a request for as long as the answer says so.
+    /// It does not matter which try has done the work.
     #[track_caller]
     fn insist(&self, line: &str) -> Value {
-        let mut last = (0, Value::Null);
-        eventually(line, || {
-            last = self.send(line);
-            last.1["error"]["retry"] != true
-        });
-        assert!((200..300).contains(&last.0), "{line}: {}", last.1);
-        last.1
+        let (status, answer) = self.settle(line);
+        assert!((200..300).contains(&status), "{line}: {answer}");
+        answer
     }
 }
 

@@ -10,7 +10,7 @@ use std::process::Command;
 
 use serde_json::Value;
 
-use crate::support::{Cluster, spec, succeed};
+use crate::support::{Cluster, eventually, spec, succeed};
 
 const MIB: u64 = 1 << 20;
 
@@ -61,9 +61,20 @@ impl<'a> User<'a> {
         )
     }
 
+    /// Repeats a request for as long as the answer says so, as every client must.
+    #[track_caller]
+    fn settle(&self, line: &str) -> (u16, Value) {
+        let mut last = (0, Value::Null);
+        eventually(line, || {
+            last = self.send(line);
+            last.1["error"]["retry"] != true
+        });
+        last
+    }
+
     #[track_caller]
     fn expect(&self, wanted: u16, line: &str) -> Value {
-        let (status, answer) = self.send(line);
+        let (status, answer) = if wanted == 503 { self.send(line) } else { self.settle(line) };
         assert_eq!(status, wanted, "{line}: {answer}");
         answer
     }
