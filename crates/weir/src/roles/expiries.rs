@@ -91,8 +91,15 @@ pub fn keep_visiting_etcd(host: &Host, members: &[String]) {
             };
             loop {
                 let met = own.timeout(ANSWER_WITHIN, visit()).await.ok().flatten();
-                let is_fine = met.is_some_and(|met| due(&own).iter().all(|it| it.holder != met.to_string()));
-                own.sleep(if is_fine { BETWEEN_VISITS } else { BETWEEN_EAGER_VISITS }).await;
+                let holder = met.map(|met| met.to_string());
+                let is_fine =
+                    || holder.as_ref().is_some_and(|met| due(&own).iter().all(|it| it.holder != *met));
+                // Another connection may meet a certificate that is due meanwhile.
+                let next_visit = own.now() + BETWEEN_VISITS;
+                own.sleep(BETWEEN_EAGER_VISITS).await;
+                while is_fine() && own.now() < next_visit {
+                    own.sleep(BETWEEN_EAGER_VISITS).await;
+                }
             }
         });
     }
