@@ -90,6 +90,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 
 - [rollbacks](rollbacks.md): exposing a store that has lost its last moments
 - [rollback-quorum](rollback-quorum.md): why no rollback lets two gateways serve one volume, after four patches that did not do
+- [leases-on-nodes](leases-on-nodes.md): recorders extend leases while no controller does, short leases, and a design for writes
 - [recorders](recorders.md): nodes keep a copy of the metadata, so that losing the store loses nothing
 - [controller-owners](controller-owners.md): the controller's state as owners that guard their invariants, and what stays shared
 - [metadata-store](metadata-store.md): a log of batches on etcd or a file, and failover
@@ -158,6 +159,7 @@ An independent review found most of these at 6ad5a2e, and gave them their labels
 - [bug-undeleted-volume-moves](bug-undeleted-volume-moves.md) (W7): an undeleted volume's clients were disconnected when it changed threads
 - [bug-goodbye-drops-writes](bug-goodbye-drops-writes.md) (W8): writes before a goodbye were dropped if there were more than 128
 - [bug-old-store-gives-extents](bug-old-store-gives-extents.md) (M1): an old store gave out extents before it was exposed
+- [bug-lost-grant](bug-lost-grant.md): a gateway went on reading a volume whose grant had been lost with the store
 - [bug-old-store-speaks](bug-old-store-speaks.md): an erased store confirmed deletions, and a restored one turned away its recorders
 - [bug-confirmed-changes-undone](bug-confirmed-changes-undone.md) (M2): a small rollback undid confirmed commands
 - [bug-late-witnesses](bug-late-witnesses.md) (M3): old data was served when the nodes that knew better were late

@@ -262,6 +262,10 @@ Nobody but their author has checked these yet.
 
 The random seeds now excuse an I/O error if rot and lost nodes together exceed the policy, which is **weaker** in just that case. The unit test of the quorums expects reads without one of three domains, and no longer without two.
 
+## With short leases
+
+`a_gateway_that_cannot_prove_its_predecessor_dead_waits_for_the_lease` wants a wait of over 2 s, where it wanted 5. That is the whole lease now.
+
 ## Verdicts on the changes since 21f389c9
 
 An independent review read every changed or deleted part of the tests, the models, and the simulator's checkers and nemesis, up to 1fcdbbd0. It ran none of them.

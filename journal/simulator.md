@@ -212,7 +212,7 @@ Another 98 seeds ran on a working build from just before, and one failed. Two fa
 | Seed | Shown at | What happened | What is known |
 |---|---|---|---|
 | 6900022 | 572303e4 | A read got EIO | One copy had rotted, and the extent was salvaged while other nodes counted as lost. Once one was back, a job found every slot, but the next faults kept the extent from being mended. [The nemesis did not count such an absence](lost-slots.md#what-is-left) |
-| 58 with `--snapshots` | 5556b1b2 | It ended with "n0 has no spindle" | It has not been traced, and no seed of this sweep showed it. The simulator's `rejoin` may remove a disk that is only unplugged |
+| 58 with `--snapshots` | 5556b1b2 | It ended with "n0 has no spindle" | Two later seeds showed the same, and [its cause](leases-on-nodes.md#what-the-new-faults-found) is mended |
 
 The first, which was 1 seed of 1,136, is beyond the policy: the rotten copy and the lost nodes were more failures than it survives, and blocks then give errors until they are mended. That was judged from its record above, and it was not run again.
 Settling before and after all rot would stop rot from meeting takeovers, and a long `rebuild_after` would stop it from meeting repairs. So from the first flipped bit on, the nemesis notes every node that status shows as lost or without a disk.

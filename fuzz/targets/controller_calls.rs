@@ -78,6 +78,9 @@ fuzz_target!(|steps: Vec<Step>| {
         }),
         model(&Renew {
             hot_extents: Default::default(),
+            takes_short_lease: Default::default(),
+            dead_runs: Default::default(),
+            relies_on: Default::default(),
             portal: Default::default(),
             late_nodes: Default::default(),
             session,

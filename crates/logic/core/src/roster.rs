@@ -11,7 +11,7 @@ const MOST_FAILURES: usize = 2;
 pub const MAX_RECORDER_DOMAINS: usize = 3 * MOST_FAILURES + 1;
 
 /// One set of recorders.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Panel<M> {
     members: Vec<M>,
     /// Every failure domain among them has this many.
@@ -21,7 +21,7 @@ pub struct Panel<M> {
 }
 
 /// The recorders of a cell. While they are being changed, each step needs its number of both panels.
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 pub struct Roster<M> {
     pub present: Panel<M>,
     pub next: Option<Panel<M>>,
@@ -128,6 +128,16 @@ impl<M: Clone + Ord> Roster<M> {
         self.panels().all(|panel| panel.count(&is_warned) >= panel.warned().min(panel.members().count()))
     }
 
+    /// Whether a gateway has a lease, if these recorders have extended it.
+    pub fn gives_lease(&self, agrees: impl Fn(&M) -> bool) -> bool {
+        self.is_saved(agrees)
+    }
+
+    /// Whether a gateway can have no lease from the recorders, if it has none from these.
+    pub fn recalls_lease(&self, has_recalled: impl Fn(&M) -> bool) -> bool {
+        self.may_run_ahead(has_recalled)
+    }
+
     /// Whether no leader can have run ahead, if these recorders say that none has.
     pub fn rules_out_running_ahead(&self, denies_it: impl Fn(&M) -> bool) -> bool {
         self.panels().all(|panel| panel.members.len() - panel.count(&denies_it) < panel.warned())
@@ -205,6 +215,22 @@ mod tests {
             assert!(roster.has_heard_enough(heard_if(without(lost), Hearing::Certain)), "{roster:?}");
             assert!(roster.may_run_ahead(without(lost)), "{roster:?}");
             assert!(roster.is_saved(without(if domains < 5 { 1 } else { 2 })), "{roster:?}");
+        }
+    }
+
+    /// A gateway that is cut off does not hear that recorders have been given up.
+    #[test]
+    fn whoever_gives_a_lease_and_whoever_recalls_it_overlap_unless_a_whole_quorum_has_been_given_up() {
+        for (roster, domains, each) in rosters() {
+            let (everybody, mut later) = (0..1u32 << (domains * each), roster.clone());
+            for given_up in 0..roster.present.savers() as u32 {
+                let recalls = Vec::from_iter(everybody.clone().filter(|&it| later.recalls_lease(among(it))));
+                for known in [&roster, &later] {
+                    let mut gives = everybody.clone().filter(|&it| known.gives_lease(among(it)));
+                    assert!(gives.all(|one| recalls.iter().all(|other| one & other != 0)), "{later:?}");
+                }
+                later.give_up(&given_up);
+            }
         }
     }
 

@@ -10,7 +10,7 @@ use serde::{Deserialize, Serialize};
 use weir_core::compat::{Added, ClusterVersion, Gate, Software};
 use weir_core::{
     CellId, DiskId, Epoch, Expiry, ExtentId, ExtentNumber, FencingToken, Incarnation, Labels, Layout,
-    Lineage, MetadataVersion, NodeId, PieceId, Policy, Restoration, SessionId, StripedPolicies, Term,
+    Lineage, MetadataVersion, NodeId, PieceId, Policy, Restoration, Roster, SessionId, StripedPolicies, Term,
     VolumeId,
 };
 
@@ -104,6 +104,9 @@ impl Refusal {
 
 /// The length of a lease, which a gateway counts from when it sent the renewal. It outlasts a controller failover.
 pub const LEASE: Duration = Duration::from_secs(6);
+/// A lease need not outlast a failover if [recorders](crate::recorder::Holder) would extend it. It is then this long,
+/// unless the gateway's renewals have been late.
+pub const SHORT_LEASE: Duration = Duration::from_secs(2);
 /// What a controller adds to [`LEASE`], for clocks that run at different speeds.
 pub const LEASE_MARGIN: Duration = Duration::from_millis(400);
 /// How often nodes send heartbeats, and the longest that a controller holds a renewal that has no notification to
@@ -288,6 +291,12 @@ pub struct Renew {
     pub late_nodes: Added<10, Vec<NodeId>>,
     /// For extents with a piece on a node that has gone away, the recent reads of that piece. Each read is reported once.
     pub hot_extents: Added<10, Vec<(ExtentId, u32)>>,
+    /// Its renewals have been prompt, so a [`SHORT_LEASE`] would do.
+    pub takes_short_lease: Added<10, bool>,
+    /// The [dead runs](Succession::dead_runs) again, in the first renewal that each leader gets.
+    pub dead_runs: Added<10, Vec<RunId>>,
+    /// The versions of the session's grants that may not be saved. To a store that lacks one, the session has ended.
+    pub relies_on: Added<10, Vec<MetadataVersion>>,
     /// Where it serves NVMe/TCP, if it does. A [`Join`] cannot say, since it is sent before the cell's version is known.
     pub portal: Added<10, Option<String>>,
 }
@@ -312,6 +321,9 @@ impl Renew {
             unreached_nodes: Added::default(),
             late_nodes: Added::default(),
             hot_extents: Added::default(),
+            takes_short_lease: Added::default(),
+            dead_runs: Added::default(),
+            relies_on: Added::default(),
             portal: Added::default(),
         }
     }
@@ -349,14 +361,16 @@ pub struct Renewal {
     pub space: Space,
     /// Every node, if any has changed since the caller's cursor.
     pub nodes: Option<Vec<NodeView>>,
+    /// The nodes that extend the lease if a renewal is overdue.
+    pub recorders: Added<10, Option<Roster<String>>>,
     pub notifications: Vec<Notification>,
 }
 
 /// The lease that a renewal grants. These are ordered from worse to better.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 pub struct LeaseGrant {
-    /// How long the lease lasts, from when the renewal was sent. It is [`LEASE`], except just after a silence or a
-    /// failover.
+    /// How long the lease lasts, from when the renewal was sent. It is [`LEASE`] or [`SHORT_LEASE`], except just
+    /// after a silence or a failover.
     pub lasts: Duration,
     /// Whether the grant also holds if the lease has run out, so that the gateway may have been replaced. The two
     /// entries are for volumes with 2 and with 3 copies.
@@ -667,6 +681,9 @@ pub struct Grant {
     pub next_extent: ExtentNumber,
     /// A store that has reached this metadata version has recorded the epoch.
     pub metadata_version: MetadataVersion,
+    /// If too few recorders have saved the grant, it is only this version that has it. The gateway then serves the volume once a
+    /// renewal has been answered that [relies on](Renew::relies_on) that.
+    pub unsaved_version: Added<10, Option<MetadataVersion>>,
     /// Only version 9 uses this.
     pub restoration: Added<9, Restoration>,
     /// Every epoch from this one on has been granted to the claim's session and `claimant`. A claim that is repeated is
@@ -811,6 +828,9 @@ pub enum Opened {
     Full { space: Space },
     /// No extent for this purpose could be placed for so long that the clients which wait for one get ENOSPC.
     Nowhere { gate: Gate<9>, space: Space },
+    /// An earlier try has opened the extent, but too few recorders are left to save that. The owner must [`Seal`] it at zero,
+    /// since only it knows that it has heard no other answer. Otherwise this is like [`Opened::Wait`].
+    Withheld { gate: Gate<10>, space: Space },
 }
 
 /// Fixes the lengths of open extents. One sealed at zero is deleted. Extents that are not open are skipped.

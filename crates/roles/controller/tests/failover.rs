@@ -54,6 +54,9 @@ fn renew(session: SessionId) -> Renew {
         unreached_nodes: Default::default(),
         late_nodes: Default::default(),
         hot_extents: Default::default(),
+        takes_short_lease: Default::default(),
+        dead_runs: Default::default(),
+        relies_on: Default::default(),
         portal: Default::default(),
     }
 }

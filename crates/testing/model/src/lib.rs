@@ -13,11 +13,13 @@
 //! That is [`Takeover`]. [`Cut`] has what follows when a copy stays out of reach, for a log of several extents.
 //! [`versions`] has snapshots and clones, and the rules by which their extents are deleted.
 //! [`recorders`] has the copy of the metadata that nodes keep.
+//! [`leases`] has the leases that those nodes hold.
 //! [`commits`] has how a node knows, after a power cut, whether its copy has lost anything.
 
 pub mod commits;
 mod copy;
 mod cut;
+pub mod leases;
 mod promise;
 pub mod recorders;
 mod takeover;

@@ -4,6 +4,7 @@
 //! have its full redundancy. Only `tolerance` domains are ever harmed at once.
 
 mod absences;
+mod outages;
 mod stores;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -49,6 +50,10 @@ pub enum Fault {
     DeadLink,
     /// A gateway still reaches the nodes, but no controller until its lease is over, and its clients move.
     LeaseLapse,
+    /// The controllers or their store are away for long. Meanwhile gateways are cut off, die and come back, and nodes restart.
+    ControlPlaneOutage,
+    /// A gateway loses the controllers, and some nodes lose all but that gateway. Its clients move, and the recorders may change.
+    Secession,
     /// A gateway is cut off from the clients.
     ClientPartition,
     /// The clients' requests trickle in at a gateway, with their hang-ups behind them.
@@ -102,7 +107,7 @@ pub enum Fault {
 }
 
 impl Fault {
-    pub const ALL: [Fault; 41] = {
+    pub const ALL: [Fault; 43] = {
         use Fault::*;
         [
             Crash,
@@ -146,6 +151,8 @@ impl Fault {
             WrongNames,
             LostStore,
             Stutter,
+            ControlPlaneOutage,
+            Secession,
         ]
     };
 }
@@ -335,6 +342,11 @@ impl<'a> Nemesis<'a> {
         self.cluster.kill_link(link);
     }
 
+    fn move_clients(&self) {
+        self.workloads.iter().for_each(Workload::migrate);
+        self.snapshots.inspect(|snapshots| snapshots.each_workload(Workload::migrate));
+    }
+
     fn burst(&self) {
         self.workloads.iter().for_each(Workload::burst);
         self.snapshots.inspect(|snapshots| snapshots.burst());
@@ -406,12 +418,13 @@ impl<'a> Nemesis<'a> {
                 let gateway = Machine::Gateway(self.rng.random_range(0..shape.gateways));
                 (0..shape.controllers)
                     .for_each(|number| self.cluster.partition(gateway, Machine::Controller(number)));
-                self.workloads.iter().for_each(Workload::migrate);
-                self.snapshots.inspect(|snapshots| snapshots.each_workload(Workload::migrate));
+                self.move_clients();
                 self.advance(LEASE + LEASE_MARGIN);
                 self.start_requests();
                 Heal::Network
             }
+            Fault::ControlPlaneOutage => return self.take_the_control_plane_away(),
+            Fault::Secession => self.secede(),
             Fault::ClientPartition => {
                 let gateway = self.rng.random_range(0..shape.gateways);
                 world.partition_one_way("test", &Machine::Gateway(gateway).to_string());

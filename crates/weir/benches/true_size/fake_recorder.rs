@@ -2,17 +2,25 @@
 
 use bytes::Bytes;
 use weir_host::Instant;
-use weir_wire::recorder::{Kept, Recorder, RecorderCall, Target, Write};
+use weir_wire::recorder::{
+    Canvass, Delegate, Holder, HolderRun, Kept, Recorder, RecorderCall, Target, Write,
+};
 
 pub struct FakeRecorder {
     rules: Recorder,
+    holder: Holder,
     copy: Vec<u8>,
     draft: Vec<u8>,
 }
 
 impl Default for FakeRecorder {
     fn default() -> Self {
-        Self { rules: Recorder::new(Kept::default()), copy: Vec::new(), draft: Vec::new() }
+        Self {
+            rules: Recorder::new(Kept::default()),
+            holder: Holder::new(HolderRun(0), Instant(0)),
+            copy: Vec::new(),
+            draft: Vec::new(),
+        }
     }
 }
 
@@ -28,6 +36,11 @@ impl FakeRecorder {
                 let write = self.rules.record(now, &call, payload.len() as u64);
                 to.reply(write.map(|write| self.write(write, payload)));
             }
+            RecorderCall::Delegate(Delegate { gate, mandate, orders }, to) => {
+                let promised = self.rules.canvass(now, &Canvass { gate, mandate: Some(mandate) });
+                to.reply(promised.map(|_| self.holder.obey(now, orders)));
+            }
+            RecorderCall::Extend(call, to) => to.reply(self.holder.extend(now, &call)),
             RecorderCall::FetchCopy(call, to) => match self.rules.fetch(&call) {
                 Ok(()) => {
                     let bytes = &self.copy[call.at as usize..][..call.bytes as usize];

@@ -57,6 +57,9 @@ impl Session {
                     unreached_nodes: Default::default(),
                     late_nodes: Default::default(),
                     hot_extents: Default::default(),
+                    takes_short_lease: Default::default(),
+                    dead_runs: Default::default(),
+                    relies_on: Default::default(),
                     portal: Default::default(),
                 };
                 let started = renewing.host.now();
@@ -118,9 +121,10 @@ impl Owner<'_> {
             };
             match rig.controllers.call(&open).await? {
                 Opened::Extent { extent, .. } => break extent,
-                Opened::Wait { .. } | Opened::Full { .. } | Opened::Nowhere { .. } => {
-                    rig.host.sleep(Duration::from_millis(5)).await
-                }
+                Opened::Wait { .. }
+                | Opened::Full { .. }
+                | Opened::Nowhere { .. }
+                | Opened::Withheld { .. } => rig.host.sleep(Duration::from_millis(5)).await,
             }
         };
         let took = rig.host.now() - started;

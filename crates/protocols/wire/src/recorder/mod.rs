@@ -2,12 +2,14 @@
 //!
 //! To the recorder a copy is a run of opaque bytes with a [`Label`]. The leader lengthens it as the metadata changes.
 //! To shorten it, the leader writes a **draft** beside it, which takes the copy's place when it gets a label.
-//! [`Recorder`] has the rules by which a node takes or refuses these calls.
+//! [`Recorder`] has the rules by which a node takes or refuses these calls, and [`Holder`] those by which it holds leases.
 
+mod leases;
 mod rules;
 
 use std::time::Duration;
 
+pub use leases::{Delegate, Delegated, Extend, Holder, HolderRun, Orders, Recall, Roll};
 pub use rules::{Kept, Recorder, Target, Write};
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
@@ -15,11 +17,13 @@ use weir_core::size::Size;
 use weir_core::{MetadataVersion, StoreId, TermNonce};
 
 crate::service! {
-    /// A recorder carries these out one at a time, in the order in which they came.
+    /// A recorder carries out a controller's calls one at a time, in the order in which they came.
     RecorderCall at Node {
         760: Canvass by Controller => Result<Standing, RecorderError>,
         761: Record by Controller => Result<(), RecorderError>,
         762: FetchCopy by Controller => Result<(), RecorderError>,
+        900: Delegate by Controller => Result<Delegated, RecorderError>,
+        901: Extend by Gateway => bool,
     }
 }
 

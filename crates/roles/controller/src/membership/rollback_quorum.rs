@@ -175,7 +175,11 @@ impl Membership {
             true => self.recording.rules_out_unsaved_leases() && cell.kept_below() == PieceId(0),
             false => count_domains(unvalidated()) < self.quorum(),
         };
-        if cx.now > end || is_validated {
+        // The recorders may be extending the leases of sessions that a restore has forgotten, until all have been recalled.
+        let may_be_extended = self.has_recorders()
+            && cell.kept_below() > PieceId(0)
+            && !self.recording.has_recalled_since(cx.now, 0);
+        if cx.now > end && !may_be_extended || is_validated {
             self.quorum.grace_period_ends = None;
             cx.wake();
         }

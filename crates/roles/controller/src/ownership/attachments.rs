@@ -93,7 +93,9 @@ impl Volumes {
     }
 
     fn enforce_fence(&mut self, cx: &mut Context, sessions: &mut Sessions, id: VolumeId) {
-        match self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id)) {
+        let owner = self.owner_of(sessions, id).filter(|_| !self.is_fenced(sessions, id));
+        owner.into_iter().for_each(|owner| sessions.hurry(cx, owner));
+        match owner {
             // Until the session has ended, a renewal could revive its lease.
             Some(owner) if sessions[&owner].lease.has_run_out(cx.now) => {
                 sessions.end_session(cx, self, owner)

@@ -114,6 +114,9 @@ impl Volumes {
         };
         let is_kept_for_another = volume.wanted.is_some_and(|(by, until)| by != session && cx.now < until);
 
+        if let Some(owner) = self.owner_of(sessions, id).filter(|&owner| owner != session) {
+            sessions.hurry(cx, owner);
+        }
         match self.owner_of(sessions, id) {
             Some(owner) if owner == session && held == Some(epoch) => {
                 self.save_writers(cx, id, new_writers);

@@ -10,11 +10,14 @@
 //! A rollback could bring the record back. So a lease is limited to what it had left until the rollback quorum has
 //! recorded the withdrawal. A new term knows nothing of what other histories of its store may have on record, so its
 //! limit is zero.
+//!
+//! All that concerns the leases that controllers give. A session may also have one from the recorders, of which silence says
+//! nothing. So its lease has run out only once that has been [recalled](super::recalls) too.
 
 use std::time::Duration;
 
 use weir_host::Instant;
-use weir_wire::control::{LEASE, LEASE_MARGIN};
+use weir_wire::control::{LEASE, LEASE_MARGIN, SHORT_LEASE};
 
 /// This is the length of a lease as the controller counts it, with the margin.
 pub const LONGEST_LEASE: Duration = LEASE.saturating_add(LEASE_MARGIN);
@@ -24,10 +27,27 @@ const SILENT_AFTER: Duration = Duration::from_secs(1);
 const RECORD_EVERY: Duration = Duration::from_millis(250);
 
 pub struct Lease {
+    /// This is a whole lease after the last renewal, even if a short one was given. A gateway that is only overloaded so keeps its
+    /// volumes as long, unless somebody is waiting for one.
     end: Instant,
+    /// When the leases end that have really been given.
+    given_until: Instant,
+    /// Somebody is waiting for one of the silent gateway's volumes.
+    is_hurried: bool,
+    pub(super) extension: Extension,
     /// The gateway is silent, and the store has it that no more than this was left.
     recorded: Option<Duration>,
     limit: Option<Limit>,
+}
+
+/// Whether recorders may extend the lease.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Extension {
+    /// Too few of them have the session on their rolls, and what they have given is over.
+    Impossible,
+    Possible,
+    /// All orders recall it, from the errand with this serial on.
+    BeingRecalled(u64),
 }
 
 #[derive(Clone, Copy)]
@@ -41,25 +61,36 @@ struct Limit {
 
 impl Lease {
     pub fn new(now: Instant) -> Self {
-        Self { end: now + LONGEST_LEASE, recorded: None, limit: None }
+        let (end, extension) = (now + LONGEST_LEASE, Extension::Impossible);
+        Self { end, given_until: now, is_hurried: false, extension, recorded: None, limit: None }
     }
 
     /// The last term had committed and confirmed nothing for `leaderless_interval`.
-    pub fn inherited(recorded: Option<Duration>, leaderless_interval: Duration, now: Instant) -> Self {
+    pub fn inherited(
+        recorded: Option<Duration>,
+        leaderless_interval: Duration,
+        now: Instant,
+        has_recorders: bool,
+    ) -> Self {
         let left = recorded.unwrap_or(LONGEST_LEASE).saturating_sub(leaderless_interval);
-        let mut lease = Self { end: now + left, recorded, limit: None };
-        lease.withhold(now);
+        let mut lease = Self { end: now + left, recorded, ..Self::new(now) };
+        lease.withhold(now, has_recorders);
         lease
     }
 
-    pub fn withhold(&mut self, now: Instant) {
+    pub fn withhold(&mut self, now: Instant, has_recorders: bool) {
         self.limit = Some(Limit { left: Duration::ZERO, set_at: now, revision: None });
+        self.given_until = self.end;
+        self.extension = if has_recorders { Extension::Possible } else { Extension::Impossible };
     }
 
     /// Renews the lease, and returns whether there is a record of it to withdraw from the store.
     #[must_use]
     pub fn renew(&mut self, now: Instant) -> bool {
-        self.end = now + LONGEST_LEASE;
+        (self.end, self.is_hurried) = (now + LONGEST_LEASE, false);
+        if let Extension::BeingRecalled(_) = self.extension {
+            self.extension = Extension::Possible;
+        }
         let Some(left) = self.recorded.take() else { return false };
         let left = self.limit.map_or(left, |limit| limit.left.min(left));
         self.limit = Some(Limit { left, set_at: now, revision: None });
@@ -91,6 +122,31 @@ impl Lease {
         self.limit.map_or(LEASE, |limit| limit.left.saturating_sub(LEASE_MARGIN).min(LEASE))
     }
 
+    /// Returns the lease for a renewal that has just arrived.
+    pub fn give(&mut self, now: Instant, is_short: bool) -> Duration {
+        let lasts = self.lasts().min(if is_short { SHORT_LEASE } else { LEASE });
+        self.given_until = self.given_until.max(now + lasts + LEASE_MARGIN);
+        lasts
+    }
+
+    pub fn is_recorded(&self) -> bool {
+        self.recorded.is_some()
+    }
+
+    pub fn is_limited(&self) -> bool {
+        self.limit.is_some()
+    }
+
+    pub(super) fn hurry(&mut self) {
+        self.is_hurried = true;
+    }
+
+    /// Whether the gateway is silent, and the recorders' last lease would end no sooner than is of use if it were recalled now.
+    pub(super) fn is_due_for_recall(&self, now: Instant) -> bool {
+        let is_late = self.end - now <= SHORT_LEASE + LEASE_MARGIN;
+        self.recorded.is_some() && (is_late || self.is_hurried && self.given_until - now <= LEASE_MARGIN)
+    }
+
     /// Returns what to record, if that is due. `silence` leaves out the controller's own pauses.
     #[must_use]
     pub fn run_down(&mut self, now: Instant, silence: Duration) -> Option<Duration> {
@@ -108,6 +164,7 @@ impl Lease {
 
     /// After a pause of our own, its renewal may be waiting to be read. So it must have been found silent too.
     pub fn has_run_out(&self, now: Instant) -> bool {
-        now > self.end && self.recorded.is_some()
+        let end = if self.is_hurried { self.given_until } else { self.end };
+        now > end && self.recorded.is_some() && self.extension == Extension::Impossible
     }
 }

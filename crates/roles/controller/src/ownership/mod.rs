@@ -10,6 +10,7 @@ mod limits;
 mod log;
 mod loss;
 mod notifications;
+mod recalls;
 mod renaming;
 mod reservations;
 mod sessions;

@@ -2,19 +2,19 @@
 //! machine.
 //!
 //! The new run names those that it knows to be dead. That is a fact about the past, so it does no harm if it arrives
-//! late or twice. It is not recorded: after a failover the lease is waited out, as for any other gateway.
+//! late or twice. It is not recorded, but each new leader is told again.
 //!
 //! A machine that was cloned with its memory has a copy of the run, which may die while the original serves. So the
-//! session must also have fallen silent, and one that goes on renewing is taken to be alive.
+//! session must also have fallen silent or hung up, and one that goes on renewing is taken to be alive.
 
 use std::time::Duration;
 
 use weir_core::SessionId;
 use weir_host::Instant;
-use weir_wire::control::{HEARTBEAT_INTERVAL, Join};
+use weir_wire::control::{HEARTBEAT_INTERVAL, RunId};
 
-use super::Sessions;
 use super::sessions::Session;
+use super::{Sessions, Volumes};
 use crate::context::Context;
 
 /// A gateway that is alive sends a renewal as soon as the last has been answered, which takes one heartbeat interval at
@@ -25,7 +25,7 @@ const STRAGGLERS_WITHIN: Duration = Duration::from_secs(1);
 
 impl Session {
     pub(super) fn is_surely_dead(&self, now: Instant) -> bool {
-        self.reported_dead_at.is_some() && self.silent_for(now) > SILENT_AFTER
+        self.reported_dead_at.is_some() && (self.has_hung_up || self.silent_for(now) > SILENT_AFTER)
     }
 
     /// Call this when the session has just renewed.
@@ -48,12 +48,27 @@ impl Sessions {
         self.end_all_uses_of(cx, id);
     }
 
-    pub(super) fn note_dead_runs(&mut self, now: Instant, join: &Join) {
-        for session in self.all.values_mut().filter(|session| session.record.name == join.name) {
-            if session.record.run.is_some_and(|run| join.succession.dead_runs.contains(&run)) {
-                tracing::info!(gateway = join.name, "a gateway reports that its predecessor is dead");
+    pub(super) fn note_dead_runs(&mut self, now: Instant, gateway: &str, dead_runs: &[RunId]) {
+        for session in self.all.values_mut().filter(|session| session.record.name == gateway) {
+            if session.record.run.is_some_and(|run| dead_runs.contains(&run)) {
+                tracing::info!(gateway, "a gateway reports that its predecessor is dead");
                 session.reported_dead_at.get_or_insert(now);
             }
         }
+    }
+
+    /// Ends the sessions that have been reported dead, if they `have_hung_up`.
+    pub fn end_dead_sessions(
+        &mut self,
+        cx: &mut Context,
+        volumes: &mut Volumes,
+        have_hung_up: impl Fn(SessionId) -> bool,
+    ) {
+        let reported = self.all.iter_mut().filter(|(_, session)| session.reported_dead_at.is_some());
+        let dead = reported.filter_map(|(&id, session)| {
+            session.has_hung_up = have_hung_up(id);
+            session.is_surely_dead(cx.now).then_some(id)
+        });
+        Vec::from_iter(dead).into_iter().for_each(|id| self.end_session(cx, volumes, id));
     }
 }

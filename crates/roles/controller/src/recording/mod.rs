@@ -10,12 +10,15 @@
 //! [`Roster`] has the quorums, and `weir-model` checks the steps.
 
 mod candidates;
+mod delegation;
 mod reports;
 
 use std::collections::BTreeSet;
 use std::time::Duration;
 
 pub use candidates::{Candidate, Fitness, choose_panel, reopen_cramped_seats};
+use delegation::Delegation;
+pub use delegation::DueRoll;
 pub use reports::Reports;
 use serde::{Deserialize, Serialize};
 use weir_core::compat::Gate;
@@ -95,6 +98,7 @@ pub struct Recording {
     awaited: Option<(u64, Instant)>,
     is_stalled: bool,
     lead: Option<Lead>,
+    delegation: Delegation,
 }
 
 impl Recording {
@@ -112,6 +116,7 @@ impl Recording {
             awaited: None,
             is_stalled: false,
             lead: None,
+            delegation: Delegation::default(),
         }
     }
 
@@ -183,6 +188,7 @@ impl Recording {
     pub fn ask_again(&mut self) {
         (self.stage, self.wanted, self.awaited, self.is_stalled) = (Stage::Asking, None, None, false);
         self.reports.forget_up_to(self.serial);
+        self.forget_delegation();
     }
 
     pub fn has_ballot(&self) -> bool {
@@ -316,13 +322,20 @@ impl Recording {
     }
 
     /// Takes the next step towards the wanted panel, and returns whether there was one. The present roster must be saved.
-    pub fn change_roster(&mut self, cx: &mut Context, gate: Gate<10>) -> bool {
+    /// A cell that has never had volumes has given its recorders no roll.
+    pub fn change_roster(&mut self, cx: &mut Context, gate: Gate<10>, has_had_volumes: bool) -> bool {
         let has_copy = |name: &String| self.reports.is_in_touch(cx.now, name) && self.has_revision(name, 0);
         let is_ready = |panel: &&Panel<String>| {
             let alone = Roster { present: (*panel).clone(), next: None };
             alone.is_saved(has_copy) && panel.members().all(|it| has_copy(it) || self.members().contains(it))
         };
         let roster = match (self.roster.clone(), self.wanted.as_ref().filter(is_ready).cloned()) {
+            // A gateway that is cut off would go on with the old panel, which nobody would call any more.
+            (Some(Roster { next: Some(_), .. }), _)
+                if has_had_volumes && !self.has_recalled_earlier_rosters(cx.now) =>
+            {
+                return false;
+            }
             (Some(Roster { next: Some(present), .. }), _) => Roster { present, next: None },
             (Some(Roster { present, .. }), next @ Some(_)) => Roster { present, next },
             (None, Some(present)) => {
@@ -352,7 +365,8 @@ impl Recording {
         self.save(cx, gate);
     }
 
-    fn save(&self, cx: &mut Context, gate: Gate<10>) {
+    fn save(&mut self, cx: &mut Context, gate: Gate<10>) {
+        self.note_new_roster();
         let record =
             RosterRecord { gate, roster: self.roster.clone(), supersedes_copies: self.supersedes_copies };
         cx.put(Key::Roster, &record);

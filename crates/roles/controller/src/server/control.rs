@@ -6,6 +6,7 @@ use std::time::Duration;
 
 use futures::FutureExt;
 use futures::future::{ready, try_join};
+use weir_core::compat::Added;
 use weir_core::{Epoch, VolumeId};
 use weir_wire::control::{
     Answer, Claim, Claimed, ControlCall, HEARTBEAT_INTERVAL, Heartbeat, HeartbeatReply, Hello, Join,
@@ -75,7 +76,11 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             to.reply(Err(NotActive))
         }
         ControlCall::Join(call @ Join { seen, .. }, to) => dispatcher.answer(to, |leader| {
-            let join = |leader: Rc<Leader>| fallible(&leader, |state| state.join(call));
+            let join = |leader: Rc<Leader>| {
+                let joined = fallible(&leader, |state| state.join(call));
+                leader.end_dead_sessions();
+                joined
+            };
             once(leader, move |state| state.judges_sessions(seen), join)
         }),
         ControlCall::Renew(call, to) => {
@@ -84,8 +89,12 @@ pub fn serve(dispatcher: &Dispatcher, call: ControlCall, payload: &[u8]) {
             let is_ready = move |state: &ControllerState| {
                 state.sessions().contains_key(&session) || state.judges_sessions(seen)
             };
-            dispatcher
-                .answer(to, |leader| once(leader, is_ready, move |leader| renew(leader, call, is_relayed)));
+            let presence = to.caller_presence();
+            let take = move |leader: Rc<Leader>| {
+                leader.note_renewer(session, presence);
+                renew(leader, call, is_relayed)
+            };
+            dispatcher.answer(to, |leader| once(leader, is_ready, take));
         }
         ControlCall::Leave(call, to) => dispatcher.answer(to, |leader| {
             leader.decide(|state| state.note_departure(call.session));
@@ -336,8 +345,10 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
                 reply = leader.decide(|state| state.claim(claim));
             }
         }
+        let mut granted_in = None;
         if let Ok(Claimed::Granted(_)) = reply {
             leader.durable(()).await?;
+            granted_in = Some(leader.leadership.metadata_version());
             if leader.host.timeout(HOLD_GRANT, leader.recorded_by_quorum()).await.is_err() {
                 reply = Ok(Claimed::Wait);
             }
@@ -361,6 +372,12 @@ fn claim(leader: Rc<Leader>, claim: Claim) -> impl Future<Output = Answer<Result
                 return Ok(Ok(Claimed::Wait));
             }
             attachment.metadata_version = leader.shown_version();
+            attachment.unsaved_version = leader.look(|state| {
+                let recording = state.recording();
+                let unsaved =
+                    granted_in.filter(|it| recording.roster().is_some() && !recording.is_saved(it.revision));
+                Added::if_switched_on(state.cluster_version(), unsaved)
+            });
         }
         Ok(reply)
     }

@@ -11,7 +11,7 @@ use weir_wire::admin::{CommandDisk, Outcome};
 use weir_wire::control::NotActive;
 use weir_wire::disk::{DiskAction, DiskCommand, DiskReport, DiskState};
 use weir_wire::rejoin::RejoinNode;
-use weir_wire::{AdminError, refusal};
+use weir_wire::{AdminError, ErrorCode, refusal};
 
 use super::admin::pass_on;
 use super::leader::Leader;
@@ -76,8 +76,16 @@ pub async fn rejoin_node(leader: Rc<Leader>, call: RejoinNode) -> Outcome<Vec<Ad
                 CommandDisk { node: call.name.clone(), command, even_with_last_copies },
             )
         };
-        if let Err(why) = order(DiskAction::Add { tier, file_bytes: None, overwrite: call.overwrite }).await?
-        {
+        // A node that has only just been accepted may not take the call yet. Its silence says nothing of the disk.
+        let added = loop {
+            match order(DiskAction::Add { tier, file_bytes: None, overwrite: call.overwrite }).await? {
+                Err(why) if why.code != ErrorCode::NoAnswer => break Err(why),
+                Err(silence) if leader.host.now() - given > HEARD_WITHIN => return Ok(Err(silence)),
+                Err(_) => leader.unless_deposed(leader.host.sleep(POLL)).await?,
+                Ok(()) => break Ok(()),
+            }
+        };
+        if let Err(why) = added {
             left_out.push(why);
             // Any other stays listed, so that status goes on saying what is at its path.
             if state == DiskState::Missing

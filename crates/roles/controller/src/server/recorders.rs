@@ -1,4 +1,4 @@
-//! Calls the recorders: asks what they have, ships the changes to them, and shortens their copies.
+//! Calls the recorders: asks what they have, ships the changes to them, shortens their copies, and says which leases they may extend.
 //!
 //! Each node has a task of its own, so a slow one holds up nobody. Whatever is committed while a call is under way goes
 //! with the next.
@@ -11,17 +11,17 @@ use std::rc::Rc;
 use std::time::Duration;
 
 use bytes::Bytes;
-use futures::future::{Either, join, select};
+use futures::future::{Either, join3, select, try_join};
 use futures::lock::Mutex;
 use weir_core::MetadataVersion;
 use weir_core::compat::{ClusterVersion, Gate};
 use weir_host::{Backoff, Task};
 use weir_metastore::{CopyEnd, MAX_FRAME_BYTES, ReadError, is_genuine_promise, sign_promise};
-use weir_wire::recorder::{Ballot, Canvass, CopyId, Label, Mandate, Record, RecorderError};
+use weir_wire::recorder::{Ballot, Canvass, CopyId, Delegate, Label, Mandate, Record, RecorderError};
 use weir_wire::rpc::{Addressee, Call, Link};
 
 use super::leader::Leader;
-use crate::recording::Errand;
+use crate::recording::{DueRoll, Errand};
 use crate::state::RecorderEvent;
 
 /// A recorder is called this often, so that each side knows that the other is there.
@@ -47,7 +47,12 @@ pub async fn attend_to_all(leader: Rc<Leader>) {
             tasks.entry(name).or_insert_with_key(|name| {
                 let (recorder, compacting) = (RecorderLink::new(&leader, name), compacting.clone());
                 leader.host.spawn_scoped(async move {
-                    join(recorder.keep_in_touch(), recorder.keep_shipping(&compacting)).await;
+                    join3(
+                        recorder.keep_in_touch(),
+                        recorder.keep_shipping(&compacting),
+                        recorder.keep_delegating(),
+                    )
+                    .await;
                 })
             });
         }
@@ -157,6 +162,43 @@ impl RecorderLink {
             failures = if self.canvass().await.is_ok() { 0 } else { failures + 1 };
             let pause = if failures == 0 { CALL_EVERY } else { CALL_AGAIN.after(failures - 1) };
             let _ = leader.host.timeout(pause, leader.recorded.until(|| news() != told)).await;
+        }
+    }
+
+    async fn delegate(&self, due: Option<DueRoll>) -> Result<(), Failure> {
+        let (errand, mandate) = self.errand().await?;
+        let orders = self.leader.look(|state| state.recording().orders_for(&self.name, due));
+        let (mandate, orders) = mandate.zip(orders).ok_or(Failure::Outdated)?;
+        let reply = self.call(&Delegate { gate: gate(), mandate, orders }, Bytes::new()).await;
+        let (answer, _) = reply.inspect_err(|failure| self.note_if_outvoted(errand, failure))?;
+        self.note(RecorderEvent::Delegated(errand, answer));
+        Ok(())
+    }
+
+    /// The orders are repeated now and then, since a recorder that has restarted has no roll.
+    async fn keep_delegating(&self) {
+        let (leader, mut failures, mut was_told) = (&self.leader, 0, None);
+        let edition = || leader.look(|state| state.recording().edition_of_orders(&self.name));
+        let due = || leader.look(|state| state.recording().roll_due_at(&self.name));
+        loop {
+            let told = Some(leader.recorded.until_some(edition).await);
+            let has_news = || leader.recorded.until(|| edition() != told);
+            // New orders go at once, so that a recall waits for no store. The roll follows.
+            let mut confirmed = None;
+            if let Some(roll) = due().filter(|_| failures == 0 && was_told == told) {
+                let may_give = try_join(leader.confirmed(()), leader.saved(()));
+                confirmed =
+                    matches!(select(pin!(may_give), pin!(has_news())).await, Either::Left((Ok(_), _)))
+                        .then_some(roll);
+            }
+            was_told = told;
+            failures = if self.delegate(confirmed).await.is_ok() { 0 } else { failures + 1 };
+            let pause = match failures {
+                0 if due().is_some() => CALL_AGAIN.first,
+                0 => CALL_EVERY,
+                _ => CALL_AGAIN.after(failures - 1),
+            };
+            let _ = leader.host.timeout(pause, has_news()).await;
         }
     }
 

@@ -10,6 +10,7 @@ mod directory;
 mod disks;
 mod evictions;
 mod extents;
+mod leases;
 mod log;
 mod lost_slots;
 mod new_policy;
@@ -149,6 +150,7 @@ impl ControllerState {
         let tenants = Tenants::new(records.quotas, cx.config.has_directory);
         let cell = CellInfo::new(&mut cx, records.cell, history, backup, former_store);
         let space = SpaceAccounts::new(space_map, piece_ids, cell.kept_below());
+        let has_recorders = records.roster.as_ref().is_some_and(|record| record.roster.is_some());
         let mut state = Self {
             cell,
             nodes: Membership::new(
@@ -163,7 +165,13 @@ impl ControllerState {
             roster_ticket: None,
             recovery: RecoveryState::new(sure_history, backup.map(|it| it.revision)),
             cx,
-            sessions: Sessions::new(now, records.sessions, &records.leases, leaderless_interval),
+            sessions: Sessions::new(
+                now,
+                records.sessions,
+                &records.leases,
+                leaderless_interval,
+                has_recorders,
+            ),
             volumes: Volumes::default(),
             unsaved_volumes: BTreeMap::new(),
             unsaved_writes: BTreeMap::new(),
@@ -236,6 +244,7 @@ impl ControllerState {
         self.watch_witnesses();
         self.nodes.watch_quorum(&mut self.cx, &self.cell);
         self.nodes.pace_inventories();
+        self.review_leases();
         self.sessions.watch_sessions(&mut self.cx, &mut self.volumes);
         self.close_outdated_extents();
         self.watch_evictions();

@@ -6,7 +6,7 @@ use std::time::Duration;
 use weir_core::compat::Gate;
 use weir_core::{NodeId, Panel};
 use weir_wire::control::NodeProfile;
-use weir_wire::recorder::{Ballot, Label, Standing};
+use weir_wire::recorder::{Ballot, Delegated, Label, Standing};
 
 use super::ControllerState;
 use crate::membership::{MAX_TEXT_BYTES, SaveTicket};
@@ -18,6 +18,7 @@ const FIRST_ANSWERS_WITHIN: Duration = Duration::from_millis(500);
 pub enum RecorderEvent {
     Answered(Errand, Standing),
     Shipped(Errand, Label),
+    Delegated(Errand, Delegated),
     Outvoted(Errand, Ballot),
     Silent,
     FailedToRecord,
@@ -60,6 +61,10 @@ impl ControllerState {
         match event {
             RecorderEvent::Answered(errand, standing) => reports.note_standing(now, name, errand, standing),
             RecorderEvent::Shipped(errand, label) => reports.note_shipped(name, errand, label),
+            RecorderEvent::Delegated(errand, answer) => {
+                self.nodes.recording.note_delegated(now, name, errand, answer);
+                self.review_leases();
+            }
             RecorderEvent::Silent => reports.note_silence(name),
             RecorderEvent::FailedToRecord => reports.note_failure_to_record(now, name),
             RecorderEvent::GaveFalseCopy(label) => reports.note_false_label(name, label),
@@ -181,7 +186,9 @@ impl ControllerState {
         let last = self.roster_ticket.unwrap_or_else(|| self.ask_to_save());
         let is_settled =
             self.nodes.is_saved(last) && self.nodes.is_term_saved() && !self.recording().is_stalled();
-        let has_changed = is_settled && self.nodes.recording.change_roster(&mut self.cx, gate);
+        let has_had_volumes = self.has_had_volumes();
+        let has_changed =
+            is_settled && self.nodes.recording.change_roster(&mut self.cx, gate, has_had_volumes);
         if has_changed {
             self.nodes.dismiss_witnesses(&mut self.cx);
         }

@@ -15,6 +15,10 @@ impl ControllerState {
     pub fn renew(&mut self, mut renew: Renew) -> Result<LeaseGrant, Refusal> {
         let id = renew.session;
         self.validate_store_for(id, renew.seen)?;
+        // It serves a volume that this store may have another owner for. Nothing was written under that grant.
+        if renew.relies_on.get().into_iter().flatten().any(|&version| !self.cell.follows(version)) {
+            return Err(Refusal::SessionEnded);
+        }
         let revives = Policy::COPIES.map(|copies| {
             self.sessions.is_surely_not_replaced(
                 self.cx.now,
@@ -95,6 +99,10 @@ impl ControllerState {
         LeaseGrant { lasts, ..granted }
     }
 
+    pub fn end_dead_sessions(&mut self, have_hung_up: impl Fn(SessionId) -> bool) {
+        self.sessions.end_dead_sessions(&mut self.cx, &mut self.volumes, have_hung_up);
+    }
+
     /// Returns the answer to a renewal that came with `cursor`.
     pub fn renewal(
         &mut self,
@@ -115,6 +123,7 @@ impl ControllerState {
             settings: self.space.settings(),
             space,
             nodes: (!knows_nodes).then(|| self.nodes.views(self.space.settings().cluster_version)),
+            recorders: Added::if_switched_on(self.cell.cluster_version(), self.recording().roster().cloned()),
             notifications,
         })
     }
@@ -185,6 +194,7 @@ impl ControllerState {
         let extents = lineage.spans().flat_map(|span| self.extents.within(span));
         Grant {
             metadata_version: self.cx.metadata_version,
+            unsaved_version: Added::default(),
             info: record.info.clone(),
             epoch: record.epoch,
             checkpoint: record.checkpoint.clone(),

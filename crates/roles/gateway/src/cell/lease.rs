@@ -1,14 +1,18 @@
 //! The lease, which says for how long this gateway may serve the volumes that it owns in a cell.
 
+use std::time::Duration;
+
 use weir_core::{Policy, SessionId};
 use weir_host::Instant;
-use weir_wire::control::LeaseGrant;
+use weir_wire::control::{HEARTBEAT_INTERVAL, LeaseGrant, SHORT_LEASE};
 
 #[derive(Clone, Copy)]
 pub struct Lease {
     pub session: SessionId,
     /// When the lease ends. The first entry is for volumes with 2 copies, and the second for those with 3.
     until: [Instant; 2],
+    /// When the last renewal was sent that a controller has answered with a whole lease, and how long that was.
+    renewed: Option<(Instant, Duration)>,
 }
 
 impl Lease {
@@ -20,13 +24,29 @@ impl Lease {
         grant: LeaseGrant,
         now: Instant,
     ) -> Self {
-        let mut until = held.filter(|held| held.session == session).map_or([sent_at; 2], |held| held.until);
+        let held = held.filter(|held| held.session == session);
+        let (mut until, mut renewed) = held.map_or(([sent_at; 2], None), |held| (held.until, held.renewed));
         for (until, revives) in until.iter_mut().zip(grant.revives) {
             if revives || now < *until {
                 *until = (sent_at + grant.lasts).max(*until);
+                renewed = renewed.max(Some((sent_at, grant.lasts)).filter(|_| grant.lasts >= SHORT_LEASE));
             }
         }
-        Self { session, until }
+        Self { session, until, renewed }
+    }
+
+    /// Returns the lease once a quorum of recorders has extended it. That revives one which has run out.
+    pub fn extended(self, end: Instant) -> Self {
+        Self { until: self.until.map(|until| until.max(end)), ..self }
+    }
+
+    /// Returns when the next renewal is overdue, which is halfway through the lease that the last one gave.
+    pub fn overdue_at(&self) -> Instant {
+        self.renewed.map_or(Instant::default(), |(sent_at, lasts)| sent_at + lasts / 2)
+    }
+
+    pub fn was_just_renewed(&self, now: Instant) -> bool {
+        self.renewed.is_some_and(|(sent_at, _)| now - sent_at < 3 * HEARTBEAT_INTERVAL)
     }
 
     /// Whether the lease holds at that time, at least for some volumes.

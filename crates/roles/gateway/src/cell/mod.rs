@@ -13,6 +13,7 @@ mod nodes;
 mod reference_probe;
 mod rtt;
 mod shared;
+mod unsaved_grants;
 
 use std::cell::{Cell, RefCell};
 use std::collections::BTreeMap;
@@ -28,7 +29,7 @@ pub use shared::SharedCell;
 use weir_core::compat::ClusterVersion;
 use weir_core::{ExtentId, Labels, MetadataVersion, Policy, SessionId};
 use weir_host::{Host, Instant, Signal};
-use weir_wire::control::{HEARTBEAT_INTERVAL, LEASE, Settings, Space, WriteAdmission};
+use weir_wire::control::{Settings, Space, WriteAdmission};
 use weir_wire::status::Counters;
 
 /// Room seems scarce for up to this long while extents have yet to be sealed, and garbage to be reported.
@@ -99,11 +100,18 @@ impl CellClient {
         self.lease.get().is_some_and(|lease| lease.session == session && holds(lease))
     }
 
+    /// Returns once a grant that only this `version` has may be used, or the session has ended.
+    pub async fn rely_on(&self, session: SessionId, version: MetadataVersion) {
+        self.shared.unsaved_grants().add(session, version);
+        let must_wait = || {
+            self.session() == Some(session) && self.shared.unsaved_grants().awaits_renewal(session, version)
+        };
+        self.lease_changed.until(|| !must_wait()).await;
+    }
+
     /// Whether renewals are being answered promptly, which shows that other calls to the controller would be.
     pub fn is_controller_prompt(&self) -> bool {
-        self.lease
-            .get()
-            .is_some_and(|lease| lease.holds_at(self.latency.read_clock() + (LEASE - 3 * HEARTBEAT_INTERVAL)))
+        self.lease.get().is_some_and(|lease| lease.was_just_renewed(self.latency.read_clock()))
     }
 
     /// Returns the session that has not ended as far as we know, though its lease may have run out.

@@ -1,7 +1,7 @@
 //! The state of a cell that all threads of the gateway share. No request that succeeds waits for these locks.
 
 use std::collections::BTreeMap;
-use std::sync::Mutex;
+use std::sync::{Mutex, MutexGuard};
 
 use weir_core::{CellId, MetadataVersion, StoreId, VolumeId};
 use weir_wire::latency::Latencies;
@@ -9,6 +9,7 @@ use weir_wire::status::Counters;
 use weir_wire::usage::Tally;
 
 use super::ControllerProxy;
+use super::unsaved_grants::UnsavedGrants;
 
 const UNPOISONED: &str = "nothing that holds the lock panics";
 
@@ -17,6 +18,7 @@ pub struct SharedCell {
     pub(super) controllers: ControllerProxy,
     store: Mutex<Option<StoreId>>,
     seen: Mutex<Option<MetadataVersion>>,
+    unsaved_grants: Mutex<UnsavedGrants>,
     totals: Mutex<(Counters, Latencies)>,
     /// What has been counted for each volume, and is in no renewal yet.
     tallies: Mutex<BTreeMap<VolumeId, Tally>>,
@@ -24,8 +26,8 @@ pub struct SharedCell {
 
 impl SharedCell {
     pub fn new(id: CellId, controllers: ControllerProxy) -> Self {
-        let (store, seen, totals, tallies) = Default::default();
-        Self { id, controllers, store, seen, totals, tallies }
+        let (store, seen, unsaved_grants, totals, tallies) = Default::default();
+        Self { id, controllers, store, seen, unsaved_grants, totals, tallies }
     }
 
     /// Returns the newest metadata version that any thread has seen.
@@ -36,6 +38,10 @@ impl SharedCell {
     /// Returns the store that has answered the last renewal.
     pub fn store(&self) -> Option<StoreId> {
         *self.store.lock().expect(UNPOISONED)
+    }
+
+    pub fn unsaved_grants(&self) -> MutexGuard<'_, UnsavedGrants> {
+        self.unsaved_grants.lock().expect(UNPOISONED)
     }
 
     pub fn set_store(&self, store: StoreId) {

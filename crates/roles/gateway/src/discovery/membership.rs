@@ -13,10 +13,12 @@ use std::time::Duration;
 use futures::future::{Either, select};
 use weir_core::compat::Added;
 use weir_core::compat::Gate;
-use weir_core::{CellId, SessionId, VolumeId};
+use weir_core::{CellId, Roster, SessionId, VolumeId};
 use weir_host::{Host, Instant, Signal, Task};
 use weir_wire::Controllers;
-use weir_wire::control::{FindEndedAttachments, Leave, ListSnapshotNames, LookedUp, Lookup, WantsGateway};
+use weir_wire::control::{
+    FindEndedAttachments, Leave, ListSnapshotNames, LookedUp, Lookup, NodeView, WantsGateway,
+};
 use weir_wire::writers::AttachmentId;
 
 use super::CellLocator;
@@ -37,6 +39,8 @@ pub struct Membership {
     pub shared: Arc<SharedCell>,
     pub(super) controllers: Rc<Controllers>,
     state: RefCell<CellState>,
+    /// The recorders, as the last renewal has them.
+    recorders: RefCell<Option<Roster<String>>>,
     /// Whether the controller has refused this gateway since its state last changed.
     is_refused: Cell<bool>,
     state_changed: Signal,
@@ -58,6 +62,7 @@ impl Membership {
             shared,
             controllers,
             state: state.into(),
+            recorders: RefCell::default(),
             is_refused: Cell::default(),
             state_changed: Signal::default(),
             is_joined: Cell::default(),
@@ -138,7 +143,27 @@ impl Membership {
         self.state.borrow().settings_and_space.map(|(settings, _)| settings.cluster_version)
     }
 
-    fn lease(&self) -> Option<Lease> {
+    /// A controller that refuses this gateway still does so.
+    pub(super) fn extend_lease(&self, session: SessionId, end: Instant) {
+        if let Some(lease) = self.lease().filter(|lease| lease.session == session) {
+            self.state.borrow_mut().lease = Some(lease.extended(end));
+            self.dispatcher.update_cell(&self.state.borrow());
+        }
+    }
+
+    pub(super) fn nodes(&self) -> Option<Arc<[NodeView]>> {
+        self.state.borrow().nodes.clone()
+    }
+
+    pub(super) fn recorders(&self) -> Option<(Gate<10>, Roster<String>)> {
+        Gate::open(self.cluster_version()?).ok().zip(self.recorders.borrow().clone())
+    }
+
+    pub(super) fn set_recorders(&self, roster: Option<Roster<String>>) {
+        self.recorders.replace(roster);
+    }
+
+    pub(super) fn lease(&self) -> Option<Lease> {
         self.state.borrow().lease
     }
 

@@ -1,6 +1,7 @@
 //! Finds the cells of the cluster, and keeps a session in each for as long as the gateway has work there. All of
 //! this runs on the gateway's main thread.
 
+mod extension;
 mod locator;
 mod membership;
 mod renewal;

@@ -53,6 +53,9 @@ impl Dispatcher {
                 unreached_nodes: _,
                 late_nodes: _,
                 hot_extents: _,
+                takes_short_lease: _,
+                dead_runs: _,
+                relies_on: _,
                 portal: _,
             } = part;
             renew.garbage.extend(garbage);

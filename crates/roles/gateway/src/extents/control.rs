@@ -101,6 +101,13 @@ impl Extents {
                 cell.set_space(space);
                 Err(OpenError::NoRoomYet)
             }
+            Opened::Withheld { space, .. } => {
+                cell.set_space(space);
+                let (volume, epoch, lengths) = (open.volume, open.epoch, vec![(number, 0)]);
+                let seal = Seal { volume, epoch, lengths, garbage: self.garbage() };
+                ownership.change(&seal).await.map_err(|_| OpenError::Closed)?;
+                Err(OpenError::NoRoomYet)
+            }
             Opened::Full { space } => {
                 cell.set_space(space);
                 Err(OpenError::Full(ownership.write_admission()))

@@ -444,7 +444,13 @@ impl Route {
         // It stays astray if nobody waits for the answer.
         let (earlier, asked_at) = (self.claims.replace(Claims::Astray(session)), self.host.now());
         let claimed = cell.controllers.call(&claim).await;
-        self.claims.set(earlier.after_claim(session, self.host.now() - asked_at));
+        let waited = self.host.now() - asked_at;
+        if let Ok(Claimed::Granted(grant)) = &claimed
+            && let Some(&Some(version)) = grant.unsaved_version.get()
+        {
+            cell.rely_on(session, version).await;
+        }
+        self.claims.set(earlier.after_claim(session, waited));
         self.routes().map_err(|_| ClaimError::Closed)?;
         if let Ok(Claimed::Granted(grant)) = &claimed {
             cell.observe_version(grant.metadata_version, claim.seen);

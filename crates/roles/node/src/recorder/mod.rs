@@ -1,4 +1,5 @@
-//! The node as a recorder, which keeps a copy of its cell's metadata. [`Recorder`] decides, and this does the I/O.
+//! The node as a recorder, which keeps a copy of its cell's metadata, and holds leases. [`Recorder`] and [`Holder`] decide,
+//! and this does the I/O.
 //!
 //! The calls have a queue of their own and the copy has a room of its own, so neither waits for the journal.
 
@@ -14,9 +15,10 @@ use std::time::Duration;
 use bytes::{Bytes, BytesMut};
 use futures::future::select;
 use home::Home;
-use weir_host::Signal;
+use weir_host::{Host, Instant, Signal};
 use weir_wire::recorder::{
-    Canvass, FetchCopy, Kept, Mandate, Record, Recorder, RecorderCall, RecorderError, Standing,
+    Canvass, Delegate, Delegated, FetchCopy, Holder, HolderRun, Kept, Mandate, Record, Recorder,
+    RecorderCall, RecorderError, Standing,
 };
 
 use crate::Node;
@@ -26,22 +28,32 @@ const MAX_QUEUED_CALLS: usize = 32;
 /// One slice of the copy is read back this often. A full cell's copy is thus checked about twice an hour.
 const CHECK_EVERY: Duration = Duration::from_secs(10);
 
-#[derive(Default)]
 pub struct RecorderQueue {
     calls: RefCell<VecDeque<(RecorderCall, BytesMut)>>,
     more: Signal,
+    holder: RefCell<Holder>,
 }
 
 impl RecorderQueue {
-    pub fn push(&self, call: RecorderCall, payload: BytesMut) {
-        if self.calls.borrow().len() < MAX_QUEUED_CALLS {
-            self.calls.borrow_mut().push_back((call, payload));
-            return self.more.raise();
-        }
+    pub fn new(host: &Host) -> Self {
+        let holder = Holder::new(HolderRun(host.random()), host.now()).into();
+        Self { calls: RefCell::default(), more: Signal::default(), holder }
+    }
+
+    pub fn push(&self, now: Instant, call: RecorderCall, payload: BytesMut) {
         match call {
+            // A lease waits for no disk.
+            RecorderCall::Extend(call, responder) => {
+                responder.reply(self.holder.borrow_mut().extend(now, &call))
+            }
+            call if self.calls.borrow().len() < MAX_QUEUED_CALLS => {
+                self.calls.borrow_mut().push_back((call, payload));
+                self.more.raise();
+            }
             RecorderCall::Canvass(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
             RecorderCall::Record(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
             RecorderCall::FetchCopy(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
+            RecorderCall::Delegate(_, responder) => responder.reply(Err(RecorderError::NoDisk)),
         }
     }
 }
@@ -89,6 +101,24 @@ impl Keeper<'_> {
                 Ok(bytes) => responder.reply_with(Ok(()), bytes),
                 Err(error) => responder.reply(Err(error)),
             },
+            RecorderCall::Delegate(call, responder) => responder.reply(self.delegate(call).await),
+            RecorderCall::Extend(..) => unreachable!("it is answered at once"),
+        }
+    }
+
+    async fn delegate(
+        &mut self,
+        Delegate { gate, mandate, orders }: Delegate,
+    ) -> Result<Delegated, RecorderError> {
+        self.canvass(&Canvass { gate, mandate: Some(mandate) }).await?;
+        Ok(self.node.recorder_queue.holder.borrow_mut().obey(self.node.host.now(), orders))
+    }
+
+    /// Takes over the `rules` that have carried out a call.
+    fn adopt(&mut self, rules: Recorder, mandate: Option<&Mandate>) {
+        self.rules = rules;
+        if mandate.and_then(|it| it.pace).is_some_and(|pace| pace.runs_ahead) {
+            self.node.recorder_queue.holder.borrow_mut().recall_all();
         }
     }
 
@@ -106,7 +136,7 @@ impl Keeper<'_> {
         {
             return Err(self.after_failure(error).await);
         }
-        self.rules = rules;
+        self.adopt(rules, call.mandate.as_ref());
         Ok(standing)
     }
 
@@ -120,7 +150,7 @@ impl Keeper<'_> {
         if let Err(error) = copy.write(write, call.copy, payload, rules.kept()).await {
             return Err(self.after_failure(error).await);
         }
-        self.rules = rules;
+        self.adopt(rules, Some(&call.mandate));
         Ok(())
     }
 

@@ -450,6 +450,9 @@ impl Rig {
             unreached_nodes: Default::default(),
             late_nodes: Default::default(),
             hot_extents: Default::default(),
+            takes_short_lease: Default::default(),
+            dead_runs: Default::default(),
+            relies_on: Default::default(),
             portal: Default::default(),
         }
     }

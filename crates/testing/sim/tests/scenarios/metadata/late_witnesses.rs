@@ -608,6 +608,25 @@ fn a_write_waits_while_three_of_seven_recorders_are_silent_or_lost_and_goes_on_w
 }
 
 #[test]
+fn extents_that_were_opened_and_could_not_be_saved_do_not_stay_open() {
+    let cluster = Cluster::new(1, Shape { rebuild_after: 5 * SECOND, ..Shape::roomy(NODES) });
+    let guest = cluster.attach(&replicated(&cluster, 3, 8), 0);
+    guest.write(0..8);
+    cluster.world.run_for(30 * SECOND);
+    let known = cluster.extents();
+    (0..3).for_each(|node| cluster.process(Node(node)).lose_power());
+    assert_eq!(cluster.world.try_block_on(600 * SECOND, guest.begin_write(0..8)), Some(Outcome::NoSpace));
+    cluster.heal();
+    cluster.world.run_for(30 * SECOND);
+    let is_new = |extent: &&ExtentReport| known.iter().all(|old| old.id != extent.id);
+    let largest = known.iter().map(|extent| extent.piece_bytes).max();
+    assert_eq!(
+        cluster.extents().iter().filter(is_new).find(|it| Some(it.piece_bytes) > largest).map(|it| it.id),
+        None
+    );
+}
+
+#[test]
 fn writes_go_on_with_a_node_in_maintenance_and_as_many_dead_as_the_policy_survives() {
     for (nodes, copies) in [(4, 2), (5, 2), (6, 3), (NODES, 3)] {
         let cluster = Cluster::new(1, Shape { rebuild_after: 600 * SECOND, ..Shape::roomy(nodes) });

@@ -6,7 +6,7 @@ use weir_core::Policy;
 use weir_sim::Machine::{Controller, Gateway};
 use weir_sim::{Cluster, Outcome, Shape};
 use weir_wire::admin::{EvictClients, ListClients};
-use weir_wire::control::{Join, LEASE, RunId, Succession};
+use weir_wire::control::{Join, LEASE, RunId, SHORT_LEASE, Succession};
 use weir_wire::writers::Whom;
 
 use crate::{MILLISECOND, SECOND, replicated};
@@ -58,7 +58,7 @@ fn a_gateway_that_cannot_prove_its_predecessor_dead_waits_for_the_lease() {
         cluster.process(Gateway(0)).lose_power();
         cluster.ensure_running(Gateway(0));
     });
-    assert!(stall > LEASE - SECOND, "{stall:?}");
+    assert!(stall > SHORT_LEASE, "{stall:?}");
 }
 
 fn report_first_run_dead(cluster: &Cluster, name: &str) {

@@ -1,0 +1,135 @@
+//! The rules by which recorders hold leases while no controller renews them. The node and the model share them.
+//!
+//! The leader gives each recorder a **roll** of sessions. A gateway whose renewal is overdue asks the recorders to
+//! [`Extend`] its lease, and has one once [a quorum](Roster::gives_lease) has agreed. So silence tells a leader nothing.
+//! Before it ends a session it **recalls** the lease: it has [enough recorders](Roster::recalls_lease) strike the session
+//! off, and waits out what they have given.
+//!
+//! All of this is in memory. A recorder that starts has no roll, and assumes that it has just given a whole lease.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::time::Duration;
+
+use serde::{Deserialize, Serialize};
+use weir_core::compat::Gate;
+use weir_core::{Roster, SessionId};
+use weir_host::Instant;
+
+use super::Mandate;
+use crate::control::{LEASE, LEASE_MARGIN};
+
+/// Asks for a lease, which the gateway counts from when it sent this. The reply says whether the recorder agrees.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Extend {
+    pub gate: Gate<10>,
+    pub session: SessionId,
+    /// The recorders among which the gateway counts its quorum.
+    pub roster: Roster<String>,
+    pub lasts: Duration,
+}
+
+/// Tells a recorder which leases it may extend. It first makes the promise durable, as for a [`Canvass`](super::Canvass).
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Delegate {
+    pub gate: Gate<10>,
+    pub mandate: Mandate,
+    pub orders: Orders,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Orders {
+    /// A roll that was given under any other roster is dropped.
+    pub roster: Roster<String>,
+    /// A new roll, and the run of the recorder that it is for. The leader has confirmed its term since it heard of that
+    /// run. So a deposed one gives no roll to a recorder whose disk has forgotten a promise.
+    pub roll: Option<(HolderRun, Roll)>,
+    pub recall: Recall,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub enum Recall {
+    Sessions(Vec<SessionId>),
+    All,
+}
+
+/// Identifies one run of a recorder's process. It is drawn at random.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct HolderRun(pub u64);
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Roll(pub BTreeSet<SessionId>);
+
+impl Roll {
+    /// If two rolls had the same digest, a gateway would only be refused, or be struck off later than it might.
+    pub fn digest(&self) -> u64 {
+        self.0.iter().fold(0, |sum: u64, id| (sum.rotate_left(23) ^ id.0).wrapping_mul(0x9e37_79b9_7f4a_7c15))
+    }
+}
+
+/// The reply to [`Delegate`].
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Delegated {
+    pub run: HolderRun,
+    /// The digest of the roll that it has now.
+    pub digest: Option<u64>,
+    /// By then every lease is over that it has given to a session which is not on that roll, or under another roster.
+    pub recalled_within: Duration,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub struct Holder {
+    run: HolderRun,
+    roll: Option<(Roster<String>, Roll)>,
+    /// When the leases end that it has given to sessions on the roll.
+    given: BTreeMap<SessionId, Instant>,
+    /// When all others have ended.
+    recalled_at: Instant,
+}
+
+impl Holder {
+    pub fn new(run: HolderRun, now: Instant) -> Self {
+        Self { run, roll: None, given: BTreeMap::new(), recalled_at: now + LEASE + LEASE_MARGIN }
+    }
+
+    pub fn extend(&mut self, now: Instant, Extend { session, roster, lasts, .. }: &Extend) -> bool {
+        let is_listed =
+            self.roll.as_ref().is_some_and(|(own, roll)| own == roster && roll.0.contains(session));
+        let agrees = is_listed && *lasts <= LEASE;
+        if agrees {
+            let end = self.given.entry(*session).or_default();
+            *end = (now + *lasts + LEASE_MARGIN).max(*end);
+        }
+        agrees
+    }
+
+    /// The recorder must have taken the mandate that came with these.
+    pub fn obey(&mut self, now: Instant, Orders { roster, roll, recall }: Orders) -> Delegated {
+        if self.roll.as_ref().is_some_and(|(own, _)| *own != roster) {
+            self.recall_all();
+        }
+        if let Some((_, roll)) = roll.filter(|&(run, _)| run == self.run) {
+            self.roll = Some((roster, roll));
+        }
+        match (recall, &mut self.roll) {
+            (Recall::Sessions(sessions), Some((_, roll))) => {
+                sessions.iter().for_each(|it| _ = roll.0.remove(it))
+            }
+            _ => self.roll = None,
+        }
+        self.note_recalled();
+        let digest = self.roll.as_ref().map(|(_, roll)| roll.digest());
+        Delegated { run: self.run, digest, recalled_within: self.recalled_at - now }
+    }
+
+    /// Call this too when a leader says that it runs ahead. A later one may lack what it grants, and could not recall that.
+    pub fn recall_all(&mut self) {
+        self.roll = None;
+        self.note_recalled();
+    }
+
+    fn note_recalled(&mut self) {
+        let is_listed = |id: &SessionId| self.roll.as_ref().is_some_and(|(_, roll)| roll.0.contains(id));
+        let ends = self.given.extract_if(.., |id, _| !is_listed(id)).map(|(_, end)| end);
+        self.recalled_at = ends.fold(self.recalled_at, Instant::max);
+    }
+}

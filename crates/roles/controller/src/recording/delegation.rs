@@ -1,0 +1,137 @@
+//! What a leader has told its recorders about the leases that they [may extend](weir_wire::recorder::Holder), and what they
+//! have answered.
+
+use std::collections::BTreeMap;
+
+use weir_core::SessionId;
+use weir_host::Instant;
+use weir_wire::recorder::{Delegated, HolderRun, Orders, Recall, Roll};
+
+use super::{Errand, Recording};
+
+#[derive(Clone, Copy)]
+struct Answer {
+    serial: u64,
+    run: HolderRun,
+    digest: Option<u64>,
+    recalled_at: Instant,
+}
+
+#[derive(Default)]
+pub(super) struct Delegation {
+    /// Answers to earlier errands than this are from before the store was last validated.
+    first_serial: u64,
+    /// Every errand from this one on names the present roster.
+    roster_serial: u64,
+    /// Nothing is ordered until the sessions have been looked at.
+    recall: Option<Recall>,
+    /// The roll that the recorders are to have, with its digest. Without one they keep what they have.
+    roll: Option<(Roll, u64)>,
+    /// This rises whenever the orders change.
+    edition: u64,
+    answers: BTreeMap<String, Answer>,
+    /// The sessions whose leases a quorum is ready to extend, as far as is known.
+    covered: Roll,
+}
+
+/// A roll that a recorder lacks. It is compared, to see that nothing has changed while the term was being confirmed.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub struct DueRoll {
+    run: HolderRun,
+    edition: u64,
+}
+
+impl Recording {
+    pub(super) fn forget_delegation(&mut self) {
+        let (first_serial, edition) = (self.next_serial(), self.delegation.edition + 1);
+        self.delegation =
+            Delegation { first_serial, roster_serial: first_serial, edition, ..Delegation::default() };
+    }
+
+    pub(super) fn note_new_roster(&mut self) {
+        self.delegation.roster_serial = self.next_serial();
+        self.delegation.edition += 1;
+    }
+
+    pub fn next_serial(&self) -> u64 {
+        self.serial + 1
+    }
+
+    /// Whether a roll that was given now could name no session whose volumes a later leader would not know of.
+    pub fn may_give_rolls(&self) -> bool {
+        self.roster.is_some() && self.is_shipping() && self.lead.is_none()
+    }
+
+    pub fn delegate(&mut self, now: Instant, recall: Recall, roll: Option<Roll>) {
+        let (Some(roster), it) = (&self.roster, &mut self.delegation) else { return };
+        match &recall {
+            Recall::Sessions(sessions) => sessions.iter().for_each(|id| _ = it.covered.0.remove(id)),
+            Recall::All => it.covered = Roll::default(),
+        }
+        if it.recall.as_ref() != Some(&recall) || it.roll.as_ref().map(|(old, _)| old) != roll.as_ref() {
+            let digest = roll.as_ref().map(Roll::digest);
+            (it.recall, it.roll, it.edition) = (Some(recall), roll.zip(digest), it.edition + 1);
+        }
+        let digest_on = |name: &String| {
+            let answer = it.answers.get(name).filter(|answer| answer.serial >= it.roster_serial)?;
+            answer.digest.filter(|_| self.reports.is_in_touch(now, name))
+        };
+        match &it.roll {
+            Some((roll, digest)) if roster.gives_lease(|name| digest_on(name) == Some(*digest)) => {
+                if it.covered != *roll {
+                    it.covered = roll.clone();
+                }
+            }
+            _ if roster.gives_lease(|name| digest_on(name).is_some()) => {}
+            _ => it.covered = Roll::default(),
+        }
+    }
+
+    /// Returns a number that changes with the recorder's orders, if there are any.
+    pub fn edition_of_orders(&self, name: &str) -> Option<u64> {
+        let is_member =
+            self.roster.iter().flat_map(|it| it.panels()).any(|it| it.members().any(|it| it == name));
+        (is_member && self.is_validated() && self.delegation.recall.is_some())
+            .then_some(self.delegation.edition)
+    }
+
+    pub fn roll_due_at(&self, name: &str) -> Option<DueRoll> {
+        let ((_, digest), answer) = self.delegation.roll.as_ref().zip(self.delegation.answers.get(name))?;
+        let lacks_it = answer.digest != Some(*digest) || answer.serial < self.delegation.roster_serial;
+        let edition = self.edition_of_orders(name).filter(|_| lacks_it && self.may_give_rolls())?;
+        Some(DueRoll { run: answer.run, edition })
+    }
+
+    /// The roll goes with them only if the term has been confirmed, and its changes saved, since it was `due`.
+    pub fn orders_for(&self, name: &str, due: Option<DueRoll>) -> Option<Orders> {
+        self.edition_of_orders(name)?;
+        let due = due.filter(|&due| self.roll_due_at(name) == Some(due));
+        let roll = due.zip(self.delegation.roll.as_ref()).map(|(due, (roll, _))| (due.run, roll.clone()));
+        Some(Orders { roster: self.roster.clone()?, roll, recall: self.delegation.recall.clone()? })
+    }
+
+    pub fn note_delegated(&mut self, now: Instant, name: &str, errand: Errand, answer: Delegated) {
+        let Delegated { run, digest, recalled_within } = answer;
+        if errand.serial >= self.delegation.first_serial {
+            let answer = Answer { serial: errand.serial, run, digest, recalled_at: now + recalled_within };
+            self.delegation.answers.insert(name.into(), answer);
+        }
+    }
+
+    /// Whether the recorders can have given no lease that still runs to a session that all orders have recalled, from the
+    /// errand with this serial on.
+    pub fn has_recalled_since(&self, now: Instant, serial: u64) -> bool {
+        let is_over = |answer: &Answer| answer.serial >= serial && now >= answer.recalled_at;
+        let has_recalled = |name: &String| self.delegation.answers.get(name).is_some_and(is_over);
+        self.is_validated() && self.roster.iter().all(|roster| roster.recalls_lease(has_recalled))
+    }
+
+    /// Whether no gateway can have a lease from the recorders under an earlier roster.
+    pub(super) fn has_recalled_earlier_rosters(&self, now: Instant) -> bool {
+        self.has_recalled_since(now, self.delegation.roster_serial)
+    }
+
+    pub fn would_extend(&self, session: SessionId) -> bool {
+        self.delegation.covered.0.contains(&session)
+    }
+}

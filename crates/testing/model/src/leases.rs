@@ -1,0 +1,304 @@
+//! Every interleaving of a gateway that has its lease extended, and of two leaders that recall it and change the recorders.
+//!
+//! The quorums are the production [`Roster`], and each recorder follows the production [`Holder`].
+//!
+//! - A commit is saved at once, since [`recorders`](crate::recorders) covers the rest. So a leader that runs ahead is left out.
+//! - The first leader goes on calling after it has been deposed, but can neither commit nor confirm its term.
+//! - The gateway asks each recorder at a moment of its own, and may never hear of a new roster.
+//! - A tick of the clock is as long as a lease with its margin, so all that a state says of time is what ends with the next.
+
+use stateright::{Model, Property};
+use weir_core::compat::{ClusterVersion, Gate};
+use weir_core::{Panel, Roster, SessionId};
+use weir_host::Instant;
+use weir_wire::control::{LEASE, LEASE_MARGIN};
+use weir_wire::recorder::{Extend, Holder, HolderRun, Orders, Recall, Roll};
+
+pub const ENDS_FOR_GOOD: &str = "a gateway whose session has ended has no lease";
+const LEASES: &str = "the last recorders give a lease";
+const ENDS: &str = "a session ends under the last recorders";
+const SESSION: SessionId = SessionId(1);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Flaw {
+    ConcludesFromSilence,
+    DoesNotWaitOut,
+    /// The leader counts a recall from before the session last renewed.
+    CountsAnEarlierRecall,
+    RecallsAtOneRecorderTooFew,
+    ARestartForgetsLeases,
+    RecordersTakeLowerBallots,
+    /// A leader gives a roll without having confirmed its term since the recorder started.
+    GivesARollUnconfirmed,
+    DropsTheOldPanelEarly,
+    RecordersIgnoreTheRoster,
+}
+
+#[derive(Clone, Debug)]
+pub struct Leasing {
+    /// The roster has the first panel, then both, and then the second.
+    stages: Vec<Roster<String>>,
+    pub has_two_leaders: bool,
+    /// Whether a recorder may restart once, on a disk that has forgotten its promise.
+    pub has_restart: bool,
+    pub flaw: Option<Flaw>,
+}
+
+const MAX_RECORDERS: usize = 4;
+const NOW: Instant = Instant(1 << 40);
+
+/// All that can be told of a [`Holder`], and the recorder's promise.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Node {
+    run: u8,
+    promise: u8,
+    /// The stage of the roster under which it has the session on its roll.
+    listed_in: Option<u8>,
+    has_given: bool,
+    has_recalled_lease: bool,
+}
+
+/// What a recorder has said of the leases that it has recalled.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+enum Word {
+    #[default]
+    Nothing,
+    OverAfterATick,
+    Over,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+struct Leader {
+    stage: u8,
+    is_recalling: bool,
+    /// For each recorder, the run that it knew of when it last confirmed its term.
+    runs: [u8; MAX_RECORDERS],
+    since_recall: [Word; MAX_RECORDERS],
+    since_change: [Word; MAX_RECORDERS],
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct State {
+    nodes: [Node; MAX_RECORDERS],
+    leader: Leader,
+    deposed: Option<Leader>,
+    has_ended: bool,
+    known_stage: u8,
+    /// Who has agreed in the gateway's present round.
+    agreed: [bool; MAX_RECORDERS],
+    is_leased: bool,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Step {
+    Ask { recorder: usize },
+    LearnRoster,
+    Order { recorder: usize },
+    OrderWhenDeposed { recorder: usize },
+    Confirm,
+    BeginRecall,
+    Revive,
+    End,
+    ChangeRoster,
+    TakeOver,
+    Restart { recorder: usize },
+    Tick,
+}
+
+fn number(name: &str) -> usize {
+    name.parse().expect("a recorder is named by its number")
+}
+
+impl Leasing {
+    pub fn new(first: &[usize], second: Option<&[usize]>) -> Self {
+        let panel = |members: &[usize]| Panel::new(members.iter().map(usize::to_string).collect(), 1);
+        let mut stages = vec![Roster { present: panel(first), next: None }];
+        if let Some(second) = second {
+            stages.push(Roster { present: panel(first), next: Some(panel(second)) });
+            stages.push(Roster { present: panel(second), next: None });
+        }
+        Self { stages, has_two_leaders: true, has_restart: true, flaw: None }
+    }
+
+    fn has(&self, flaw: Flaw) -> bool {
+        self.flaw == Some(flaw)
+    }
+
+    fn members(&self, stage: u8) -> impl Iterator<Item = usize> {
+        self.stages[usize::from(stage)].members().into_iter().map(|name| number(name))
+    }
+
+    /// Returns the roster that calls name.
+    fn named_roster(&self, stage: u8) -> Roster<String> {
+        self.stages[if self.has(Flaw::RecordersIgnoreTheRoster) { 0 } else { stage.into() }].clone()
+    }
+
+    fn extension(&self, stage: u8) -> Extend {
+        let gate = Gate::open(ClusterVersion::OF_THIS_RELEASE).expect("this release has recorders");
+        Extend { gate, session: SESSION, roster: self.named_roster(stage), lasts: LEASE }
+    }
+
+    /// They give a roll to that run, or else recall the session.
+    fn orders(&self, stage: u8, run: Option<u8>) -> Orders {
+        let roll = run.map(|run| (HolderRun(run.into()), Roll([SESSION].into())));
+        let recall = Recall::Sessions(Vec::from_iter(roll.is_none().then_some(SESSION)));
+        Orders { roster: self.named_roster(stage), roll, recall }
+    }
+
+    /// Builds the production holder that the node stands for, has it take a call, and reads it back.
+    fn with_holder<T>(&self, node: &mut Node, call: impl FnOnce(&mut Holder) -> T) -> T {
+        let started = if node.has_recalled_lease { NOW } else { Instant(0) };
+        let mut holder = Holder::new(HolderRun(node.run.into()), started);
+        if let Some(stage) = node.listed_in {
+            holder.obey(NOW, self.orders(stage, Some(node.run)));
+            assert!(!node.has_given || holder.extend(NOW, &self.extension(stage)));
+        }
+        let outcome = call(&mut holder);
+        let mut stages = 0..self.stages.len() as u8;
+        node.listed_in = stages.find(|&stage| holder.clone().extend(NOW, &self.extension(stage)));
+        let mut leaves_a_lease =
+            |run| !holder.obey(NOW, self.orders(node.listed_in.unwrap_or(0), run)).recalled_within.is_zero();
+        node.has_recalled_lease = leaves_a_lease(Some(node.run));
+        node.has_given = leaves_a_lease(None) && !node.has_recalled_lease;
+        outcome
+    }
+
+    fn order(&self, node: &mut Node, recorder: usize, leader: &Leader, term: u8) -> Option<Word> {
+        (node.promise <= term || self.has(Flaw::RecordersTakeLowerBallots)).then_some(())?;
+        node.promise = node.promise.max(term);
+        let run = if self.has(Flaw::GivesARollUnconfirmed) { node.run } else { leader.runs[recorder] };
+        let orders = self.orders(leader.stage, (!leader.is_recalling).then_some(run));
+        let within = self.with_holder(node, |holder| holder.obey(NOW, orders)).recalled_within;
+        assert!(within <= LEASE + LEASE_MARGIN, "a tick outlasts every lease");
+        Some(if within.is_zero() || self.has(Flaw::DoesNotWaitOut) {
+            Word::Over
+        } else {
+            Word::OverAfterATick
+        })
+    }
+
+    fn is_over(&self, stage: u8, words: [Word; MAX_RECORDERS]) -> bool {
+        let is_excused = |recorder| self.has(Flaw::RecallsAtOneRecorderTooFew) && recorder == 0;
+        self.stages[usize::from(stage)]
+            .recalls_lease(|name| words[number(name)] == Word::Over || is_excused(number(name)))
+    }
+}
+
+impl Model for Leasing {
+    type State = State;
+    type Action = Step;
+
+    fn init_states(&self) -> Vec<State> {
+        let mut state = State::default();
+        self.members(0).for_each(|recorder| state.nodes[recorder].listed_in = Some(0));
+        vec![state]
+    }
+
+    fn actions(&self, state: &State, steps: &mut Vec<Step>) {
+        let leader = &state.leader;
+        steps.extend(self.members(state.known_stage).map(|recorder| Step::Ask { recorder }));
+        steps.extend(self.members(leader.stage).map(|recorder| Step::Order { recorder }));
+        let former = state.deposed.iter().flat_map(|deposed| self.members(deposed.stage));
+        steps.extend(former.map(|recorder| Step::OrderWhenDeposed { recorder }));
+        if self.has_restart && state.nodes.iter().all(|node| node.run == 0) {
+            steps.extend(self.members(0).map(|recorder| Step::Restart { recorder }));
+        }
+        let may_end = self.is_over(leader.stage, leader.since_recall) || self.has(Flaw::ConcludesFromSilence);
+        let may_change = match leader.stage {
+            0 => self.stages.len() > 1,
+            1 => self.is_over(1, leader.since_change) || self.has(Flaw::DropsTheOldPanelEarly),
+            _ => false,
+        };
+        let possible = [
+            (Step::LearnRoster, state.known_stage != leader.stage && !state.has_ended),
+            (Step::Confirm, true),
+            (Step::BeginRecall, !leader.is_recalling),
+            (Step::Revive, leader.is_recalling && !state.has_ended),
+            (Step::End, leader.is_recalling && !state.has_ended && may_end),
+            (Step::ChangeRoster, may_change),
+            (Step::TakeOver, self.has_two_leaders && state.deposed.is_none()),
+            (Step::Tick, true),
+        ];
+        steps.extend(possible.into_iter().filter(|&(_, is_possible)| is_possible).map(|(step, _)| step));
+    }
+
+    fn next_state(&self, before: &State, step: Step) -> Option<State> {
+        let mut state = *before;
+        let (leader, runs) = (&mut state.leader, before.nodes.map(|node| node.run));
+        match step {
+            Step::Ask { recorder } => {
+                let call = self.extension(state.known_stage);
+                self.with_holder(&mut state.nodes[recorder], |holder| holder.extend(NOW, &call))
+                    .then_some(())?;
+                state.agreed[recorder] = true;
+                state.is_leased |=
+                    self.stages[usize::from(state.known_stage)].gives_lease(|it| state.agreed[number(it)]);
+            }
+            Step::LearnRoster => (state.known_stage, state.agreed) = (leader.stage, Default::default()),
+            Step::Order { recorder } => {
+                let word = self.order(
+                    &mut state.nodes[recorder],
+                    recorder,
+                    leader,
+                    before.deposed.is_some().into(),
+                )?;
+                if leader.is_recalling && !state.has_ended {
+                    leader.since_recall[recorder] = word;
+                }
+                if leader.stage == 1 {
+                    leader.since_change[recorder] = word;
+                }
+            }
+            Step::OrderWhenDeposed { recorder } => {
+                _ = self.order(&mut state.nodes[recorder], recorder, &before.deposed?, 0)?
+            }
+            Step::Confirm => leader.runs = runs,
+            Step::BeginRecall => leader.is_recalling = true,
+            Step::Revive => {
+                leader.is_recalling = false;
+                if !self.has(Flaw::CountsAnEarlierRecall) {
+                    leader.since_recall = Default::default();
+                }
+            }
+            Step::End => (state.has_ended, leader.since_recall) = (true, Default::default()),
+            Step::ChangeRoster => {
+                (leader.stage, leader.since_change) = (leader.stage + 1, Default::default())
+            }
+            Step::TakeOver => {
+                let unheard =
+                    Leader { since_recall: Default::default(), since_change: Default::default(), ..*leader };
+                (state.deposed, *leader) =
+                    (Some(unheard), Leader { is_recalling: before.has_ended, runs, ..unheard });
+            }
+            Step::Restart { recorder } => {
+                let has_recalled_lease = !self.has(Flaw::ARestartForgetsLeases);
+                state.nodes[recorder] = Node { run: 1, has_recalled_lease, ..Node::default() };
+            }
+            Step::Tick => {
+                let words = leader.since_recall.iter_mut().chain(&mut leader.since_change);
+                words.filter(|word| **word == Word::OverAfterATick).for_each(|word| *word = Word::Over);
+                state
+                    .nodes
+                    .iter_mut()
+                    .for_each(|node| (node.has_given, node.has_recalled_lease) = (false, false));
+                (state.agreed, state.is_leased) = Default::default();
+            }
+        }
+        if state.is_leased {
+            state.agreed = Default::default();
+        }
+        Some(state)
+    }
+
+    fn properties(&self) -> Vec<Property<Self>> {
+        vec![
+            Property::always(ENDS_FOR_GOOD, |_, state: &State| !(state.has_ended && state.is_leased)),
+            Property::sometimes(LEASES, |model: &Self, state: &State| {
+                state.is_leased && usize::from(state.known_stage) + 1 == model.stages.len()
+            }),
+            Property::sometimes(ENDS, |model: &Self, state: &State| {
+                state.has_ended && usize::from(state.leader.stage) + 1 == model.stages.len()
+            }),
+        ]
+    }
+}

@@ -1,0 +1,57 @@
+//! Run with `--nocapture` to see the size of each search, and the steps that expose each flaw.
+
+use stateright::{Checker, HasDiscoveries, Model};
+use weir_model::leases::{ENDS_FOR_GOOD, Flaw, Leasing};
+
+fn three() -> Leasing {
+    Leasing::new(&[0, 1, 2], None)
+}
+
+/// The first panel's quorum shares no recorder with some who recall a lease in the second.
+fn changing() -> Leasing {
+    Leasing::new(&[0, 1], Some(&[1, 2]))
+}
+
+fn assert_holds(model: Leasing) {
+    let checker = model.checker().threads(4).spawn_bfs().join();
+    println!("{} states", checker.unique_state_count());
+    checker.assert_properties();
+}
+
+#[test]
+fn a_session_that_has_ended_has_no_lease_through_a_failover_and_an_old_disk() {
+    assert_holds(three());
+}
+
+#[test]
+fn a_session_that_has_ended_has_no_lease_among_four_recorders() {
+    let mut model = Leasing::new(&[0, 1, 2, 3], None);
+    model.has_restart = false;
+    assert_holds(model);
+}
+
+#[test]
+fn a_session_that_has_ended_has_no_lease_through_a_failover_an_old_disk_and_a_change_of_recorders() {
+    assert_holds(changing());
+}
+
+#[test]
+fn every_planted_flaw_leaves_an_ended_session_its_lease() {
+    use Flaw::*;
+    let in_one_panel = [
+        ConcludesFromSilence,
+        DoesNotWaitOut,
+        CountsAnEarlierRecall,
+        RecallsAtOneRecorderTooFew,
+        ARestartForgetsLeases,
+        RecordersTakeLowerBallots,
+        GivesARollUnconfirmed,
+    ];
+    let in_a_change = [DropsTheOldPanelEarly, RecordersIgnoreTheRoster].map(|flaw| (flaw, changing()));
+    for (flaw, mut model) in in_one_panel.map(|flaw| (flaw, three())).into_iter().chain(in_a_change) {
+        model.flaw = Some(flaw);
+        let checker = model.checker().finish_when(HasDiscoveries::AnyFailures);
+        let path = checker.spawn_bfs().join().discovery(ENDS_FOR_GOOD);
+        println!("{flaw:?}: {:?}", path.unwrap_or_else(|| panic!("{flaw:?} does no harm")).into_actions());
+    }
+}

@@ -1,0 +1,83 @@
+# Leases on nodes
+
+## The problem
+
+Six seconds after the controllers or etcd's majority went, every guest froze, reads too, though every node and gateway was well. And since a lease had to outlast a failover, a dead gateway cost its clients 6.5 s.
+
+## The options
+
+Only the last was built.
+
+| Option | Verdict |
+|---|---|
+| A longer lease | It lengthens every takeover, and still ends |
+| Gateways always renew at the recorders | It would delete the leader's own leases, but not before version 9 is gone. Reads would need a quorum of recorders, where three of seven and a leader now do. And each recorder would get 2.5 calls a second from every gateway of its cell |
+| Recorders extend only a lease that has not lapsed | It needs no list of sessions, since an ended session has lapsed. But one pause of 2 s would stop a gateway for the rest of the outage |
+| Recorders extend only while no leader calls them | A leader whose store is slow calls them, and renews nothing |
+| **The leader renews, and recorders extend what is overdue** | Either source is enough, so it is at least as available as before. A healthy cell pays one call a second to each recorder, whatever its size |
+
+The price is two mechanisms. The leader's lease is as it was, and has run out only once the recorders' has been recalled too. That is one condition in one function, so claims, detaches, evictions, deletions and changes of tenant did not change.
+
+## Smaller choices
+
+- **The quorums are the old ones.** As many as save a change give a lease, and as many as let a leader run ahead recall it. Those were already made to overlap, and a grant needs the latter anyway.
+- **Everything is in memory.** A recorder that starts has no roll, and says that it may have given a whole lease. Saving the roll would not help, since a node that starts without a controller serves nothing.
+- **A recorder that hears that its leader runs ahead drops its roll.** A later leader may lack the sessions' grants, and could not know what to recall.
+- **A new leader keeps the old roll until every session has called or been recalled.** A roll of only those that had called would strike off the others at each failover.
+- **A recall waits for the store to take the record of the silence.** Without that, a leader that had lost etcd would find every gateway silent, and end the reads that this is for.
+- **A short lease does not make the leader impatient.** Adoption after 2.4 s would have cost an overloaded gateway all its clients. Only a claim through another gateway, or a fence, takes the lease at its real length.
+- **A gateway asks for 6 s once an answer has been late,** for 30 s. The two sources are timed apart, or an outage would make every lease long, and a gateway that stays cut off would be replaced only after 10.4 s.
+- **A restart ends the old session at once if its connection has closed.** The 0.55 s of silence were for a cloned machine, whose original keeps its connection.
+
+## The model
+
+It has one session, two leaders, a change of recorders, and a recorder that restarts on a disk which has forgotten its promise. It runs the product's `Holder` and quorums. The largest search has 667,361 states, and all nine planted flaws are caught.
+It leaves out running ahead, lost stores and recorders that are given up. Scenarios and a test of the quorums' overlap cover those. The change is between panels of two, since the search was not tried with three once it had been made small.
+
+The first version kept real times in its state, and did not finish: it had 1.7 million states after 50 s. A tick as long as a lease lets a state say only what ends with the next tick.
+
+The rules held at the first run. Three of them had come from working through the traps beforehand, and the model shows that each is needed.
+
+| Without this rule | What happens |
+|---|---|
+| A gateway names its roster, and the old panel stays until its leases are recalled | A gateway that is cut off goes on with the retired recorders for ever |
+| A roll names the recorder's run, and the leader confirms its term after hearing of that | A deposed leader gives its old roll to a recorder whose disk has gone back |
+| A renewal makes earlier answers to a recall void | The session is back on a roll, and its next silence ends it at once |
+
+## What the new faults found
+
+The nemesis now takes the control plane away for up to 80 s, while gateways freeze, die and are cut off. It also cuts a gateway off together with up to half of the nodes. Neither has shown a fault in the leases. They found two older bugs.
+
+- **Extents leaked.** One was opened, could not be saved, and a repeat of the call was then told that there was no room. The gateway forgot the number, and the extent stayed open until the next takeover.
+  The leader cannot delete it, since a late repeat may be of an extent that is in use. It now tells the owner to seal it at zero.
+- **`node rejoin` removed a sound spindle.** Its order to add the disk came before the node had heard that it was accepted, and silence was taken for a refusal. This is the "no spindle" of [the simulator's journal](simulator.md). It showed in 2 of 300 seeds, which pass now. It has no named test.
+
+Working out the roll's rules also found [a stale read](bug-lost-grant.md).
+
+## Results
+
+These ran on real processes with etcd and eight nodes, in the test profile on an overloaded machine.
+
+| Fault | Result | Runs |
+|---|---|---|
+| All controllers, or two of three etcd members, are killed for 60 s, and a largest node halfway through | A volume that is only read waited 0.1 s at most. Busy writers stopped after 5 to 11 s, and one that wrote twice a second when the node died. Every block was right afterwards | 1 each |
+| A gateway is killed and started again | Stalls of 0.24 to 0.31 s | 3 |
+| A gateway freezes, and clients give each of two paths 1 s | 3.2 s, since they are back on the dead path when the lease ends | 3 |
+
+One random seed of the last 360 failed, and is open: 8400171. The leader was cut off from its store, which was then erased. It went on calling the recorders until it resigned, so the recovery began after 18 s, and the check allows 15.
+
+## Writes: the design for reserved room
+
+None of this is built. Writes wait when an extent is full, because only the leader opens the next.
+
+1. The leader gives each session **credit**: a few groups of nodes, each with reserved bytes, a range of piece identifiers and a key. Some group avoids each set of failures that the policy survives. It is saved before it is given, and counts as used room.
+2. When `Open` is overdue, the gateway cuts an extent from its credit, and sends a numbered **note** of it to the recorders. It appends only once those that give a lease have synced that. Seals, and checkpoints that delete nothing, are notes too.
+3. A recorder takes a note only from a session on its roll, under the same roster. So the recall that exists closes the notes as well, and its answer returns them.
+4. The leader applies and saves a session's notes before it ends the session, regrants a volume or frees the credit. A live gateway hands them in before any other call.
+
+What fits as it is: the roll, the roster in each call, the recall, the drop of the old panel only after a recall, and the choice of source by lateness. What does not:
+
+- **A recall of notes needs more answers than one of a lease.** Three of seven overlap a quorum by one, and that one's disk may have gone back. It needs as many as validate a store. So a leader that runs ahead could no longer take over a volume whose owner may have notes.
+- **Notes are durable,** so they need room beside the copy, and a signature that a node cannot forge.
+- **Extent numbers are the gateway's,** so an `Open` that commits late and a note must not share one. The late one is sealed empty, as a withheld extent is now.
+- **Credit hides free room,** and must be recalled before a write is refused.
