@@ -76,3 +76,28 @@ pieces' identifiers needs no field, but gives the time of opening, and would enc
 A failover loses the time since that was saved, which is a sixteenth of the wait at most, or a second, and can only make the wait longer.
 
 The queue was ordered by the time of the seal. A machine that has just booted cannot express a time before that, and would have taken every extent for cold. It now has the time at which each goes cold.
+
+## What it costs
+
+A local cell had 3,000 volumes of 100 tenants, six nodes on files in memory and two gateways. It ran on eight cores of a busy machine, at 10,000 op/s with 90% reads.
+Eight runs of 8 s had a scrape and a `weir status` every 2 s, and eight runs between them had neither.
+
+| | Median | Worst |
+|---|---|---|
+| A scrape of 50,000 lines and 3.7 MB, 40 times | 23 ms | 49 ms |
+| `weir status`, 40 times | 13 ms | 42 ms |
+| Read p99 with them | 6.3 ms | 27.6 ms |
+| Read p99 without | 6.2 ms | 18.4 ms |
+
+Two earlier series of three pairs were swamped by the machine's other work: p99 ran from 7 to 180 ms with scrapes, and from 6 to 197 ms without. Their slowest scrape took 81 ms.
+In all three series the volumes' reads, the tenants' and the cell's own counter had exactly the same sum.
+
+A capped volume misses the batched path, and default caps make every volume one. With 32 volumes and a cap that was never reached, the gateway spent 17.1, 17.2 and 14.3 µs on a
+request, against 18.5, 13.2 and 14.5 µs without. That is within the noise, so the path was left as it is. A quiet machine may show a difference.
+
+## What went wrong
+
+Reading etcd's quota shakes hands with each member, and the endpoint remembers every certificate of etcd that it meets. The task that looks for renewals slept for ten minutes
+after a good one, so a due certificate that only the new connection had met stayed in status. That task now looks again as soon as the member is due, whoever has found that.
+
+The first version of the missing gateway's warning said that guests wait, although an attachment may have a second gateway. That case is now a ticket of its own.
