@@ -1,7 +1,7 @@
 # The bugs that are still open
 
-An independent review found these at 6ad5a2e, and they are not fixed, or only in part. The README says [what a user would see](../README.md#known-issues).
-Each test asserts the right behaviour, and is marked `should_panic` under a comment with its label. A fix takes off the mark, the README's row and the row here.
+An independent review found these at 6ad5a2e, and they are not fixed, or only in part. The manual says [what a user would see](../docs/reference/known-issues.md).
+Each test asserts the right behaviour, and is marked `should_panic` under a comment with its label. A fix takes off the mark, the known issue and the row here.
 
 | | Cause | Tests |
 |---|---|---|

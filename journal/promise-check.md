@@ -66,7 +66,7 @@ All 75 trials ran once, unchanged, in 13 minutes on a busy machine, and all fini
 
 ## What is broken at d428455d
 
-| Promise | Trial | Evidence | Cause, and [known issue](../README.md#known-issues) |
+| Promise | Trial | Evidence | Cause, and [known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
 | P20 | `full-snapshots` and `tight`, each `-2` and `-3`, and `outage-2` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full, or the disks of four of eight nodes took no writes | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
 | P20 | `small-3`, `outage-2` and `-3` | So did those of whole blocks, while two nodes were left for 3 copies, or no disk took writes | A trim's record [needs all its copies](bug-repair-takes-all-room.md) (P20) |
@@ -157,7 +157,7 @@ All 75 trials ran once, unchanged, in 16 minutes on a busy machine, and all fini
 
 ## What is broken at e3111270
 
-| Promise | Trial | Evidence | Cause, and [known issue](../README.md#known-issues) |
+| Promise | Trial | Evidence | Cause, and [known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
 | P20 | `full-snapshots`, `tight` and `outage`, each `-2` and `-3` | Trims and zeroings of parts of blocks got ENOSPC while the cell was full or lacked its headroom | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
 | P20 | `tight-2` | So did ten of whole blocks, within 2 s, when a full cell had lost a spindle and a node was down. Their volumes all shared blocks with snapshots | The loss [left the headroom and nothing else](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
@@ -259,7 +259,7 @@ All 75 trials ran once, unchanged, in 16 minutes on a busy machine, and all fini
 
 ## What is broken at 6663baf
 
-| Promise | Trial | Evidence | Cause, and [known issue](../README.md#known-issues) |
+| Promise | Trial | Evidence | Cause, and [known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
 | P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings got ENOSPC. Each of them covered a part of a block, and none of whole blocks was refused | A part of a block that a snapshot holds [takes a new block](bug-trims-of-shared-blocks.md#what-is-left) (P20) |
 | P20 | `outage-2` | So did those of parts of blocks while the disks of four of eight nodes took no writes. The cell was far from full, but refused new data for lack of headroom | The same |
@@ -372,7 +372,7 @@ All 75 trials ran once, unchanged, in 15 minutes on a busy machine. 56 broke not
 
 **`slip-3` stopped after 32 s, in its second round, at a bug of the audit:** `Load.take` can choose three volumes, and that trial gives it two. It had broken nothing by then, and was not run again. `Load.take` has since been made to choose no more than there are.
 
-| Promise | Trial | Evidence | [Known issue](../README.md#known-issues) |
+| Promise | Trial | Evidence | [Known issue](../docs/reference/known-issues.md) |
 |---|---|---|---|
 | P3, P8 | `sharing-3` | Once, a write that one VM had given up on replaced a later one through another attachment | W1 |
 | P20 | `full-snapshots-2` and `-3`, `tight-2` and `-3` | On a full cell, trims and zeroings of volumes with snapshots, and of clones, got ENOSPC | P20, added after this check. The runbook and the changelog give it as [a cost of the fix for H3](bug-trims-of-shared-blocks.md) |
