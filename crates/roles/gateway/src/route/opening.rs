@@ -56,7 +56,7 @@ impl Route {
         standing: Option<Standing>,
         caller: &dyn Caller,
     ) -> Result<Opened, IoError> {
-        // The other connections of a shared volume's attachment are at this gateway too.
+        // An attachment of a shared volume has all its connections here, or else refuses late writes, which the owner then stops.
         if !self.info.shared || id.attachment.is_some() {
             self.routes()?;
             self.permits.note_opening();
