@@ -92,6 +92,7 @@ impl Ownership {
     pub fn open(&self, number: ExtentNumber) -> Open {
         let Self { volume, epoch, .. } = *self;
         Open {
+            checkpoint_slots: Default::default(),
             apart_from: Default::default(),
             volume,
             epoch,

@@ -1,0 +1,101 @@
+# NVMe/TCP, and a write that is retried on another path
+
+Stock OpenStack cannot attach NBD, Proxmox cannot grow a running NBD disk, and a guest with one path stops when its gateway freezes.
+NVMe/TCP mends all three. It also brings a host that retries a write on another path at once. An earlier study held a write up on one path,
+and Linux's own target let it replace acknowledged data in 3 runs of 3. [The guide](../docs/guide/nvme.md) says what was built.
+
+## Keeping the late write out
+
+One controller, with all its queues, is one session. The rule for NBD closes a connection at a write if another has written since it was opened,
+and a standby path was always opened long ago.
+
+| Option | Late write | What a change of path costs | |
+|---|---|---|---|
+| No rule, as in Linux's target | Lands | 59 to 66 ms | Measured in the study |
+| Close the controller, as for NBD | Kept out | 10.1 s, which is Linux's delay before it connects again | Measured in the study, on a model |
+| Reopen in place, and trust a keep-alive | Lands, since the keep-alive may have been held up too | | Argued |
+| Reopen in place, and then probe | Kept out | 61 to 76 ms on the model. Here the longest request took 120 to 325 ms, and 200 to 270 ms with no fault | Built |
+
+[The design](../docs/design/abandoned-writes.md#nvme-hosts) has the argument. It rests on one line of Linux, which sends the next request for an event only while the
+controller is live. That was read in the patch that added the line in 2022, and in later sources. An older kernel has not been tried.
+
+**The held writes are sent back, and not carried out.** The study's model let them go on after the probe. Two things spoke against that, and it was not built:
+
+- When the preferred gateway returns, the last writes on the standby are still in its sockets. To carry them out would take the volume back from the preferred
+  gateway, which would drop that one's writes in turn. A write that is sent back goes to the host's best path, so the standby never claims.
+- A write that has failed in a group has no data any more. To keep it for every write would pin the buffers that small writes share.
+
+It costs one more round trip for each change of path. A write that may have been applied is also never repeated by the gateway. The host decides, as an NBD client does.
+
+**Any write that fails with the connection intact takes the same way.** That includes one whose permit was revoked, and a conflict on a shared volume. Each is then followed by a
+new fencing token before anything is repeated, so the argument for NBD carries over whole. So a migration's target and the VMs of a shared volume never connect again.
+
+**The token is swapped inside the session.** A new session would have had to take over the queues, the room that is reserved for data that has been asked for, and
+the readers' waits. The swap needs only that no write is under way.
+
+## What the simulator showed
+
+Its host can hold each connection up by itself, also after it has closed it. Three bugs were planted (`crates/testing/sim/plants/nvme-*`):
+
+| Planted bug | Scenarios that see a stale block | First random seeds | Present seeds |
+|---|---|---|---|
+| No probe | 3 | None of 70 | 3 of the first 29 |
+| The probe comes before the reopening | 1 | None of 97 | 3 of the first 68 |
+| A request for an event that was sent earlier counts as the answer | 1 | None of 80 | Not run. No seed makes a volume grow, which it needs |
+
+**Wrong guess: that holding connections up at random would be enough.** The first seeds found none of the bugs. A burst of writes left in one piece, so all of it was held
+and sent back together. And the hang-up of any other queue ended the session before a late write arrived. Now what is held trickles out by halves, and every hang-up is late.
+
+**One held-up write proves nothing either.** It has the session reopened, and is itself sent back, even with no probe. Only a second one can land. So the test with Linux holds two,
+and goes on sending keep-alives for the host that has gone.
+
+With no planted bug, no seed of 232 saw a wrong byte. Three got stuck in the recovery of metadata or on a node without disks, with no client involved.
+
+## With Linux as the host
+
+Linux 6.1 under emulation ran fio over two paths, one of them with digests. These are the longest requests in two runs, on a machine with three times as much work as cores.
+The second run had capsules of 8 KiB, so that Linux's larger writes were asked for. No test does that routinely.
+
+| | First | Second |
+|---|---|---|
+| No fault | 203 ms | 266 ms |
+| The preferred gateway is killed | 6.5 s | 6.2 s |
+| It comes back | 232 ms | 119 ms |
+| It is frozen | 11.1 s | 10.6 s |
+| It thaws | 325 ms | 120 ms |
+| It is stopped | 323 ms | 129 ms |
+
+A killed gateway costs its lease. A frozen one costs Linux's wait for a keep-alive, which had been expected to be 7.5 s at most. The lease has run out by then.
+
+## Speed
+
+`weir bench` took turns with both protocols on one attachment, over loopback TCP, with four nodes on tmpfs and 8 cores. Each run took 2 s. The other cores were overloaded, and
+runs differ by a third, so the result is only that neither protocol is measurably faster.
+
+| Requests | Depth | Runs of each | NBD, op/s (range) | NVMe, op/s (range) |
+|---|---|---|---|---|
+| 4 KiB reads | 1 | 4 | 16,400 (13,700 to 17,700) | 15,400 (14,900 to 17,400) |
+| 4 KiB reads | 64 | 4 | 168,000 (135,000 to 186,000) | 194,000 (162,000 to 206,000) |
+| 4 KiB writes | 1 | 4 | 4,400 (3,900 to 4,800) | 4,400 (4,200 to 4,600) |
+| 4 KiB writes | 64 | 4 | 38,100 (34,500 to 41,900) | 34,700 (30,900 to 37,600) |
+| The same, again | 64 | 12 | 38,000 (26,800 to 48,100) | 40,200 (31,000 to 51,900) |
+| 1 MiB reads | 8 | 4 | 1,260 (1,170 to 1,320) | 1,330 (1,260 to 1,450) |
+| 1 MiB writes | 1 | 12 | 232 (190 to 287) | 232 (199 to 273) |
+| 1 MiB writes | 8 | 4 | 556 (535 to 623) | 585 (485 to 728) |
+
+Both read their sockets with the same code, and share the batches. **A capsule holds a whole write,** where Linux's target takes 16 KiB, so no write waits a round trip to be asked for.
+What that gains by itself was not measured.
+
+## Smaller decisions
+
+- **Data that has been asked for can deadlock a reader.** It has room, and lies behind commands that lack room. So those commands wait in a backlog while any such data is due, and otherwise the socket is not read.
+- **The NQN holds only the attachment's token.** With the volume's name in it a connection would save one call, but a rename would give a host two subsystems with one UUID.
+- **A gateway reports its portal in its renewals.** It joins before it knows the cell's version, so an older controller could not read it there.
+- **Each gateway is told a volume's size again in every term.** Linux does not use a path whose size differs, and a notification dies with its controller.
+- **A gateway without a lease disconnects a waiting host,** unless it is the attachment's last. It still answers keep-alives, so Linux would wait 30 s.
+- **An attachment with several gateways cannot accept late writes.** On a shared volume only the one gateway kept its connections from overtaking each other.
+- **Weir's own host was refused at first,** and the simulator could not show it. On one machine a Unix socket stands in for loopback, and has no address to check.
+
+## Left out
+
+TLS with pre-shared keys needs a second TLS library, a key for each attachment, and a newer kernel in the tests. Stock OpenStack cannot use it.
