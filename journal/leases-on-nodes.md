@@ -61,10 +61,19 @@ These ran on real processes with etcd and eight nodes, in the test profile on an
 | Fault | Result | Runs |
 |---|---|---|
 | All controllers, or two of three etcd members, are killed for 60 s, and a largest node halfway through | A volume that is only read waited 0.1 s at most. Busy writers stopped after 5 to 11 s, and one that wrote twice a second when the node died. Every block was right afterwards | 1 each |
-| A gateway is killed and started again | Stalls of 0.24 to 0.31 s | 3 |
-| A gateway freezes, and clients give each of two paths 1 s | 3.2 s, since they are back on the dead path when the lease ends | 3 |
+| A gateway is killed and started again | Stalls of 0.24 to 0.31 s. Release 0.2.0 had 0.29 to 0.30 s in the same trial, so **this shows no gain.** Why the old release waited for less than its 0.55 s of silence was not traced | 3 each |
+| A gateway freezes, and clients give each of two paths 2 s | 2.3 to 2.5 s. With 0.2.0 and 5 s for each path, 6.0 to 6.3 s | 3 each |
+| The same, with 1 s for each path | 3.2 s, probably since they are back on the dead path when the lease ends | 3 |
 
-One random seed of the last 360 failed, and is open: 8400171. The leader was cut off from its store, which was then erased. It went on calling the recorders until it resigned, so the recovery began after 18 s, and the check allows 15.
+## What the tests missed
+
+With the wait for the recorders taken out, the first fourteen scenarios and 24 random seeds all passed. The leader's own 6.4 s hid it, since a recall begins after 4. It shows only when a client hurries an owner that is cut off from the controllers alone, and that has a scenario now.
+Taking out the wait before an old panel is dropped fails no scenario. Only the model shows that rule to be needed.
+
+Two more seeds stalled in a recovery, for causes that are older than these leases. Each has a scenario.
+
+- A leader that was cut off from its store went on calling the recorders until it resigned, so the erased store's leader waited for 18 s. It now stops claiming to lead after 3 s.
+- A restored store had other disks on record for a recorder, and had just found it silent. It told the node to let go of them, and then waited for its copy for good. A store that is not validated now says that only to a node which has answered that it has no copy.
 
 ## Writes: the design for reserved room
 

@@ -157,6 +157,12 @@ impl Leadership {
         self.0.leader_term.was_absent.take()
     }
 
+    /// Whether such an absence is going on now.
+    pub fn is_absent(&self) -> bool {
+        let term = &self.0.leader_term;
+        term.store.host.now() - term.swapped_at.get() > LONGEST_ABSENCE && term.store.is_shared()
+    }
+
     /// Returns the metadata version of the last batch that is known to be durable.
     pub fn metadata_version(&self) -> MetadataVersion {
         self.0.leader_term.committed.get()

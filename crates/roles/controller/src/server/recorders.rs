@@ -132,7 +132,10 @@ impl RecorderLink {
     async fn errand(&self) -> Result<(Errand, Option<Mandate>), Failure> {
         let leader = &self.leader;
         leader.known_to_lead().await.map_err(|_| Failure::Outdated)?;
-        let errand @ Errand { serial, pace, .. } = leader.decide(|state| state.errand_to(&self.name));
+        let mut errand = leader.decide(|state| state.errand_to(&self.name));
+        // A leader that has lost its store serves nobody, and must not keep another from recovering the cell.
+        errand.pace.take_if(|_| leader.leadership.is_absent());
+        let Errand { serial, pace, .. } = errand;
         let store = leader.leadership.metadata_version().store;
         let promise = errand.ballot.map(|ballot| sign_promise(&*leader.seal, store, ballot));
         Ok((errand, promise.map(|promise| Mandate { promise, serial, pace })))

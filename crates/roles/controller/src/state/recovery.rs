@@ -119,9 +119,7 @@ impl ControllerState {
     /// Whether a recovery may need the node's copy. An old store does not know the disks that a node has got since.
     pub(super) fn may_need_copy_of(&self, name: &str) -> bool {
         let reports = &self.recording().reports;
-        !self.is_validated()
-            && (reports.is_still_to_be_asked(name)
-                || reports.label_of(name).is_some() && self.better_copy().is_some())
+        !self.is_validated() && (!reports.has_answered(name) || reports.label_of(name).is_some())
     }
 
     pub(super) fn review_need_of_recovery(&mut self) {

@@ -118,6 +118,40 @@ fn an_old_store_is_recovered_from_nodes_whose_disks_have_been_replaced_since() {
     }
 }
 
+/// The restored store has other disks on record for it, and the leader has just found it silent.
+#[test]
+fn a_recorder_that_restarts_as_a_recovery_begins_keeps_its_disks_open_for_that() {
+    for step in 0..10 {
+        let cluster = Cluster::new(step.into(), patient(3));
+        let volume = written(&cluster, 2);
+        let old = cluster.stores[0].image();
+        cluster.destroy(2);
+        cluster.heal();
+        cluster.world.run_for(20 * SECOND);
+        cluster.settle();
+        cluster.black_out();
+        cluster.stores[0].replace(cluster.restored_from(old));
+        cluster.heal_but_for(&[0, 2]);
+        cluster.world.run_for(2 * SECOND);
+        cluster.ensure_running(Node(2));
+        cluster.world.run_for(2 * SECOND);
+        cluster.process(Node(2)).crash();
+        cluster.world.run_for(2 * SECOND + step * 23 * MILLISECOND);
+        cluster.heal();
+        assert!(is_read_within(&cluster, &volume, 0, 30 * SECOND), "{:?}", recover(&cluster, &[]));
+    }
+}
+
+#[test]
+fn a_leader_that_is_cut_off_from_its_store_does_not_hold_up_the_recovery_until_it_resigns() {
+    let cluster = Cluster::new(1, Shape { controllers: 3, ..patient(5) });
+    let volume = written(&cluster, 3);
+    let leader = cluster.active_controller().to_string();
+    cluster.stores[0].set_faults(|faults| drop(faults.cut_off.insert(leader)));
+    cluster.stores[0].replace(Image::default());
+    assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
+}
+
 #[test]
 fn a_guest_keeps_its_connection_while_an_erased_store_is_recovered() {
     let cluster = Cluster::new(1, Shape { controllers: 3, ..Shape::roomy(5) });

@@ -132,6 +132,20 @@ fn an_owner_that_stays_cut_off_after_an_outage_reads_nothing_that_its_successor_
     }
 }
 
+/// Its last lease from the leader is over 2 s before the last one from the recorders.
+#[test]
+fn a_successor_waits_out_what_the_recorders_have_given_to_an_owner_that_is_cut_off_from_the_controllers() {
+    for seed in 0..6 {
+        let cluster = Cluster::new(seed, shape(5));
+        let (volume, reader) = in_use(&cluster);
+        cluster.world.run_for(seed as u32 * 70 * MILLISECOND);
+        cut_off(&cluster, Gateway(0));
+        reads_without_a_pause_for(&cluster, &reader, SECOND);
+        cluster.attach(&volume, 1).write(0..8);
+        assert!(!reads_within(&cluster, &reader, 10 * SECOND));
+    }
+}
+
 #[test]
 fn an_eviction_that_names_no_silent_gateway_has_ended_its_reads() {
     let cluster = Cluster::new(1, shape(5));
