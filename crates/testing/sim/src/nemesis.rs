@@ -572,7 +572,8 @@ impl<'a> Nemesis<'a> {
     /// A harmed node keeps its name. With blank disks it would rightly be taken for a replacement of the other node.
     fn misname_nodes(&mut self) {
         let mut nodes = self.some_nodes();
-        nodes.retain(|node| !self.harmed.contains(node));
+        let has_its_disks = |node| self.cluster.drives_of(node, "").iter().all(Drive::is_present);
+        nodes.retain(|&node| !self.harmed.contains(&node) && has_its_disks(node));
         let are_new = nodes.len() < 2 || self.rng.random();
         if !are_new && self.rng.random() {
             self.cluster.rotate_addresses(&nodes);
@@ -591,8 +592,10 @@ impl<'a> Nemesis<'a> {
         (0..nodes).choose_multiple(&mut self.rng, count)
     }
 
+    /// With a wrong name too, a node would rightly be taken for a new one.
     fn start_without_disks(&mut self) {
         for node in self.one_or_more_nodes() {
+            self.cluster.restore_name(node);
             self.cluster.process(Machine::Node(node)).lose_power();
             for (path, drive) in self.cluster.disks[node].all() {
                 match self.rng.random_range(0..3) {

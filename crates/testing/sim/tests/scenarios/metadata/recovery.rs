@@ -147,7 +147,7 @@ fn a_leader_that_is_cut_off_from_its_store_does_not_hold_up_the_recovery_until_i
     let cluster = Cluster::new(1, Shape { controllers: 3, ..patient(5) });
     let volume = written(&cluster, 3);
     let leader = cluster.active_controller().to_string();
-    cluster.stores[0].set_faults(|faults| drop(faults.cut_off.insert(leader)));
+    cluster.stores[0].set_faults(|faults| _ = faults.cut_off.insert(leader));
     cluster.stores[0].replace(Image::default());
     assert!(is_read_within(&cluster, &volume, 1, 15 * SECOND));
 }
