@@ -158,7 +158,8 @@ impl MakeBundle {
         let issue = |&service: &Service| {
             let hosts = match service {
                 Service::Etcd | Service::Api => [std::slice::from_ref(&machine), &hosts].concat(),
-                Service::Gateway => [&["localhost".into()], &hosts[..]].concat(),
+                // The second is the address in its attachments' URIs.
+                Service::Gateway => [&["localhost".into(), "127.0.0.1".into()], &hosts[..]].concat(),
                 _ => Vec::new(),
             };
             let credentials =

@@ -1,5 +1,5 @@
 //! `weir join` puts this machine into a cluster. Everything is checked before anything is changed, and it can be run
-//! again, as with renewed credentials.
+//! again, as with renewed credentials. Without a bundle it changes only the node's disks, which takes no authority.
 //!
 //! It writes to no disk of the node's, and restarts nothing.
 
@@ -25,8 +25,9 @@ const MOUNT_POINTS: &str = "/srv/weir";
 
 #[derive(clap::Args)]
 pub struct Join {
-    /// This machine's file from `weir ca bundle`
-    bundle: PathBuf,
+    /// This machine's file from `weir ca bundle`. Leave it out to change only the disks of a node that has joined
+    #[arg(required_unless_present = "slow_disk")]
+    bundle: Option<PathBuf>,
     /// Each of a node's spindles: a name under /dev/disk/by-id, or a mount point under /srv/weir
     #[arg(long, requires = "flash_disk", value_delimiter = ',', value_name = "PATH,...")]
     slow_disk: Vec<String>,
@@ -37,25 +38,47 @@ pub struct Join {
 
 impl Join {
     pub fn run(self, output: Output) -> Result<()> {
-        let bundle = Bundle::read(&self.bundle)?;
-        ensure!(rustix::process::geteuid().is_root(), "joining takes root");
-        let machine_file = Path::new(HOME).join("machine.env");
-        let machine = self.settings_for(&bundle, &machine_file)?;
-        let disks: Vec<_> = self
-            .slow_disk
-            .iter()
-            .chain(&self.flash_disk)
-            .map(|disk| Disk::check(disk))
-            .collect::<Result<_>>()?;
-        bundle.services.keys().try_for_each(|&service| check_is_installed(service))?;
-
         // The roles' users must reach their credentials, whatever root's umask is. Keys have a mode of their own.
         rustix::process::umask(Mode::WGRP | Mode::WOTH);
+        let machine_file = Path::new(HOME).join("machine.env");
+        match &self.bundle {
+            Some(bundle) => self.join(bundle, &machine_file, output),
+            None => self.change_disks(&machine_file, output),
+        }
+    }
+
+    fn change_disks(&self, machine_file: &Path, output: Output) -> Result<()> {
+        let mut machine = read_settings(machine_file)?;
+        ensure!(machine.get("SLOW_DISKS").is_some(), "no node has joined on this machine: give its bundle");
+        let disks = self.disks()?;
+        self.set_disks(&mut machine);
+        give_to_node(&disks)?;
+        files::replace(machine_file, machine.text().as_bytes())?;
+        output.show(&json!({ "slow_disks": self.slow_disk, "flash_disks": self.flash_disk }), || {
+            "The node may open these disks. `weir disk add` puts a new one into service.".into()
+        })
+    }
+
+    fn disks(&self) -> Result<Vec<Disk<'_>>> {
+        self.slow_disk.iter().chain(&self.flash_disk).map(|disk| Disk::check(disk)).collect()
+    }
+
+    fn set_disks(&self, settings: &mut Settings) {
+        settings.set("SLOW_DISKS", &self.slow_disk.join(","));
+        settings.set("FLASH_DISKS", &self.flash_disk.join(","));
+    }
+
+    fn join(&self, bundle_file: &Path, machine_file: &Path, output: Output) -> Result<()> {
+        let bundle = Bundle::read(bundle_file)?;
+        let machine = self.settings_for(&bundle, machine_file)?;
+        let disks = self.disks()?;
+        bundle.services.keys().try_for_each(|&service| check_is_installed(service))?;
+
         files::create_directory(Path::new(HOME))?;
         fs::set_permissions(HOME, Permissions::from_mode(0o755))
             .with_context(|| format!("cannot open up {HOME}"))?;
         files::replace(&Path::new(HOME).join("cluster.env"), bundle.settings.as_bytes())?;
-        files::replace(&machine_file, machine.text().as_bytes())?;
+        files::replace(machine_file, machine.text().as_bytes())?;
         let mut units = Vec::new();
         for (service, Packed(credentials)) in &bundle.services {
             let (directory, user) =
@@ -82,18 +105,14 @@ impl Join {
                 bundle.machine,
                 if is_booted { "runs" } else { "will boot with" },
                 units.join(", "),
-                self.bundle.display()
+                bundle_file.display()
             )
         })
     }
 
     /// Returns what the machine's own file is to say.
     fn settings_for(&self, bundle: &Bundle, file: &Path) -> Result<Settings> {
-        let mut settings = match fs::read(file) {
-            Err(error) if error.kind() == ErrorKind::NotFound => Settings::default(),
-            read => Settings::parse(&read.with_context(|| format!("cannot read {}", file.display()))?)
-                .with_context(|| file.display().to_string())?,
-        };
+        let mut settings = read_settings(file)?;
         if let Some(before) = settings.get("MACHINE").filter(|&before| before != bundle.machine) {
             bail!(
                 "the bundle has MACHINE={}, and this machine has joined with {before}: see {}",
@@ -114,10 +133,19 @@ impl Join {
             );
         } else {
             ensure!(is_node, "the bundle of {} has no node to give disks to", bundle.machine);
-            settings.set("SLOW_DISKS", &self.slow_disk.join(","));
-            settings.set("FLASH_DISKS", &self.flash_disk.join(","));
+            self.set_disks(&mut settings);
         }
         Ok(settings)
+    }
+}
+
+/// Reads the machine's own settings, in order to change them. One that has not joined has none.
+fn read_settings(file: &Path) -> Result<Settings> {
+    ensure!(rustix::process::geteuid().is_root(), "joining takes root");
+    match fs::read(file) {
+        Err(error) if error.kind() == ErrorKind::NotFound => Ok(Settings::default()),
+        read => Settings::parse(&read.with_context(|| format!("cannot read {}", file.display()))?)
+            .with_context(|| file.display().to_string()),
     }
 }
 

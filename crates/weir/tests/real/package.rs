@@ -81,6 +81,7 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     root.write_settings();
     root.run("weir ca create ca; weir ca bundle s1 etcd controller node gateway --ca ca; weir ca bundle s2 node --ca ca");
     assert_eq!(root.run("stat -c %a s1.bundle"), "600\n");
+    root.run("weir ca list --ca ca | grep gateway | grep localhost | grep -F 127.0.0.1");
     // The device's number is one that is set aside for local use, so no disk has it.
     root.run("mkdir -p /srv/weir/flash /dev/disk/by-id; mknod /dev/sdx b 240 0; ln -s ../../sdx /dev/disk/by-id/wwn-1");
     let join = "weir join s1.bundle --slow-disk /dev/disk/by-id/wwn-1 --flash-disk /srv/weir/flash";
@@ -88,6 +89,7 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
         ("weir ca bundle s3 directory --ca ca", "lacks DIRECTORY_FLAGS"),
         ("weir join cluster.env", "is not a bundle"),
         ("weir join s1.bundle", "needs --slow-disk"),
+        (&join.replace("s1.bundle", ""), "no node has joined"),
         (&join.replace("wwn-1", "wwn-2"), "cannot find"),
         (&join.replace("/srv/weir/flash", "/srv/weir/../../etc"), "neither a block device nor"),
     ] {
@@ -105,6 +107,12 @@ fn the_package_is_installed_joined_upgraded_and_purged_and_the_data_stays() {
     root.run("systemd-analyze verify --man=no /lib/systemd/system/weir-*.service");
     assert!(refuse(&mut root.command("weir join s2.bundle")).contains("has joined with s1"));
     assert_eq!(root.run("grep RACK /etc/weir/machine.env"), "RACK=\n");
+
+    // A new disk takes no bundle.
+    root.run("mkdir /srv/weir/new");
+    root.run(&join.replace("s1.bundle", "").replace("wwn-1", "wwn-1,/srv/weir/new"));
+    assert_eq!(root.run("stat -c %U /srv/weir/new"), "weir-node\n");
+    root.run("grep -q 'SLOW_DISKS=.*wwn-1,/srv/weir/new' /etc/weir/machine.env");
 
     // Joining again renews the credentials, and keeps the disks and what an operator has added.
     let (machine, key) = ("sort /etc/weir/machine.env", "cat /etc/weir/node/client-key.pem");

@@ -92,6 +92,12 @@ impl Attach {
         if self.migrate && !self.accept_late_writes && !output.json {
             print_error("the target connects again at its first write, so give QEMU a `reconnect-delay`");
         }
+        if attached.uri.starts_with("nbds") && !output.json {
+            print_error(&format!(
+                "QEMU takes no nbds URI: give it the export {}, as in /usr/share/doc/weir/docs/guide/recipes.md",
+                attached.export
+            ));
+        }
         for nvme in attached.nvme.iter().filter(|_| !output.json) {
             for (host, port) in nvme.portals.iter().filter_map(|portal| portal.rsplit_once(':')) {
                 let host = host.trim_matches(['[', ']']);
