@@ -107,6 +107,7 @@ One entry for each key decision: the problem, the options with their numbers, an
 - [monitoring](monitoring.md): metrics and a dashboard that cannot hold up a role
 - [watching](watching.md): standbys, slow disks, counting for each volume, bursts, and the trend of space
 - [deploying](deploying.md): following the guide under systemd and libvirt, and the package
+- [recipes](recipes.md): the chores under TLS, tried with a real libvirt, and how tests run them
 - [upgrades](upgrades.md): releases that work side by side, by writing each value in the oldest format that holds it
 - [launcher](launcher.md): a whole cluster on one machine
 

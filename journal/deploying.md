@@ -37,4 +37,5 @@ Half of the guide copied files, made users and wrote udev rules. A package now d
 | lintian; installing, joining, mistakes, joining again, upgrading and purging | `tests/real/package.rs`, in a clean Debian root in which systemd does not run |
 | The units' command lines, on loop devices, with a disk that dies | `tests/real/deployed.rs` |
 | The guide's blocks, up to libvirt | Once by hand, on ten containers with their own systemd and addresses. Disks were files under `/srv/weir`, and etcd was installed already. QEMU wrote 32 MiB over TLS. A reinstall left the processes running. The package was then purged from all nine machines, and after they had joined again the data read back |
-| udev's rules, RAID sets and network disks | Never. The libvirt step has not been run again since the package |
+| udev's rules, RAID sets and network disks | Never. |
+| The libvirt step, with the package and a hypervisor's key | Once by hand: see [recipes](recipes.md) |

@@ -310,3 +310,9 @@ These changes had not been listed.
 | The two tests of overwrites at random places of a full cell | Overwrites get 15 s, not 75 | Stricter. The expected failure had begun to pass by chance |
 | The end of a seed with snapshots | A clone need not be flat if status offers no space and warns that the flattening waits | Weaker only where the stated limit applies. Seed 1 of `--signed-late` at fd251637 had 3 copies on four nodes, of which the two of 32 MiB bound the cell. It had 64 KB left for new data, though no node was over half full |
 | `a_scrub_has_the_piece_with_a_false_bitmap_rebuilt` | It forges only the bitmaps of extents that had 256 slots | It had come to forge a small extent too, in all its copies in turn. That one is no stripe, and **a scrub did not find its false copies** |
+
+## Recipes
+
+| Test | Change | Verdict |
+|---|---|---|
+| `every_example_works_and_an_incremental_backup_is_small_and_restores` | Its backups moved with their scripts, to `without_tls_a_sparse_gibibyte_is_backed_up_and_restored_with_the_settings_that_the_page_gives`. The rest is `every_example_works` | The same writes and limit, but the volume has not been rolled back first. A second test has TLS, the backup role and growth |

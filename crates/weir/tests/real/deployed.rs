@@ -158,17 +158,8 @@ impl Site {
     }
 
     fn start(&mut self, machine: &'static str, role: &'static str) {
-        let unit = format!("{}/../../deploy/systemd/weir-{role}.service", env!("CARGO_MANIFEST_DIR"));
-        let unit = fs::read_to_string(unit).unwrap().replace("\\\n", " ");
         let (root, address) = (self.cluster.path(machine).display().to_string(), self.address(machine));
-        let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
-        let line = line
-            .replace(" /etc/", &format!(" {root}/etc/"))
-            .replace(" /var/", &format!(" {root}/var/"))
-            .replace("/usr/bin/weir", env!("CARGO_BIN_EXE_weir"))
-            // systemd makes one argument of this even if it is empty.
-            .replace("${RACK}", "\"${RACK}\"")
-            .replace("127.0.0.1:10809", &format!("{address}:10809"));
+        let line = command_line(role, &root, &address);
         fs::create_dir_all(self.cluster.path("cluster/logs")).unwrap();
         fs::create_dir_all(format!("{root}/var/lib/weir-{role}")).unwrap();
         let log = File::create(self.cluster.path(&format!("cluster/logs/{machine}-{role}.log"))).unwrap();
@@ -183,6 +174,19 @@ impl Site {
         child.kill().unwrap();
         child.wait().unwrap();
     }
+}
+
+/// Returns the command line of a role's unit for a shell, on a machine that is this directory and this address.
+pub fn command_line(role: &str, root: &str, address: &str) -> String {
+    let unit = format!("{}/../../deploy/systemd/weir-{role}.service", env!("CARGO_MANIFEST_DIR"));
+    let unit = fs::read_to_string(unit).unwrap().replace("\\\n", " ");
+    let line = unit.lines().find_map(|line| line.strip_prefix("ExecStart=")).unwrap();
+    line.replace(" /etc/", &format!(" {root}/etc/"))
+        .replace(" /var/", &format!(" {root}/var/"))
+        .replace("/usr/bin/weir", env!("CARGO_BIN_EXE_weir"))
+        // systemd makes one argument of this even if it is empty.
+        .replace("${RACK}", "\"${RACK}\"")
+        .replace("127.0.0.1:10809", &format!("{address}:10809"))
 }
 
 impl Drop for Site {

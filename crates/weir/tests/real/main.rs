@@ -26,6 +26,7 @@ mod old_clusters;
 mod package;
 mod plan;
 mod policies;
+mod recipes;
 mod recovery;
 mod repeated_commands;
 mod security;

@@ -53,13 +53,18 @@ impl Machine {
 
     #[track_caller]
     pub fn execute(&mut self, command: &str, arguments: Value) -> Value {
+        self.attempt(command, arguments).unwrap_or_else(|error| panic!("{command}: {error}"))
+    }
+
+    pub fn attempt(&mut self, command: &str, arguments: Value) -> Result<Value, Value> {
         writeln!(self.monitor.get_mut(), "{}", json!({ "execute": command, "arguments": arguments }))
             .unwrap();
-        let messages =
+        let mut messages =
             (&mut self.monitor).lines().map(|line| serde_json::from_str::<Value>(&line.unwrap()).unwrap());
-        let mut replies =
-            messages.inspect(|message| assert!(message.get("error").is_none(), "{command}: {message}"));
-        replies.find_map(|mut message| message.get_mut("return").map(Value::take)).expect("QEMU answers")
+        let reply = messages.find_map(|message| {
+            message.get("return").cloned().map(Ok).or_else(|| message.get("error").cloned().map(Err))
+        });
+        reply.expect("QEMU answers")
     }
 
     pub fn state(&mut self) -> Value {

@@ -8,7 +8,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Stdio};
 
-use machine::Machine;
+pub use machine::Machine;
 use rustix::process::Signal;
 use serde_json::json;
 
@@ -16,7 +16,7 @@ use crate::support::{Cluster, eventually, spec, succeed, unpacked};
 
 const GUEST: &str = "guest-2";
 
-fn make_initramfs(at: &Path) {
+pub fn make_initramfs(at: &Path) {
     fs::write(at, "").unwrap();
     add_to_initramfs(at, &unpacked(GUEST).join("root"), ".");
     add_to_initramfs(at, &Path::new(env!("CARGO_MANIFEST_DIR")).join("tests/real/guest"), "init nvme.sh");

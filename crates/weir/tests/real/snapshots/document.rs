@@ -1,13 +1,13 @@
 //! The lines of `docs/guide/snapshots.md`, exactly as they are written there.
 
+use std::env;
 use std::path::Path;
 use std::process::Command;
-use std::{env, fs};
 
 use weir_core::size::MIB;
 
 use super::start;
-use crate::support::{Cluster, items, succeed};
+use crate::support::{Cluster, succeed};
 
 const DOCUMENT: &str = include_str!("../../../../../docs/guide/snapshots.md");
 
@@ -22,9 +22,9 @@ fn run(cluster: &Cluster, script: &str) {
 }
 
 #[test]
-fn every_example_works_and_an_incremental_backup_is_small_and_restores() {
+fn every_example_works() {
     let scripts = DOCUMENT.split("```sh\n").skip(1).map(|rest| rest.split("```").next().unwrap());
-    let [take, clone, roll_back, full, incremental, restore] = scripts.collect::<Vec<_>>()[..] else {
+    let [take, clone, roll_back] = scripts.collect::<Vec<_>>()[..] else {
         panic!("the document has an example that this test does not run");
     };
     let cluster = start("");
@@ -39,18 +39,4 @@ fn every_example_works_and_an_incremental_backup_is_small_and_restores() {
     for volume in ["disk", "vm1", "vm2"] {
         assert!(cluster.checksums("g0", volume) == first, "{volume}");
     }
-
-    run(&cluster, full);
-    let scattered = (0..100).map(|n| n * 100_003..n * 100_003 + 700);
-    cluster.write_pattern("disk", "second", scattered.chain([300 * MIB..305 * MIB, 1023 * MIB..1024 * MIB]));
-    cluster.attach("g0", "disk", async |client| client.trim(1002 * MIB, 2 * MIB as u32).await).unwrap();
-    let second = cluster.checksums("g0", "disk");
-    run(&cluster, incremental);
-    assert!(fs::metadata(cluster.path("tuesday.qcow2")).unwrap().len() < 8 * MIB);
-
-    cluster.run("snapshot delete disk@tuesday disk@before-upgrade --yes");
-    cluster.run("volume delete disk --yes");
-    assert!(items(&cluster.json("snapshot list")).is_empty());
-    run(&cluster, restore);
-    assert!(cluster.checksums("g0", "restored") == second);
 }
